@@ -1,0 +1,79 @@
+//! The boundary between consensus, which orders entries, and the state machine that gives them meaning.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSet};
+
+/// The most bytes in one piece of a snapshot.
+pub const PIECE_BYTES_MAX: usize = 2 << 20;
+
+/// What a leader must know to place an entry in a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Admission {
+    /// The ledger whose own business this is. `None` is a marketplace's entry, which needs a joint block.
+    pub owner: Option<LedgerId>,
+    /// The cost of executing it, in touches of a pool, of about 0.2 µs each.
+    pub work: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the entry is malformed or unauthorized")]
+    Invalid,
+    #[error("the entry can have no effect any more")]
+    Stale,
+    #[error("the entry can have no effect until the partition has advanced")]
+    Early,
+}
+
+pub struct Execution {
+    pub results: Results,
+    /// The sets whose hashes are in [`Results::handovers`], at most one for each of the block's ledgers.
+    pub next_sets: Vec<Arc<ValidatorSet>>,
+    /// The state after this block, if a snapshot is due. Every replica must choose the same blocks, and only joint
+    /// ones that are neither merges nor handovers.
+    pub frozen: Option<Box<dyn Frozen>>,
+}
+
+/// A cheap, unchanging copy of the state, which another thread turns into a snapshot.
+pub trait Frozen: Send {
+    /// The same bytes on every replica, in pieces of at most [`PIECE_BYTES_MAX`]. Pieces are stored by their hash, so
+    /// one that an earlier snapshot had costs no disk.
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>>;
+}
+
+/// The deterministic state machine of one partition.
+///
+/// It holds a tree of executed blocks above a root, which at first is the partition's origin. A block is executed
+/// once, after all of its parents, and before anyone knows whether it will be decided.
+pub trait Application {
+    /// Screens an entry for the leader's queue, against the most recently executed state. Never sees a marker.
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection>;
+
+    /// Executes a block on the state that its parents give, and keeps it under the hash of `Header { draft, results }`.
+    ///
+    /// Any mix of admitted entries within the block limits must succeed: one that has become stale or unauthorized
+    /// has no effect. An error means that no correct leader would have built this block.
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String>;
+
+    /// Forgets an executed block that has no children.
+    fn discard(&mut self, block: &Hash);
+
+    /// `ledger` has decided `block`. Called for each block of that ledger's chain, in order.
+    fn decide(&mut self, ledger: LedgerId, block: &Hash);
+
+    /// Makes `root`, a joint block that every ledger has decided, the root, and forgets all but its descendants.
+    /// A merge becomes the root only together with a later block.
+    fn prune(&mut self, root: &Hash);
+
+    /// The earliest block time at which a joint block with no entries would change the state.
+    fn due_ms(&self) -> Option<u64>;
+
+    /// Whether this key belongs to an admitted account or an operator, who may follow the partition.
+    fn may_follow(&self, identity: &Identity) -> bool;
+
+    /// Replaces the whole state with a snapshot, whose block becomes the root.
+    fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String>;
+}

@@ -1,0 +1,120 @@
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Evidence, Handover, Hash, Height, LedgerId, PartitionId, SetId};
+
+/// The most bytes in the entries of one block, and so in one entry.
+pub const BLOCK_BYTES_MAX: usize = 2 << 20;
+/// The most work in one block, and so in one entry; see [`crate::Admission::work`].
+pub const BLOCK_WORK_MAX: u64 = 200_000;
+
+/// A block's place on one ledger's chain, and the set that votes on it for that ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub set: SetId,
+    pub parent: Hash,
+}
+
+/// The part of a header that is known before the block is executed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Draft {
+    pub partition: PartitionId,
+    pub height: Height,
+    /// A joint block has a link for each of the partition's ledgers, in order. A solo block has one.
+    pub links: Vec<Link>,
+    /// The leader's clock, in milliseconds since 1970, and never less than a parent's.
+    pub time_ms: u64,
+    /// The recorded verdict: the height of an ancestor that every ledger has decided. It never falls along a chain.
+    /// A joint block whose parent is a merge has that merge's height here, and no solo block settles a merge.
+    pub settled: Height,
+    /// A digest of the entries.
+    pub body: Hash,
+}
+
+/// The part of a header that execution gives.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Results {
+    /// The Merkle root over the outcomes of the block's operations.
+    pub outcomes: Hash,
+    pub outcome_count: u32,
+    /// The application's commitment to what this block's ledgers have sent to, and received from, other partitions.
+    pub channels: Hash,
+    /// The hashes of the validator sets that vote from the next block on. Such a block is a handover.
+    pub handovers: Vec<Hash>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub draft: Draft,
+    pub results: Results,
+}
+
+impl Draft {
+    pub fn link(&self, ledger: LedgerId) -> Option<&Link> {
+        self.links.iter().find(|link| link.set.ledger == ledger)
+    }
+
+    /// Whether the block joins chains that had parted. A merge has no entries.
+    pub fn is_merge(&self) -> bool {
+        self.links.windows(2).any(|pair| pair[0].parent != pair[1].parent)
+    }
+
+    pub fn sets(&self) -> Vec<SetId> {
+        self.links.iter().map(|link| link.set).collect()
+    }
+}
+
+impl Header {
+    pub fn hash(&self) -> Hash {
+        Hash::of("chimera/1/header", self)
+    }
+}
+
+/// One thing to be ordered.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// Bytes that only the application understands.
+    Application(Bytes),
+    /// A base chain's proof of its next set, for another partition to adopt.
+    Handover(Arc<Handover>),
+    /// Proof of double signing, for a base chain.
+    Evidence(Arc<Evidence>),
+    /// Asks a ledger for a block that is provably new. It changes no state.
+    Marker {
+        ledger: LedgerId,
+        nonce: Hash,
+        /// Set by a validator that waits for this block to vote again.
+        rejoin: bool,
+    },
+}
+
+impl Entry {
+    pub fn hash(&self) -> Hash {
+        match self {
+            Entry::Application(bytes) => Hash::of("chimera/1/bytes", &Hash::of_bulk(bytes)),
+            other => Hash::of("chimera/1/entry", other),
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+}
+
+/// The digest for [`Draft::body`], from the hashes of the entries.
+pub fn body_digest(entries: &[Hash]) -> Hash {
+    Hash::of("chimera/1/body", entries)
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Header,
+    pub entries: Vec<Entry>,
+}

@@ -1,0 +1,83 @@
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use chimera_trust::Weight;
+
+use crate::keys::DecodedKey;
+use crate::{Aggregate, Card, Hash, Identity, LedgerId, Scheme, Signers, ValidatorSet};
+
+#[derive(Debug)]
+pub struct Member {
+    pub card: Card,
+    /// The weight in each of the committee's sets, in their order.
+    pub weights: Vec<Weight>,
+    key: OnceLock<Option<DecodedKey>>,
+}
+
+/// Everyone who votes in a ballot: the union of its sets, sorted by identity.
+#[derive(Debug)]
+pub struct Committee {
+    scheme: Scheme,
+    sets: Vec<Arc<ValidatorSet>>,
+    members: Vec<Member>,
+    quorums: Vec<u64>,
+    anchors: OnceLock<Vec<LedgerId>>,
+}
+
+impl Committee {
+    pub fn new(scheme: Scheme, sets: Vec<Arc<ValidatorSet>>) -> Committee {
+        // The vote key is part of the entry's name, so no set can lend its weight to a key that another set chose.
+        let mut members = BTreeMap::new();
+        let mut quorums = Vec::new();
+        for (slot, set) in sets.iter().enumerate() {
+            for validator in &set.validators {
+                let card = &validator.card;
+                let new = || Member { card: card.clone(), weights: vec![0; sets.len()], key: OnceLock::new() };
+                members.entry((card.identity, card.vote_key)).or_insert_with(new).weights[slot] = validator.weight;
+            }
+            quorums.push(chimera_trust::quorum(set.validators.iter().map(|v| u64::from(v.weight)).sum()));
+        }
+        Committee { scheme, sets, members: members.into_values().collect(), quorums, anchors: OnceLock::new() }
+    }
+
+    pub fn sets(&self) -> &[Arc<ValidatorSet>] {
+        &self.sets
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn index_of(&self, identity: &Identity) -> Option<usize> {
+        let index = self.members.partition_point(|member| member.card.identity < *identity);
+        self.members.get(index).filter(|member| member.card.identity == *identity).map(|_| index)
+    }
+
+    /// The ledgers of which these members are a quorum.
+    pub fn quorate(&self, members: impl Iterator<Item = usize>) -> Vec<LedgerId> {
+        let mut sums = vec![0; self.sets.len()];
+        for member in members.filter_map(|index| self.members.get(index)) {
+            sums.iter_mut().zip(&member.weights).for_each(|(sum, &weight)| *sum += u64::from(weight));
+        }
+        (0..sums.len()).filter(|&slot| sums[slot] >= self.quorums[slot]).map(|slot| self.sets[slot].id.ledger).collect()
+    }
+
+    /// The ledgers that are connected to all the others.
+    pub fn anchors(&self) -> &[LedgerId] {
+        self.anchors.get_or_init(|| {
+            let connected = |set: &ValidatorSet| self.sets.iter().all(|to| to.id == set.id || set.connected_to(to));
+            self.sets.iter().filter(|set| connected(set)).map(|set| set.id.ledger).collect()
+        })
+    }
+
+    /// Whether exactly `signers` signed `digest`. This costs a pairing.
+    pub fn signed(&self, signers: &Signers, digest: &Hash, signature: &Aggregate) -> bool {
+        let key = |index: usize| {
+            let member = self.members.get(index)?;
+            member.key.get_or_init(|| self.scheme.decode(&member.card.vote_key)).as_ref()
+        };
+        signers.0.len() == self.members.len().div_ceil(8)
+            && (signers.iter().map(key).collect::<Option<Vec<_>>>())
+                .is_some_and(|keys| self.scheme.verify(&keys, digest, signature))
+    }
+}

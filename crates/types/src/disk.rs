@@ -1,0 +1,41 @@
+//! What a replica needs from storage.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use crate::Hash;
+
+/// Where a record lies in a log. Later records have greater positions, across restarts too.
+pub type Position = u64;
+
+/// One partition's log and snapshot pieces.
+///
+/// Writes may be buffered. Whoever drives the replica syncs them before it sends a message that the replica marked
+/// as durable, and stops for good if a write or a sync fails.
+pub trait Disk {
+    /// The records that were there when the log was opened, in order. Called once.
+    fn recovered(&mut self) -> Vec<Position>;
+
+    /// Whether opening found that records were lost which may have been synced. A torn tail is no damage.
+    fn damaged(&self) -> bool;
+
+    fn append(&mut self, record: Bytes) -> Position;
+
+    /// A record, synced or not. `None` if it was dropped or fails its checksum.
+    fn read(&mut self, position: Position) -> Option<Bytes>;
+
+    /// Allows records before `position` to be dropped, once everything appended so far is synced.
+    fn drop_before(&mut self, position: Position);
+
+    /// Stores a piece under its [`Hash::of_bulk`]. It is durable before any record appended later is.
+    fn put_piece(&mut self, hash: Hash, piece: Bytes);
+
+    fn has_piece(&mut self, hash: &Hash) -> bool;
+
+    /// A piece, if it is there and still has that hash.
+    fn piece(&mut self, hash: &Hash) -> Option<Bytes>;
+
+    /// Allows all other pieces that are stored now to be dropped, once everything appended so far is synced.
+    fn keep_pieces(&mut self, keep: BTreeSet<Hash>);
+}

@@ -1,0 +1,60 @@
+use borsh::BorshSerialize;
+use sha2::{Digest, Sha256};
+
+/// Declares a fixed-size byte string that is written as hexadecimal in text.
+#[macro_export]
+macro_rules! byte_string {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $len]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(&self.0[..4]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text, &mut bytes)?;
+                Ok(Self(bytes))
+            }
+        }
+    };
+}
+
+byte_string!(
+    /// A 256-bit digest: SHA-256 wherever a client must recompute it, BLAKE3 for bulk data.
+    Hash,
+    32
+);
+
+impl Hash {
+    pub const ZERO: Hash = Hash([0; 32]);
+
+    /// SHA-256 of the borsh encoding of `(domain, value)`.
+    pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
+        Hash(Sha256::digest(encode(&(domain, value))).into())
+    }
+
+    /// BLAKE3 of bytes that only replicas hash.
+    pub fn of_bulk(bytes: &[u8]) -> Hash {
+        Hash(blake3::hash(bytes).into())
+    }
+}
+
+/// The borsh encoding of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,161 @@
+//! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
+
+use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
+
+use crate::{Hash, byte_string};
+
+const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+byte_string!(
+    /// An Ed25519 public key: the identity of a validator, an operator or an account.
+    Identity,
+    32
+);
+byte_string!(
+    /// An Ed25519 signature.
+    Signature,
+    64
+);
+byte_string!(
+    /// A compressed BLS public key.
+    VoteKey,
+    96
+);
+byte_string!(
+    /// One validator's BLS signature, uncompressed because that is much cheaper to add up.
+    Share,
+    96
+);
+byte_string!(
+    /// A compressed BLS signature: a sum of shares, or a proof of possession.
+    Aggregate,
+    48
+);
+
+impl Identity {
+    /// Checks a signature by the rules of ZIP 215.
+    pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&ed25519_zebra::Signature::from_bytes(&signature.0), &digest.0))
+            .is_ok()
+    }
+}
+
+/// How votes are signed. No file or message can select anything but `Bls`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Scheme {
+    Bls,
+    /// A forgeable checksum that adds up like BLS, so that simulations aren't spent on pairings.
+    Simulated,
+}
+
+/// The private keys that one 32-byte seed gives.
+#[derive(Clone)]
+pub struct Secret {
+    seed: [u8; 32],
+    identity: Identity,
+    signing: ed25519_zebra::SigningKey,
+    voting: bls::SecretKey,
+    vote_key: VoteKey,
+}
+
+impl Secret {
+    pub fn from_seed(seed: [u8; 32]) -> Secret {
+        let signing = ed25519_zebra::SigningKey::from(seed);
+        let identity = Identity(ed25519_zebra::VerificationKey::from(&signing).into());
+        let material = Hash::of("chimera/1/vote-key", &seed);
+        let voting = bls::SecretKey::key_gen(&material.0, &[]).expect("32 bytes are enough key material");
+        let vote_key = VoteKey(voting.sk_to_pk().compress());
+        Secret { seed, identity, signing, voting, vote_key }
+    }
+
+    /// The seed, which is also the Ed25519 private key.
+    pub fn seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn vote_key(&self) -> VoteKey {
+        self.vote_key
+    }
+
+    pub fn sign(&self, digest: &Hash) -> Signature {
+        Signature(self.signing.sign(&digest.0).to_bytes())
+    }
+
+    pub fn prove_possession(&self) -> Aggregate {
+        Aggregate(self.voting.sign(&self.vote_key.0, POSSESSION_TAG, &[]).compress())
+    }
+
+    pub fn share(&self, scheme: Scheme, digest: &Hash) -> Share {
+        match scheme {
+            Scheme::Bls => Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize()),
+            Scheme::Simulated => Share(padded(checksum(&self.vote_key, digest))),
+        }
+    }
+}
+
+/// A vote key ready for arithmetic.
+#[derive(Debug, Clone)]
+pub(crate) enum DecodedKey {
+    Bls(Box<bls::PublicKey>),
+    Simulated(VoteKey),
+}
+
+impl Scheme {
+    /// Whether `key` is a valid point whose owner made `proof`. Sums of keys are sound only after this check.
+    pub fn possessed(self, key: &VoteKey, proof: &Aggregate) -> bool {
+        self == Scheme::Simulated
+            || bls::PublicKey::uncompress(&key.0).ok().zip(bls::Signature::uncompress(&proof.0).ok()).is_some_and(
+                |(point, proof)| proof.verify(true, &key.0, POSSESSION_TAG, &[], &point, true) == BLST_SUCCESS,
+            )
+    }
+
+    /// Adds shares without checking them. Fails if there are none, or one is no point of the curve.
+    pub fn aggregate<'a>(self, shares: impl Iterator<Item = &'a Share>) -> Option<Aggregate> {
+        if self == Scheme::Simulated {
+            let values = shares.map(|share| u128::from_le_bytes(std::array::from_fn(|i| share.0[i])));
+            return Some(Aggregate(padded(values.fold(0, u128::wrapping_add))));
+        }
+        let points: Vec<_> = shares.map(|share| bls::Signature::deserialize(&share.0).ok()).collect::<Option<_>>()?;
+        let sum = bls::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
+        Some(Aggregate(sum.to_signature().compress()))
+    }
+
+    pub(crate) fn decode(self, key: &VoteKey) -> Option<DecodedKey> {
+        match self {
+            Scheme::Bls => bls::PublicKey::uncompress(&key.0).ok().map(|point| DecodedKey::Bls(Box::new(point))),
+            Scheme::Simulated => Some(DecodedKey::Simulated(*key)),
+        }
+    }
+
+    pub(crate) fn verify(self, keys: &[&DecodedKey], digest: &Hash, signature: &Aggregate) -> bool {
+        let (mut points, mut sum) = (Vec::with_capacity(keys.len()), 0u128);
+        for key in keys {
+            match key {
+                DecodedKey::Bls(point) => points.push(&**point),
+                DecodedKey::Simulated(key) => sum = sum.wrapping_add(checksum(key, digest)),
+            }
+        }
+        match self {
+            Scheme::Bls => bls::Signature::uncompress(&signature.0)
+                .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS),
+            Scheme::Simulated => !keys.is_empty() && signature.0 == padded(sum),
+        }
+    }
+}
+
+fn checksum(key: &VoteKey, digest: &Hash) -> u128 {
+    let hash = Hash::of("simulated", &(&key.0[..16], digest));
+    u128::from_le_bytes(std::array::from_fn(|i| hash.0[i]))
+}
+
+fn padded<const N: usize>(value: u128) -> [u8; N] {
+    let mut bytes = [0; N];
+    bytes[..16].copy_from_slice(&value.to_le_bytes());
+    bytes
+}

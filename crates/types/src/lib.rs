@@ -1,0 +1,39 @@
+//! What every part of Chimera agrees on: keys, the genesis, blocks, votes, proofs and their verifier.
+//!
+//! Everything that is hashed or signed is encoded with borsh, behind a domain string that carries the format version.
+
+mod application;
+mod block;
+mod committee;
+mod disk;
+mod evidence;
+mod genesis;
+mod hash;
+mod keys;
+pub mod merkle;
+mod proof;
+mod sets;
+mod validators;
+mod vote;
+
+pub use application::*;
+pub use block::*;
+pub use committee::*;
+pub use disk::*;
+pub use evidence::*;
+pub use genesis::*;
+pub use hash::*;
+pub use keys::*;
+pub use proof::*;
+pub use sets::*;
+pub use validators::*;
+pub use vote::*;
+
+/// A ledger's position in [`Genesis::ledgers`].
+pub type LedgerId = u8;
+/// A partition's position in [`Genesis::partitions`].
+pub type PartitionId = u16;
+/// The number of a ledger's validator set. The genesis holds set 0.
+pub type Epoch = u32;
+/// A block's highest parent's height plus one. The origin of a partition has height 0.
+pub type Height = u64;

@@ -1,0 +1,126 @@
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_trust::{WHOLE, Weight};
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Epoch, Hash, Identity, LedgerId, Scheme, Secret, Signature, VoteKey};
+
+pub const VALIDATORS_PER_LEDGER_MAX: usize = 1_000;
+pub const CARD_TEXT_BYTES_MAX: usize = 255;
+/// Ten percent.
+pub const MIN_MARGIN_DEFAULT: u32 = WHOLE / 10;
+
+/// What a validator publishes about itself.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    pub name: String,
+    pub region: String,
+    /// Where its peers reach it, as `host:port`.
+    pub address: String,
+    pub identity: Identity,
+    pub vote_key: VoteKey,
+    pub possession: Aggregate,
+    /// By `identity`, over the rest, so that no ledger can give another's validator a false key or address.
+    pub signature: Signature,
+}
+
+impl Card {
+    pub fn new(name: String, region: String, address: String, secret: &Secret) -> Card {
+        let (identity, vote_key, possession) = (secret.identity(), secret.vote_key(), secret.prove_possession());
+        let mut card = Card { name, region, address, identity, vote_key, possession, signature: Signature([0; 64]) };
+        card.signature = secret.sign(&card.digest());
+        card
+    }
+
+    fn digest(&self) -> Hash {
+        Hash::of("chimera/1/card", &(&self.name, &self.region, &self.address, self.vote_key))
+    }
+
+    /// Checks the card's text and both of its signatures, at the cost of a pairing.
+    pub fn check(&self, scheme: Scheme) -> Result<(), String> {
+        let texts = [&self.name, &self.region, &self.address];
+        if texts.iter().any(|text| text.is_empty() || text.len() > CARD_TEXT_BYTES_MAX) {
+            return Err(format!("a card's name, region and address take 1 to {CARD_TEXT_BYTES_MAX} bytes each"));
+        }
+        if !self.identity.signed(&self.digest(), &self.signature) {
+            return Err(format!("the card of {} is not signed by its identity", self.name));
+        }
+        if !scheme.possessed(&self.vote_key, &self.possession) {
+            return Err(format!("the card of {} has no valid proof of possession", self.name));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    pub card: Card,
+    pub weight: Weight,
+}
+
+/// Names one of a ledger's validator sets.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct SetId {
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+}
+
+/// A ledger's validators and its policy on overlap, for one epoch.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorSet {
+    pub id: SetId,
+    pub validators: Vec<Validator>,
+    /// The margin, in hundredths of a percent, below which this ledger isn't connected to another.
+    pub min_margin: u32,
+    /// Whether this ledger refuses bundles with a ledger that it isn't connected to.
+    pub require_overlap: bool,
+}
+
+impl ValidatorSet {
+    pub fn hash(&self) -> Hash {
+        Hash::of("chimera/1/set", self)
+    }
+
+    pub fn weight_of(&self, identity: &Identity) -> Weight {
+        self.validators.iter().find(|v| v.card.identity == *identity).map_or(0, |v| v.weight)
+    }
+
+    /// Checks everything but the cards' signatures; see [`Card::check`].
+    pub fn check_shape(&self) -> Result<(), String> {
+        let count = self.validators.len();
+        if !(1..=VALIDATORS_PER_LEDGER_MAX).contains(&count) {
+            return Err(format!("a ledger has 1 to {VALIDATORS_PER_LEDGER_MAX} validators"));
+        }
+        if !(1..=WHOLE).contains(&self.min_margin) {
+            return Err("min_margin must be above 0% and at most 100%".into());
+        }
+        let (mut names, mut identities, mut keys) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for Validator { card, weight } in &self.validators {
+            if *weight == 0 {
+                return Err(format!("{} has no weight", card.name));
+            }
+            if !(names.insert(&card.name) && identities.insert(card.identity) && keys.insert(card.vote_key)) {
+                return Err(format!("{} repeats another validator's name or key", card.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// This ledger's margin toward `other`, in hundredths of a percent.
+    pub fn margin_toward(&self, other: &ValidatorSet) -> u32 {
+        let own = self.validators.iter().map(|v| (v.weight, other.weight_of(&v.card.identity)));
+        let foreign = other.validators.iter().filter(|v| self.weight_of(&v.card.identity) == 0);
+        chimera_trust::margin(&own.chain(foreign.map(|v| (0, v.weight))).collect::<Vec<_>>())
+    }
+
+    pub fn connected_to(&self, other: &ValidatorSet) -> bool {
+        self.margin_toward(other) >= self.min_margin && other.margin_toward(self) >= other.min_margin
+    }
+}

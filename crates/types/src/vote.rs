@@ -1,0 +1,106 @@
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Epoch, Hash, Height, LedgerId, Network, PartitionId, SetId, Share};
+
+/// Round 0 of a term is joint. Later rounds are solo, and each ledger has its own.
+#[derive(
+    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Ballot {
+    pub term: u32,
+    pub round: u32,
+    /// The sets that vote: one for each of the partition's ledgers if joint, else just one.
+    pub sets: Vec<SetId>,
+}
+
+/// How one ledger orders ballots: by its own epoch, then term, then round.
+pub type Rank = (Epoch, u32, u32);
+
+impl Ballot {
+    pub fn is_joint(&self) -> bool {
+        self.round == 0
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + '_ {
+        self.sets.iter().map(|set| set.ledger)
+    }
+
+    /// The ballot's rank for `ledger`, if it concerns that ledger.
+    pub fn rank(&self, ledger: LedgerId) -> Option<Rank> {
+        self.sets.iter().find(|set| set.ledger == ledger).map(|set| (set.epoch, self.term, self.round))
+    }
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// A quorum of these, from each of the ballot's ledgers, is a polka.
+    OneB,
+    /// A ledger's quorum of these decides the block for that ledger.
+    TwoA,
+    /// Asks to enter the ballot, and names no block. A quorum from each of the ballot's ledgers is its ticket.
+    Wish,
+    /// Vouches for the digest of a snapshot, in place of a block. Its term and round are 0.
+    Snapshot,
+}
+
+/// What a validator signs.
+#[derive(
+    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Statement {
+    pub kind: Kind,
+    pub ballot: Ballot,
+    pub height: Height,
+    pub block: Hash,
+}
+
+impl Statement {
+    pub fn digest(&self, network: &Network, partition: PartitionId) -> Hash {
+        Hash::of("chimera/1/vote", &(network.id(), partition, self))
+    }
+}
+
+/// One validator's signed statement. The connection that it arrives on says whose it is.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vote {
+    pub statement: Statement,
+    pub share: Share,
+}
+
+/// A bitmap over the members of a [`crate::Committee`], lowest bit first.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);
+
+impl Signers {
+    pub fn none(members: usize) -> Signers {
+        Signers(vec![0; members.div_ceil(8)])
+    }
+
+    pub fn insert(&mut self, member: usize) {
+        self.0[member / 8] |= 1 << (member % 8);
+    }
+
+    pub fn contains(&self, member: usize) -> bool {
+        self.0.get(member / 8).is_some_and(|byte| byte >> (member % 8) & 1 == 1)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.0.len() * 8).filter(|&member| self.contains(member))
+    }
+}
+
+/// Many validators' signatures on one statement, as one.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quorum {
+    pub statement: Statement,
+    pub signers: Signers,
+    pub signature: Aggregate,
+}
