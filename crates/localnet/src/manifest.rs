@@ -1,0 +1,57 @@
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub const MANIFEST_FILE: &str = "localnet.json";
+
+/// The contents of `localnet.json`. The supervisor replaces the file whenever a process or a weight changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub genesis: PathBuf,
+    /// The marketplace's token, which every process accepts.
+    pub token: String,
+    /// By ledger.
+    pub operator_tokens: BTreeMap<String, String>,
+    pub gateways: Vec<GatewayEntry>,
+    pub validators: Vec<ValidatorEntry>,
+    /// Where the supervisor takes [`crate::Request`]s.
+    pub control: SocketAddr,
+    pub supervisor_pid: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayEntry {
+    pub name: String,
+    pub region: String,
+    pub url: String,
+    /// The process that the supervisor last started.
+    pub pid: u32,
+    pub command: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorEntry {
+    pub name: String,
+    pub region: String,
+    /// By ledger, for the ledgers that it belongs to. Empty before it joins and after it leaves.
+    pub weights: BTreeMap<String, u32>,
+    pub url: String,
+    /// The process that the supervisor last started.
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    /// Starts it again, from any directory.
+    pub command: Vec<String>,
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Manifest> {
+        let path = dir.join(MANIFEST_FILE);
+        let text = std::fs::read(&path).with_context(|| {
+            format!("cannot read {}: is `chimera localnet up` running there, and ready?", path.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+}
