@@ -1,0 +1,55 @@
+//! The little that the store needs of a file system.
+
+use std::io;
+
+/// The unit of direct IO.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// An existing file.
+    Read,
+    /// Creates the file if need be, and keeps what it holds.
+    Write,
+    /// Like `Write`, for whole pages from page-aligned memory that are synced at once.
+    Direct,
+}
+
+/// A flat directory. Changes to its names survive a power loss only after [`Directory::sync`].
+pub trait Directory: Send + Sync {
+    /// What to call the directory in an error.
+    fn name(&self) -> String;
+
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>>;
+
+    /// Atomically, in place of any file called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+
+    /// A number that nobody outside this machine can guess.
+    fn salt(&self) -> u32;
+}
+
+/// Until [`File::sync`], a power loss may keep any of the sectors that were written and lose the others.
+pub trait File: Send {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Exactly `length` bytes.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Sets disk space aside for the first `length` bytes, where the file system can.
+    fn reserve(&mut self, length: u64) -> io::Result<()>;
+
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+pub(crate) fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {
+    file.read_at(0, usize::try_from(file.size()?).map_err(io::Error::other)?)
+}

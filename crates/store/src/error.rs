@@ -1,0 +1,23 @@
+use std::io;
+
+/// Every error is final: after a failed write or sync nobody knows what the disk holds, so the store writes no more.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk that holds {directory} is full: free some space and start again; nothing was lost")]
+    Full { directory: String },
+    #[error("cannot {action} in {directory}: {cause}")]
+    Io { directory: String, action: &'static str, cause: String },
+    #[error("{directory} is in use by another process")]
+    InUse { directory: String },
+    #[error("the log in {directory} has format {found}, and this program reads {}", crate::format::VERSION)]
+    Format { directory: String, found: u32 },
+}
+
+impl StoreError {
+    pub(crate) fn io(directory: String, action: &'static str, cause: io::Error) -> StoreError {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full { directory },
+            _ => StoreError::Io { directory, action, cause: cause.to_string() },
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! One partition's storage: a write-ahead log and snapshot pieces, in one directory.
+//!
+//! [`Store`] implements [`chimera_types::Disk`] and only buffers. Its driver takes the buffered writes as a [`Job`] and
+//! runs that on any thread. What is appended meanwhile shares the next job, and so the next sync.
+//!
+//! ```
+//! # use chimera_store::{Durability, Store};
+//! # use chimera_types::Disk;
+//! # let directory = tempfile::tempdir().unwrap();
+//! let mut store = Store::open(directory.path(), Durability::Synced)?;
+//! store.append("a vote".into());
+//! let ticket = store.ticket();
+//! if let Some(job) = store.take_job() {
+//!     job.run()?;
+//! }
+//! assert!(store.completed() >= ticket, "the vote may be sent");
+//! # Ok::<(), chimera_store::StoreError>(())
+//! ```
+
+mod directory;
+mod error;
+mod format;
+mod memory;
+mod os;
+mod pieces;
+mod recovery;
+mod store;
+mod writer;
+
+pub use directory::{Access, Directory, File};
+pub use error::StoreError;
+pub use format::RECORD_BYTES_MAX;
+pub use memory::MemoryDirectory;
+pub use pieces::Pieces;
+pub use store::{Durability, Store, Ticket};
+pub use writer::Job;
+
+/// Nothing here panics while it holds a lock, so poison carries no information.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,198 @@
+//! A directory in memory that fails as real disks do, for tests and simulations.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use crate::{Access, Directory, File, lock};
+
+const SECTOR_BYTES: usize = 512;
+
+/// Clones are handles on the same directory.
+#[derive(Clone, Default)]
+pub struct MemoryDirectory(Arc<Mutex<State>>);
+
+#[derive(Clone, Default)]
+struct State {
+    inodes: Vec<Inode>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    unsynced_names: Vec<NameChange>,
+    /// How many more changes and syncs succeed, and how the rest fail.
+    failure: Option<(usize, io::ErrorKind)>,
+    salts: u32,
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    bytes: Vec<u8>,
+    synced_size: usize,
+    /// What each unsynced write replaced, and where.
+    overwritten: Vec<(usize, Vec<u8>)>,
+}
+
+#[derive(Clone)]
+struct NameChange {
+    inode: usize,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<String, usize>) {
+        names.retain(|name, inode| *inode != self.inode && Some(name) != self.from.as_ref());
+        names.extend(self.to.clone().map(|name| (name, self.inode)));
+    }
+}
+
+impl State {
+    fn spend(&mut self) -> io::Result<()> {
+        match &mut self.failure {
+            Some((0, kind)) => return Err((*kind).into()),
+            Some((left, _)) => *left -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn inode(&self, name: &str) -> io::Result<usize> {
+        self.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn change(&mut self, inode: usize, from: Option<&str>, to: Option<&str>) -> io::Result<()> {
+        self.spend()?;
+        let change = NameChange { inode, from: from.map(String::from), to: to.map(String::from) };
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+        Ok(())
+    }
+}
+
+impl MemoryDirectory {
+    /// An independent copy, like a snapshot of the disk.
+    pub fn copy(&self) -> MemoryDirectory {
+        MemoryDirectory(Arc::new(Mutex::new(lock(&self.0).clone())))
+    }
+
+    /// Lets `count` more changes and syncs succeed, and fails all later ones.
+    pub fn fail_after(&self, count: usize, kind: io::ErrorKind) {
+        lock(&self.0).failure = Some((count, kind));
+    }
+
+    pub fn stop_failing(&self) {
+        lock(&self.0).failure = None;
+    }
+
+    /// Cuts the power. `survives` is asked about each unsynced sector, size and change of name.
+    pub fn lose_power(&self, mut survives: impl FnMut() -> bool) {
+        let state = &mut *lock(&self.0);
+        for inode in state.inodes.iter_mut().filter(|inode| !inode.overwritten.is_empty()) {
+            for (offset, old) in inode.overwritten.drain(..).rev() {
+                let sectors = inode.bytes[offset..].chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES));
+                sectors.filter(|_| !survives()).for_each(|(new, old)| new[..old.len()].copy_from_slice(old));
+            }
+            if inode.bytes.len() > inode.synced_size && !survives() {
+                inode.bytes.truncate(inode.synced_size);
+            }
+            inode.synced_size = inode.bytes.len();
+        }
+        state.unsynced_names.drain(..).filter(|_| survives()).for_each(|change| change.apply(&mut state.synced_names));
+        state.names = state.synced_names.clone();
+    }
+
+    /// Changes a file's bytes behind the store's back.
+    pub fn tamper(&self, name: &str, change: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        let inode = state.inode(name)?;
+        change(&mut state.inodes[inode].bytes);
+        Ok(())
+    }
+}
+
+impl Directory for MemoryDirectory {
+    fn name(&self) -> String {
+        "memory".into()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(lock(&self.0).names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
+        let mut state = lock(&self.0);
+        if access != Access::Read && !state.names.contains_key(name) {
+            let inode = state.inodes.len();
+            state.change(inode, None, Some(name))?;
+            state.inodes.push(Inode::default());
+        }
+        Ok(Box::new(MemoryFile { directory: self.clone(), inode: state.inode(name)? }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        let inode = state.inode(from)?;
+        state.change(inode, Some(from), Some(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        let inode = state.inode(name)?;
+        state.change(inode, Some(name), None)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        state.spend()?;
+        state.unsynced_names.clear();
+        state.synced_names = state.names.clone();
+        Ok(())
+    }
+
+    fn salt(&self) -> u32 {
+        let mut state = lock(&self.0);
+        state.salts += 1;
+        state.salts
+    }
+}
+
+struct MemoryFile {
+    directory: MemoryDirectory,
+    inode: usize,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(lock(&self.directory.0).inodes[self.inode].bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (state, offset) = (lock(&self.directory.0), offset as usize);
+        let bytes = state.inodes[self.inode].bytes.get(offset..offset + length);
+        bytes.map(<[u8]>::to_vec).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = lock(&self.directory.0);
+        state.spend()?;
+        let (inode, range) = (&mut state.inodes[self.inode], offset as usize..offset as usize + bytes.len());
+        if inode.bytes.len() < range.end {
+            inode.bytes.resize(range.end, 0);
+        }
+        inode.overwritten.push((range.start, inode.bytes[range.clone()].to_vec()));
+        inode.bytes[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn reserve(&mut self, _length: u64) -> io::Result<()> {
+        lock(&self.directory.0).spend()
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let mut state = lock(&self.directory.0);
+        state.spend()?;
+        let inode = &mut state.inodes[self.inode];
+        inode.overwritten.clear();
+        inode.synced_size = inode.bytes.len();
+        Ok(())
+    }
+}

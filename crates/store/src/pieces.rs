@@ -1,0 +1,128 @@
+//! Snapshot pieces, one file each, named by their hash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use chimera_types::Hash;
+
+use crate::directory::read_whole;
+use crate::{Access, Directory, StoreError, Ticket, lock};
+
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+const PIECE_SUFFIX: &str = ".piece";
+
+/// A handle on a store's pieces, for the thread that writes snapshots.
+#[derive(Clone)]
+pub struct Pieces(Arc<Shared>);
+
+struct Shared {
+    directory: Arc<dyn Directory>,
+    files: Mutex<BTreeMap<Hash, Status>>,
+    temporaries: AtomicU64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    /// The file is synced, and its name isn't yet.
+    Named,
+    Stored,
+    /// To be removed once the log is synced this far, unless it is put again.
+    Unwanted(Ticket),
+}
+
+fn file_name(hash: &Hash) -> String {
+    format!("{hash}{PIECE_SUFFIX}")
+}
+
+impl Pieces {
+    pub(crate) fn open(directory: Arc<dyn Directory>, names: &[String]) -> Pieces {
+        let hashes = names.iter().filter_map(|name| name.strip_suffix(PIECE_SUFFIX)?.parse().ok());
+        let files = Mutex::new(hashes.map(|hash| (hash, Status::Stored)).collect());
+        Pieces(Arc::new(Shared { directory, files, temporaries: AtomicU64::new(0) }))
+    }
+
+    /// Writes a piece under its [`Hash::of_bulk`], unless it is there already. It counts as stored after [`Self::sync`].
+    pub fn put(&self, hash: Hash, piece: &[u8]) -> Result<(), StoreError> {
+        if let Some(status) = lock(&self.0.files).get_mut(&hash) {
+            if *status != Status::Named {
+                *status = Status::Stored;
+            }
+            return Ok(());
+        }
+        let temporary = format!("{}{TEMPORARY_SUFFIX}", self.0.temporaries.fetch_add(1, Ordering::Relaxed));
+        let write = || {
+            let mut file = self.0.directory.open(&temporary, Access::Write)?;
+            file.write_at(0, piece)?;
+            file.sync()?;
+            let mut files = lock(&self.0.files);
+            self.0.directory.rename(&temporary, &file_name(&hash))?;
+            files.insert(hash, Status::Named);
+            Ok(())
+        };
+        write().map_err(|cause| self.failed("write a snapshot piece", cause))
+    }
+
+    /// Makes every piece that was put durable.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        let named = self.select(|status| status == Status::Named);
+        if !named.is_empty() {
+            self.0.directory.sync().map_err(|cause| self.failed("sync snapshot pieces", cause))?;
+        }
+        let mut files = lock(&self.0.files);
+        for hash in named {
+            files.entry(hash).and_modify(|status| *status = Status::Stored);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has(&self, hash: &Hash) -> bool {
+        lock(&self.0.files).get(hash) == Some(&Status::Stored)
+    }
+
+    /// A damaged piece is forgotten, so that putting it again repairs it.
+    pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
+        lock(&self.0.files).get(hash)?;
+        let read = self.0.directory.open(&file_name(hash), Access::Read).and_then(|file| read_whole(&*file));
+        let piece = read.ok().filter(|piece| Hash::of_bulk(piece) == *hash);
+        if piece.is_none() {
+            lock(&self.0.files).remove(hash);
+        }
+        piece.map(Bytes::from)
+    }
+
+    pub(crate) fn keep(&self, keep: &BTreeSet<Hash>, after: Ticket) {
+        for (hash, status) in lock(&self.0.files).iter_mut() {
+            match (keep.contains(hash), *status) {
+                (false, Status::Stored) => *status = Status::Unwanted(after),
+                (true, Status::Unwanted(_)) => *status = Status::Stored,
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn remove_unwanted(&self, synced: Ticket) -> Result<(), StoreError> {
+        let due = |status| matches!(status, Status::Unwanted(after) if after <= synced);
+        for hash in self.select(due) {
+            let mut files = lock(&self.0.files);
+            if files.get(&hash).copied().is_some_and(due) {
+                files.remove(&hash);
+                let removed = self.0.directory.remove(&file_name(&hash));
+                if let Some(cause) = removed.err().filter(|cause| cause.kind() != io::ErrorKind::NotFound) {
+                    return Err(self.failed("remove a snapshot piece", cause));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn select(&self, wanted: impl Fn(Status) -> bool) -> Vec<Hash> {
+        lock(&self.0.files).iter().filter(|(_, status)| wanted(**status)).map(|(hash, _)| *hash).collect()
+    }
+
+    fn failed(&self, action: &'static str, cause: io::Error) -> StoreError {
+        StoreError::io(self.0.directory.name(), action, cause)
+    }
+}

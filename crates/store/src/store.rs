@@ -1,0 +1,243 @@
+//! The half of the store that a replica sees. It reads the disk, and leaves all writing to jobs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use chimera_types::{Disk, Hash, Position};
+
+use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::os::OsDirectory;
+use crate::pieces::TEMPORARY_SUFFIX;
+use crate::recovery::Recovered;
+use crate::writer::{Append, Batch, Writer};
+use crate::{Access, Directory, File, Job, Pieces, RECORD_BYTES_MAX, StoreError};
+
+/// Segments start small, so that an idle log is, and grow fourfold.
+const SEGMENT_BYTES_MIN: usize = 32 << 10;
+const SEGMENT_BYTES_MAX: usize = 8 << 20;
+
+/// Counts the writes since the store was opened.
+pub type Ticket = u64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Every job ends with a sync. A validator needs this.
+    Synced,
+    /// A job syncs only before something is dropped. A power loss takes the log's tail, which a follower fetches again.
+    Lazy,
+}
+
+pub struct Store {
+    directory: Arc<dyn Directory>,
+    pieces: Pieces,
+    writer: Arc<Mutex<Writer>>,
+    recovered: Vec<Position>,
+    damaged: bool,
+    salts: BTreeMap<SegmentNumber, u32>,
+    floor: Position,
+    end: Position,
+    /// Zero at first: each start begins a segment, so that nothing is ever written over a torn tail.
+    segment_bytes: usize,
+    buffered: Batch,
+    /// The last job's writes, which may not have reached the files yet.
+    taken: Arc<Batch>,
+    ticket: Ticket,
+    taken_ticket: Ticket,
+    completed: Arc<AtomicU64>,
+    last_read: Option<(SegmentNumber, Box<dyn File>)>,
+}
+
+impl Store {
+    /// Opens the store in a directory of its own, which is created if need be and locked against other processes.
+    pub fn open(path: &Path, durability: Durability) -> Result<Store, StoreError> {
+        Store::open_in(Arc::new(OsDirectory::open(path)?), durability)
+    }
+
+    pub fn open_in(directory: Arc<dyn Directory>, durability: Durability) -> Result<Store, StoreError> {
+        let names = tidy(&*directory).map_err(|cause| StoreError::io(directory.name(), "open the log", cause))?;
+        let segments: Vec<_> = names.iter().filter_map(|name| format::segment_named(name)).collect();
+        let log = Recovered::read(&*directory, &segments)?;
+        let pieces = Pieces::open(directory.clone(), &names);
+        let writer = Writer {
+            directory: directory.clone(),
+            durability,
+            pieces: pieces.clone(),
+            segments: segments.into(),
+            spares: names.into_iter().filter(|name| name.ends_with(SPARE_SUFFIX)).collect(),
+            open: None,
+        };
+        Ok(Store {
+            directory,
+            pieces,
+            writer: Arc::new(Mutex::new(writer)),
+            damaged: log.damaged(),
+            recovered: log.records,
+            salts: log.salts,
+            floor: log.floor,
+            end: log.end,
+            segment_bytes: 0,
+            buffered: Batch::default(),
+            taken: Arc::default(),
+            ticket: 0,
+            taken_ticket: 0,
+            completed: Arc::default(),
+            last_read: None,
+        })
+    }
+
+    /// Stands for every write so far. They are done once [`Store::completed`] has reached it.
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    pub fn completed(&self) -> Ticket {
+        self.completed.load(Ordering::Acquire)
+    }
+
+    /// All buffered writes, unless there are none or the last job hasn't succeeded yet.
+    pub fn take_job(&mut self) -> Option<Job> {
+        if self.ticket == self.taken_ticket || self.completed() < self.taken_ticket {
+            return None;
+        }
+        self.taken = Arc::new(std::mem::take(&mut self.buffered));
+        self.taken_ticket = self.ticket;
+        let (writer, completed) = (self.writer.clone(), self.completed.clone());
+        Some(Job { batch: self.taken.clone(), ticket: self.ticket, writer, completed })
+    }
+
+    /// The bytes that wait for a job. The driver bounds them, by taking no more input while the disk is behind.
+    pub fn buffered_bytes(&self) -> usize {
+        let bodies = self.buffered.appends.iter().map(|append| &append.body);
+        bodies.chain(self.buffered.pieces.values()).map(Bytes::len).sum()
+    }
+
+    pub fn pieces(&self) -> Pieces {
+        self.pieces.clone()
+    }
+
+    /// Writes what is buffered, unless a job is still out, and then a frame that vouches for it. Without that frame,
+    /// damage to the last job's records looks like a torn tail.
+    pub fn close(mut self) -> Result<(), StoreError> {
+        self.flush()?;
+        if self.segment_bytes > 0 {
+            self.append_floor();
+        }
+        self.flush()
+    }
+
+    fn flush(&mut self) -> Result<(), StoreError> {
+        self.ticket += 1;
+        self.buffered.sync = true;
+        self.take_job().map_or(Ok(()), |job| job.run().map(drop))
+    }
+
+    fn append_floor(&mut self) {
+        self.append_frame(Kind::Floor, Bytes::copy_from_slice(&self.floor.to_le_bytes()));
+    }
+
+    fn append_frame(&mut self, kind: Kind, body: Bytes) -> Position {
+        assert!(body.len() <= RECORD_BYTES_MAX, "a record of {} bytes is too large for the log", body.len());
+        let length = format::framed_bytes(body.len());
+        if format::offset_of(self.end) + length > self.segment_bytes {
+            let (number, salt) = (format::segment_of(self.end) + 1, self.directory.salt());
+            self.segment_bytes = (self.segment_bytes * 4).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
+            self.buffered
+                .segments
+                .insert(number, (Header { number, previous_end: self.end, salt }, self.segment_bytes));
+            self.salts.insert(number, salt);
+            self.end = format::position(number, HEADER_BYTES);
+        }
+        let position = self.end;
+        self.buffered.appends.push(Append { position, kind, body });
+        self.end += length as u64;
+        self.ticket += 1;
+        position
+    }
+
+    fn read_file(&mut self, position: Position) -> Option<Bytes> {
+        let (number, offset) = (format::segment_of(position), format::offset_of(position) as u64);
+        let salt = *self.salts.get(&number)?;
+        if self.last_read.as_ref().is_none_or(|(open, _)| *open != number) {
+            self.last_read = Some((number, self.directory.open(&format::segment_name(number), Access::Read).ok()?));
+        }
+        let (_, file) = self.last_read.as_ref()?;
+        let frame = Frame::decode(salt, position, &file.read_at(offset, FRAME_BYTES).ok()?)?;
+        let body = file.read_at(offset + FRAME_BYTES as u64, frame.length).ok()?;
+        (frame.kind == Kind::Record && frame.holds(&body)).then(|| body.into())
+    }
+
+    fn unwritten_piece(&self, hash: &Hash) -> Option<&Bytes> {
+        let running = self.completed() < self.taken_ticket;
+        self.buffered.pieces.get(hash).or_else(|| self.taken.pieces.get(hash).filter(|_| running))
+    }
+}
+
+/// Removes half-written pieces, makes the names that a killed process left durable, and lists them in order.
+fn tidy(directory: &dyn Directory) -> std::io::Result<Vec<String>> {
+    let mut names = directory.list()?;
+    names.sort();
+    names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)).try_for_each(|name| directory.remove(name))?;
+    if !names.is_empty() {
+        directory.sync()?;
+    }
+    Ok(names)
+}
+
+impl Disk for Store {
+    fn recovered(&mut self) -> Vec<Position> {
+        std::mem::take(&mut self.recovered)
+    }
+
+    fn damaged(&self) -> bool {
+        self.damaged
+    }
+
+    /// Panics if the record exceeds [`RECORD_BYTES_MAX`], which is several times the largest block.
+    fn append(&mut self, record: Bytes) -> Position {
+        self.append_frame(Kind::Record, record)
+    }
+
+    fn read(&mut self, position: Position) -> Option<Bytes> {
+        if position < self.floor {
+            return None;
+        }
+        for appends in [&self.buffered.appends, &self.taken.appends] {
+            if let Ok(index) = appends.binary_search_by_key(&position, |append| append.position) {
+                return (appends[index].kind == Kind::Record).then(|| appends[index].body.clone());
+            }
+        }
+        self.read_file(position)
+    }
+
+    fn drop_before(&mut self, position: Position) {
+        if position.min(self.end) > self.floor {
+            self.floor = position.min(self.end);
+            self.append_floor();
+            self.buffered.floor = Some(self.floor);
+            self.salts = self.salts.split_off(&format::segment_of(self.floor));
+            self.last_read = None;
+        }
+    }
+
+    fn put_piece(&mut self, hash: Hash, piece: Bytes) {
+        self.buffered.pieces.insert(hash, piece);
+        self.ticket += 1;
+    }
+
+    fn has_piece(&mut self, hash: &Hash) -> bool {
+        self.unwritten_piece(hash).is_some() || self.pieces.has(hash)
+    }
+
+    fn piece(&mut self, hash: &Hash) -> Option<Bytes> {
+        self.unwritten_piece(hash).cloned().or_else(|| self.pieces.get(hash))
+    }
+
+    fn keep_pieces(&mut self, keep: BTreeSet<Hash>) {
+        self.ticket += 1;
+        self.buffered.floor = Some(self.floor);
+        self.pieces.keep(&keep, self.ticket);
+    }
+}

@@ -1,0 +1,167 @@
+//! The half of the store that does IO.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use chimera_types::{Hash, Position};
+
+use crate::directory::PAGE_BYTES;
+use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::{Access, Directory, Durability, File, Pieces, StoreError, Ticket, lock};
+
+/// Dropped segments are used again, because overwriting changes no metadata and so syncs fastest.
+const SPARES_MAX: usize = 16;
+
+pub(crate) struct Append {
+    pub position: Position,
+    pub kind: Kind,
+    pub body: Bytes,
+}
+
+/// The writes of one job.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub pieces: BTreeMap<Hash, Bytes>,
+    /// The segments that `appends` begin, with their sizes.
+    pub segments: BTreeMap<SegmentNumber, (Header, usize)>,
+    pub appends: Vec<Append>,
+    /// Set if segments or pieces may be dropped afterwards: the first position to keep.
+    pub floor: Option<Position>,
+    /// Asks even a lazy log for a sync.
+    pub sync: bool,
+}
+
+/// Buffered writes on their way to the disk. The store gives out no other job until this one has run.
+#[must_use = "nothing is written until the job has run"]
+pub struct Job {
+    pub(crate) batch: Arc<Batch>,
+    pub(crate) ticket: Ticket,
+    pub(crate) writer: Arc<Mutex<Writer>>,
+    pub(crate) completed: Arc<AtomicU64>,
+}
+
+impl Job {
+    /// Writes and syncs, and returns the new [`crate::Store::completed`]. After an error, that never advances again.
+    pub fn run(self) -> Result<Ticket, StoreError> {
+        lock(&self.writer).write(&self.batch, self.ticket)?;
+        self.completed.store(self.ticket, Ordering::Release);
+        Ok(self.ticket)
+    }
+}
+
+pub(crate) struct Writer {
+    pub directory: Arc<dyn Directory>,
+    pub durability: Durability,
+    pub pieces: Pieces,
+    pub segments: VecDeque<SegmentNumber>,
+    pub spares: Vec<String>,
+    pub open: Option<OpenSegment>,
+}
+
+impl Writer {
+    fn write(&mut self, batch: &Batch, ticket: Ticket) -> Result<(), StoreError> {
+        if !batch.pieces.is_empty() {
+            batch.pieces.iter().try_for_each(|(hash, piece)| self.pieces.put(*hash, piece))?;
+            self.pieces.sync()?;
+        }
+        self.write_log(batch).map_err(|cause| StoreError::io(self.directory.name(), "write the log", cause))?;
+        if batch.floor.is_some() { self.pieces.remove_unwanted(ticket) } else { Ok(()) }
+    }
+
+    fn write_log(&mut self, batch: &Batch) -> io::Result<()> {
+        let segment_of = |append: &Append| format::segment_of(append.position);
+        for appends in batch.appends.chunk_by(|one, next| segment_of(one) == segment_of(next)) {
+            if let Some((header, size)) = batch.segments.get(&segment_of(&appends[0])) {
+                self.begin_segment(header, *size)?;
+            }
+            self.open.as_mut().expect("the first append begins a segment").append(appends)?;
+        }
+        if self.durability == Durability::Synced || batch.sync || batch.floor.is_some() {
+            self.sync()?;
+        }
+        batch.floor.map_or(Ok(()), |floor| self.drop_segments(format::segment_of(floor)))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.open.as_mut().map_or(Ok(()), OpenSegment::sync)
+    }
+
+    fn begin_segment(&mut self, header: &Header, size: usize) -> io::Result<()> {
+        self.sync()?;
+        let spare = self.spares.pop().unwrap_or_else(|| format!("{}{SPARE_SUFFIX}", header.number));
+        let access = if self.durability == Durability::Synced { Access::Direct } else { Access::Write };
+        let mut file = self.directory.open(&spare, access)?;
+        file.reserve(size as u64)?;
+        let mut segment = OpenSegment { file, salt: header.salt, end: 0, synced: 0, last_page: Vec::new() };
+        segment.extend(HEADER_BYTES, |space| space.copy_from_slice(&header.encode()))?;
+        segment.sync()?;
+        self.directory.rename(&spare, &format::segment_name(header.number))?;
+        self.directory.sync()?;
+        self.segments.push_back(header.number);
+        self.open = Some(segment);
+        Ok(())
+    }
+
+    /// Needs no sync: a segment that comes back after a power loss lies below the floor, and is ignored.
+    fn drop_segments(&mut self, first_kept: SegmentNumber) -> io::Result<()> {
+        while let Some(number) = self.segments.pop_front_if(|number| *number < first_kept) {
+            let (name, spare) = (format::segment_name(number), format!("{number}{SPARE_SUFFIX}"));
+            if self.spares.len() < SPARES_MAX && !self.spares.contains(&spare) {
+                self.directory.rename(&name, &spare)?;
+                self.spares.push(spare);
+            } else {
+                self.directory.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct OpenSegment {
+    file: Box<dyn File>,
+    salt: u32,
+    end: usize,
+    synced: usize,
+    /// The part of the last page that is in use. Each write repeats it, as the kernel would.
+    last_page: Vec<u8>,
+}
+
+impl OpenSegment {
+    fn append(&mut self, appends: &[Append]) -> io::Result<()> {
+        let (salt, synced, start) = (self.salt, self.synced, self.end);
+        let length = appends.iter().map(|append| format::framed_bytes(append.body.len())).sum();
+        self.extend(length, |space| {
+            for Append { position, kind, body } in appends {
+                let (frame, rest) = space[format::offset_of(*position) - start..].split_at_mut(FRAME_BYTES);
+                frame.copy_from_slice(&Frame::of(*kind, body, synced).encode(salt, *position));
+                rest[..body.len()].copy_from_slice(body);
+            }
+        })
+    }
+
+    /// Writes `length` more bytes, as whole pages from aligned memory.
+    fn extend(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        let (kept, used) = (self.last_page.len(), self.last_page.len() + length);
+        let mut memory = vec![0; used.next_multiple_of(PAGE_BYTES) + PAGE_BYTES];
+        let skip = memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let pages = &mut memory[skip..][..used.next_multiple_of(PAGE_BYTES)];
+        pages[..kept].copy_from_slice(&self.last_page);
+        fill(&mut pages[kept..used]);
+        self.file.write_at((self.end - kept) as u64, pages)?;
+        self.end += length;
+        self.last_page.clear();
+        self.last_page.extend_from_slice(&pages[used - used % PAGE_BYTES..used]);
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.synced < self.end {
+            self.file.sync()?;
+            self.synced = self.end;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
+use chimera_types::{Disk, Hash, Position};
+use proptest::prelude::*;
+
+const FIRST_SEGMENT: &str = "0000000001.log";
+
+fn open(directory: &MemoryDirectory) -> Store {
+    Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap()
+}
+
+fn flush(store: &mut Store) {
+    store.take_job().unwrap().run().unwrap();
+}
+
+fn record(number: usize, length: usize) -> Bytes {
+    (0..length).map(|i| (i * 31 + number) as u8).collect()
+}
+
+fn contents(store: &mut Store) -> BTreeMap<Position, Bytes> {
+    store.recovered().into_iter().map(|position| (position, store.read(position).unwrap())).collect()
+}
+
+/// Appends records, each in a job of its own.
+fn fill(store: &mut Store, count: usize, length: usize) -> BTreeMap<Position, Bytes> {
+    let append = |number| {
+        let position = store.append(record(number, length));
+        flush(store);
+        (position, record(number, length))
+    };
+    (0..count).map(append).collect()
+}
+
+#[test]
+fn a_real_directory_keeps_records_and_pieces_and_is_locked() {
+    for durability in [Durability::Synced, Durability::Lazy] {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("data/hotel+rail");
+        let mut store = Store::open(&path, durability).unwrap();
+        assert!(matches!(Store::open(&path, durability), Err(StoreError::InUse { .. })));
+        let hash = Hash::of_bulk(b"piece");
+        store.put_piece(hash, "piece".into());
+        let mut written = fill(&mut store, 40, 5_001);
+        written.extend(fill(&mut store, 2, 3 << 20));
+        assert!(written.iter().all(|(position, body)| store.read(*position).as_ref() == Some(body)));
+        store.close().unwrap();
+
+        let mut store = Store::open(&path, durability).unwrap();
+        assert!(!store.damaged());
+        assert_eq!(contents(&mut store), written);
+        assert_eq!(store.piece(&hash).unwrap(), "piece");
+    }
+}
+
+#[test]
+fn writes_during_a_job_are_readable_and_share_the_next() {
+    let mut store = open(&MemoryDirectory::default());
+    let first = store.append("first".into());
+    let job = store.take_job().unwrap();
+    let second = store.append("second".into());
+    store.append("third".into());
+    assert!(store.take_job().is_none());
+    assert_eq!((store.read(first).unwrap(), store.read(second).unwrap()), ("first".into(), "second".into()));
+    assert!(std::thread::spawn(|| job.run()).join().unwrap().unwrap() < store.ticket());
+    flush(&mut store);
+    assert_eq!(store.completed(), store.ticket());
+}
+
+#[test]
+fn any_changed_byte_of_a_closed_log_is_reported_at_every_start() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    let written = fill(&mut store, 4, 48);
+    store.close().unwrap();
+    for offset in 0..32 + 4 * 64 {
+        let directory = directory.copy();
+        directory.tamper(FIRST_SEGMENT, |bytes| bytes[offset] ^= 4).unwrap();
+        let mut store = open(&directory);
+        assert!(store.damaged(), "byte {offset}");
+        assert!(contents(&mut store).iter().all(|(position, body)| written[position] == body));
+        let (&later, _) = fill(&mut store, 1, 8).first_key_value().unwrap();
+        assert!(open(&directory).damaged(), "byte {offset}");
+        store.drop_before(later);
+        flush(&mut store);
+        assert!(!open(&directory).damaged(), "byte {offset}");
+    }
+}
+
+#[test]
+fn a_missing_segment_is_damage() {
+    let directory = MemoryDirectory::default();
+    fill(&mut open(&directory), 20, 10_000);
+    for name in [FIRST_SEGMENT, "0000000002.log"] {
+        let directory = directory.copy();
+        directory.remove(name).unwrap();
+        assert!(open(&directory).damaged(), "{name}");
+    }
+}
+
+#[test]
+fn the_format_is_pinned_and_another_version_is_refused() {
+    let directory = MemoryDirectory::default();
+    fill(&mut open(&directory), 1, 3);
+    let change = |bytes: &mut [u8]| {
+        let text: String = bytes[..56].iter().map(|byte| format!("{byte:02x}")).collect();
+        assert_eq!(text, "PINNED");
+        bytes[8] = 2;
+        let checksum = crc32c::crc32c(&bytes[..28]);
+        bytes[28..32].copy_from_slice(&checksum.to_le_bytes());
+    };
+    directory.tamper(FIRST_SEGMENT, change).unwrap();
+    let opened = Store::open_in(Arc::new(directory), Durability::Synced);
+    assert!(matches!(opened, Err(StoreError::Format { found: 2, .. })));
+}
+
+#[test]
+fn a_full_disk_is_final_and_loses_nothing() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    let written = fill(&mut store, 3, 100);
+    directory.fail_after(0, ErrorKind::StorageFull);
+    store.append("too much".into());
+    assert!(matches!(store.take_job().unwrap().run(), Err(StoreError::Full { .. })));
+    directory.stop_failing();
+    store.append("later".into());
+    assert!(store.take_job().is_none() && store.completed() < store.ticket());
+    assert_eq!(contents(&mut open(&directory)), written);
+}
+
+#[test]
+fn dropped_segments_are_used_again() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    for _ in 0..8 {
+        let (&last, _) = fill(&mut store, 5, 2 << 20).last_key_value().unwrap();
+        store.drop_before(last);
+    }
+    flush(&mut store);
+    assert!(directory.list().unwrap().len() <= 5);
+    assert_eq!(open(&directory).recovered().len(), 1);
+}
+
+#[test]
+fn pieces_are_dropped_after_the_sync_unless_put_again_and_are_repaired() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    let [kept, dropped, reused] = [b"a", b"b", b"c"].map(|piece| {
+        store.pieces().put(Hash::of_bulk(piece), piece).unwrap();
+        Hash::of_bulk(piece)
+    });
+    store.pieces().sync().unwrap();
+    store.keep_pieces(BTreeSet::from([kept]));
+    store.pieces().put(reused, b"c").unwrap();
+    assert!(open(&directory.copy()).has_piece(&dropped));
+    flush(&mut store);
+    assert_eq!([kept, dropped, reused].map(|hash| open(&directory).has_piece(&hash)), [true, false, true]);
+
+    directory.tamper(&format!("{kept}.piece"), |bytes| bytes[0] ^= 1).unwrap();
+    assert!(store.piece(&kept).is_none() && !store.has_piece(&kept));
+    store.put_piece(kept, "a".into());
+    flush(&mut store);
+    assert_eq!(open(&directory).piece(&kept).unwrap(), "a");
+}
+
+#[derive(Debug, Clone)]
+enum Step {
+    Append(usize),
+    Flush,
+    Drop(usize),
+    /// The job stops after this many operations. With a seed, the power goes too.
+    Crash(usize, Option<u64>),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        4 => (0..600usize).prop_map(Step::Append),
+        2 => (0..40_000usize).prop_map(Step::Append),
+        3 => Just(Step::Flush),
+        1 => (0..4usize).prop_map(Step::Drop),
+        2 => (0..14usize, any::<Option<u64>>()).prop_map(|(operations, seed)| Step::Crash(operations, seed)),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+    #[test]
+    fn crashes_leave_a_prefix_with_all_that_was_synced(steps in prop::collection::vec(step(), 1..60), lazy: bool) {
+        let directory = MemoryDirectory::default();
+        let durability = if lazy { Durability::Lazy } else { Durability::Synced };
+        let open = || Store::open_in(Arc::new(directory.clone()), durability).unwrap();
+        let (mut store, mut written, mut synced, mut floor) = (open(), BTreeMap::new(), 0, 0);
+        for (number, step) in steps.into_iter().enumerate() {
+            match step {
+                Step::Append(length) => {
+                    let body = record(number, length);
+                    store.put_piece(Hash::of_bulk(&body), body.clone());
+                    let position = store.append(body.clone());
+                    prop_assert!(written.keys().all(|&earlier| earlier < position));
+                    written.insert(position, body);
+                }
+                Step::Flush => {
+                    store.take_job().map(|job| job.run().unwrap());
+                    synced = if lazy { synced } else { written.keys().last().copied().unwrap_or(0) };
+                }
+                Step::Drop(kept) => {
+                    floor = floor.max(written.keys().rev().nth(kept).copied().unwrap_or(0));
+                    store.drop_before(floor);
+                }
+                Step::Crash(operations, seed) => {
+                    directory.fail_after(operations, ErrorKind::Other);
+                    store.take_job().map(|job| job.run());
+                    if let Some(mut bits) = seed {
+                        directory.lose_power(|| { bits = bits.rotate_left(1); bits & 3 != 0 });
+                    }
+                    directory.stop_failing();
+                    store = open();
+                    let found = contents(&mut store);
+                    prop_assert!(!store.damaged());
+                    prop_assert!(found.iter().all(|(position, body)| written.get(position) == Some(body)));
+                    prop_assert!(found.values().all(|body| store.piece(&Hash::of_bulk(body)).is_some()));
+                    synced = synced.max(found.keys().last().copied().unwrap_or(0));
+                    prop_assert!(written.keys().all(|p| !(floor..=synced).contains(p) || found.contains_key(p)));
+                    written = found;
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_scrambled_log_gives_only_true_records(changes in prop::collection::vec((0..4096usize, any::<u8>()), 1..40)) {
+        let directory = MemoryDirectory::default();
+        let written = fill(&mut open(&directory), 30, 100);
+        directory.tamper(FIRST_SEGMENT, |bytes| changes.iter().for_each(|&(at, byte)| bytes[at] = byte)).unwrap();
+        let mut store = open(&directory);
+        let found = contents(&mut store);
+        prop_assert!(found.iter().all(|(position, body)| written.get(position) == Some(body)));
+        prop_assert!(found.len() >= 28 || store.damaged() || changes.len() > 1);
+    }
+}
