@@ -107,7 +107,8 @@ fn the_format_is_pinned_and_another_version_is_refused() {
     fill(&mut open(&directory), 1, 3);
     let change = |bytes: &mut [u8]| {
         let text: String = bytes[..56].iter().map(|byte| format!("{byte:02x}")).collect();
-        assert_eq!(text, "PINNED");
+        assert_eq!(&text[..64], "4348494d454c4f470100000001000000000000000000000001000000d9a4da1f");
+        assert_eq!(&text[64..], "3bf90219010300002000000090ae4324001f3e0000000000");
         bytes[8] = 2;
         let checksum = crc32c::crc32c(&bytes[..28]);
         bytes[28..32].copy_from_slice(&checksum.to_le_bytes());
@@ -204,7 +205,7 @@ proptest! {
                     written.insert(position, body);
                 }
                 Step::Flush => {
-                    store.take_job().map(|job| job.run().unwrap());
+                    prop_assert!(store.take_job().is_none_or(|job| job.run().is_ok()));
                     synced = if lazy { synced } else { written.keys().last().copied().unwrap_or(0) };
                 }
                 Step::Drop(kept) => {
@@ -213,7 +214,7 @@ proptest! {
                 }
                 Step::Crash(operations, seed) => {
                     directory.fail_after(operations, ErrorKind::Other);
-                    store.take_job().map(|job| job.run());
+                    let _ = store.take_job().map(|job| job.run());
                     if let Some(mut bits) = seed {
                         directory.lose_power(|| { bits = bits.rotate_left(1); bits & 3 != 0 });
                     }
@@ -232,13 +233,15 @@ proptest! {
     }
 
     #[test]
-    fn a_scrambled_log_gives_only_true_records(changes in prop::collection::vec((0..4096usize, any::<u8>()), 1..40)) {
+    fn a_scrambled_log_gives_only_true_records(changes in prop::collection::vec((0..3632usize, any::<u8>()), 1..40)) {
         let directory = MemoryDirectory::default();
-        let written = fill(&mut open(&directory), 30, 100);
+        let mut store = open(&directory);
+        let written = fill(&mut store, 30, 100);
+        store.close().unwrap();
         directory.tamper(FIRST_SEGMENT, |bytes| changes.iter().for_each(|&(at, byte)| bytes[at] = byte)).unwrap();
         let mut store = open(&directory);
         let found = contents(&mut store);
         prop_assert!(found.iter().all(|(position, body)| written.get(position) == Some(body)));
-        prop_assert!(found.len() >= 28 || store.damaged() || changes.len() > 1);
+        prop_assert!(found == written || store.damaged());
     }
 }
