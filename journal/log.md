@@ -1,0 +1,60 @@
+# The write-ahead log
+
+## Problem
+
+A validator syncs before each vote, so a sync lies twice on every bundle's path. On a localnet about 400 busy logs share
+one virtual ext4 disk, and would like 20,000 syncs and 250 MB a second in all. Another 280 logs are nearly idle.
+
+## Options
+
+A throwaway C program ran 400 threads, each with its own file, each writing and syncing 150 times at a fixed pace. The
+machine had 32 cores and was compiling at the same time, so the runs are noisy. "Direct" is `O_DIRECT | O_DSYNC`, with
+the last partial page written again. The others use `pwrite` and `fdatasync`. Times are for one write and its sync.
+
+12,500 bytes every 20 ms, which asks for 20,000 syncs/s; two runs:
+
+| | syncs/s | p50, ms | p99, ms | CPU for each, µs |
+|---|--:|--:|--:|--:|
+| append | 9,660 / 11,074 | 28.0 / 26.4 | 117 / 102 | 735 / 511 |
+| `fallocate` | 12,437 / 14,467 | 29.4 / 24.0 | 62 / 66 | 495 / 269 |
+| written before (zeroed or recycled) | 14,271 / 18,417 | 27.5 / 20.8 | 43 / 37 | 531 / 277 |
+| append, direct | 11,943 / 12,878 | 30.2 / 28.2 | 102 / 91 | 487 / 441 |
+| `fallocate`, direct | 18,963 / 19,853 | 19.1 / 17.0 | 40 / 34 | 262 / 230 |
+| zeroing 256 KiB ahead, direct (one run) | 19,575 | 16.5 | 77 | 271 |
+| written before, direct | 19,892 / 19,927 | 1.7 / 17.3 | 23 / 53 | 146 / 293 |
+
+6,000 bytes every 40 ms, 10,000 syncs/s, which every option sustained; one run:
+
+| | p50, ms | p99, ms | CPU for each, µs |
+|---|--:|--:|--:|
+| append | 2.9 | 78 | 417 |
+| `fallocate` | 1.1 | 51 | 238 |
+| written before | 0.64 | 11 | 190 |
+| append, direct | 1.0 | 3.1 | 194 |
+| `fallocate`, direct | 0.71 | 4.7 | 149 |
+| zeroing ahead, direct | 0.64 | 91 | 160 |
+| written before, direct | 0.56 | 1.2 | 133 |
+
+## Choice
+
+Direct writes into segments that are `fallocate`d when new and recycled once dropped: the two best rows. Zeroing ahead
+writes every byte twice, and gained nothing over `fallocate`. A file system without direct IO gets `fdatasync`.
+
+20,000 syncs/s is the edge of this disk whatever the method: the median goes from under 1 ms to 17 ms. A sync also costs
+130 to 290 µs of CPU, so 20,000 of them take three to six cores. The driver should sync only when a vote is waiting.
+
+A log has no file until its first record. Its segments start at 32 KiB and grow fourfold to 8 MiB.
+
+## Torn or damaged
+
+Each frame says how far its segment was synced before it was written, and each header where the segment before it ended.
+An unreadable stretch below such a mark is damage. One above all marks is a torn tail. Every start begins a new segment,
+so the remains of a torn write can't come back to life between newer frames. Frame checksums are salted for each segment,
+because a recycled file still holds bytes that clients chose.
+
+Damage to the very last write before a crash can't be told from a torn tail, nor can the loss of whole last segments.
+Both are a rollback, which consensus detects if a peer can show a later vote. A clean stop writes one more frame, so then
+every record is covered.
+
+Each write repeats the used part of the last page, as the kernel does for a buffered append. That assumes that a power
+loss leaves each sector either old or new.
