@@ -1,0 +1,143 @@
+//! The thread that accepts sockets, reads their preambles and hands them to endpoints.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Read};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use chimera_types::PartitionId;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token};
+
+use crate::mailbox::Mail;
+use crate::transport::Shared;
+use crate::wire::{self, PREAMBLE_BYTES, Preamble};
+use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX};
+
+const STOP: Token = Token(0);
+const LISTENER: Token = Token(1);
+/// Room for every validator of a large ledger to dial at once.
+const BACKLOG: i32 = 4_096;
+const ACCEPTS_PER_TURN_MAX: usize = 32;
+/// The pause after `accept` fails, which it does when the process has no descriptor left.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+type Dormant = Box<dyn Fn(PartitionId) + Send>;
+
+/// Dropping this closes the listener.
+pub struct Acceptor {
+    stop: mio::Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Acceptor {
+    pub(crate) fn start(shared: Arc<Shared>, listener: std::net::TcpListener, dormant: Dormant) -> io::Result<Acceptor> {
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, BACKLOG)?;
+        let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let stop = mio::Waker::new(poll.registry(), STOP)?;
+        let lobby = Lobby { shared, dormant, poll, listener, waiting: BTreeMap::new(), last_token: LISTENER };
+        let thread = std::thread::Builder::new().name("acceptor".into()).spawn(|| lobby.run())?;
+        Ok(Acceptor { stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        if let (Ok(()), Some(thread)) = (self.stop.wake(), self.thread.take()) {
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Waiting {
+    socket: TcpStream,
+    preamble: Preamble,
+    filled: usize,
+    deadline: Instant,
+}
+
+struct Lobby {
+    shared: Arc<Shared>,
+    dormant: Dormant,
+    poll: Poll,
+    listener: TcpListener,
+    /// Oldest first, since tokens only grow.
+    waiting: BTreeMap<Token, Waiting>,
+    last_token: Token,
+}
+
+impl Lobby {
+    fn run(mut self) {
+        let mut events = Events::with_capacity(HANDSHAKES_MAX);
+        loop {
+            let again = self.accept();
+            let now = Instant::now();
+            self.waiting.retain(|_, waiting| waiting.deadline > now);
+            let expiry = self.waiting.values().next().map(|oldest| oldest.deadline - now);
+            if let Err(error) = self.poll.poll(&mut events, again.or(expiry)) {
+                tracing::debug!(%error, "the acceptor's poll was cut short");
+            }
+            for event in &events {
+                match event.token() {
+                    STOP => return,
+                    token => self.read(token),
+                }
+            }
+        }
+    }
+
+    /// Returns when to try again, if the listener may have more.
+    fn accept(&mut self) -> Option<Duration> {
+        for _ in 0..ACCEPTS_PER_TURN_MAX {
+            match self.listener.accept().and_then(|(socket, _)| self.admit(socket)) {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    return Some(ACCEPT_RETRY);
+                }
+            }
+        }
+        Some(Duration::ZERO)
+    }
+
+    fn admit(&mut self, mut socket: TcpStream) -> io::Result<()> {
+        self.last_token.0 += 1;
+        self.poll.registry().register(&mut socket, self.last_token, Interest::READABLE)?;
+        if self.waiting.len() >= HANDSHAKES_MAX {
+            self.waiting.pop_first();
+        }
+        let deadline = Instant::now() + HANDSHAKE_TIME_MAX;
+        self.waiting.insert(self.last_token, Waiting { socket, preamble: [0; PREAMBLE_BYTES], filled: 0, deadline });
+        Ok(())
+    }
+
+    fn read(&mut self, token: Token) {
+        let Some(mut waiting) = self.waiting.remove(&token) else { return };
+        while waiting.filled < PREAMBLE_BYTES {
+            match waiting.socket.read(&mut waiting.preamble[waiting.filled..]) {
+                Ok(count @ 1..) => waiting.filled += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.waiting.insert(token, waiting);
+                    return;
+                }
+                _ => return,
+            }
+        }
+        let Some(partition) = wire::partition_in(&waiting.preamble, &self.shared.settings.network) else {
+            tracing::debug!(from = ?waiting.socket.peer_addr().ok(), "refused another protocol, version or network");
+            return;
+        };
+        let mailbox = || self.shared.state().mailboxes.get(&partition).cloned();
+        if mailbox().is_none() {
+            (self.dormant)(partition);
+        }
+        if let (Some(mailbox), Ok(())) = (mailbox(), self.poll.registry().deregister(&mut waiting.socket)) {
+            mailbox.offer(Mail::Accepted(waiting.socket));
+        }
+    }
+}

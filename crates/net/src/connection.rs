@@ -1,0 +1,198 @@
+//! One socket and its TLS session.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+
+use bytes::{Buf, Bytes};
+use chimera_types::Identity;
+use mio::net::TcpStream;
+use rustix::net::sockopt;
+
+use crate::peer::Outbox;
+use crate::poller::Time;
+use crate::tls::Tls;
+use crate::wire::{self, Decoder, Frame, Preamble};
+use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, SILENCE_MAX};
+
+/// How much is encrypted for one write.
+const WRITE_BYTES: usize = 128 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Handshaking,
+    Open,
+    /// This side has said that it is done, and reads on until the other agrees.
+    Closing,
+}
+
+pub(crate) struct Connection {
+    pub socket: TcpStream,
+    session: rustls::Connection,
+    pub stage: Stage,
+    pub dialed: bool,
+    /// Whom this side dialed, or who proved its key.
+    pub peer: Option<Identity>,
+    /// The peer's first frame.
+    pub incarnation: Option<Bytes>,
+    /// When the connection breaks unless it has moved on.
+    pub deadline: Option<Time>,
+    pub last_used: Time,
+    /// Whether the socket may have more to read. Readiness is reported only when it changes.
+    pub readable: bool,
+    pub hung_up: bool,
+    pub is_far: bool,
+    /// The peer has said that it is done.
+    pub peer_closed: bool,
+    /// Still to be sent, once the socket has connected.
+    preamble: Option<Preamble>,
+    decoder: Decoder,
+    /// The rest of a frame whose start has been encrypted.
+    unfinished: Bytes,
+}
+
+impl Connection {
+    pub fn dial(tls: &Tls, peer: Identity, address: SocketAddr, now: Time) -> io::Result<Connection> {
+        let session = tls.dial(address.ip()).map_err(io::Error::other)?;
+        let connection = Connection::new(TcpStream::connect(address)?, session, now)?;
+        Ok(Connection { dialed: true, peer: Some(peer), preamble: Some(tls.preamble()), ..connection })
+    }
+
+    pub fn accept(tls: &Tls, socket: TcpStream, now: Time) -> io::Result<Connection> {
+        Connection::new(socket, tls.accept().map_err(io::Error::other)?, now)
+    }
+
+    fn new(socket: TcpStream, mut session: rustls::Connection, now: Time) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
+        sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 5)?;
+        #[cfg(target_os = "linux")]
+        sockopt::set_tcp_user_timeout(&socket, SILENCE_MAX.as_millis() as u32)?;
+        // `write` gives the session one batch at a time, and only when it is empty.
+        session.set_buffer_limit(None);
+        Ok(Connection {
+            socket,
+            session,
+            stage: Stage::Handshaking,
+            dialed: false,
+            peer: None,
+            incarnation: None,
+            deadline: Some(now + HANDSHAKE_TIME_MAX),
+            last_used: now,
+            readable: false,
+            hung_up: false,
+            is_far: false,
+            peer_closed: false,
+            preamble: None,
+            decoder: Decoder::default(),
+            unfinished: Bytes::new(),
+        })
+    }
+
+    /// If the handshake has just finished, checks who answered, greets it and returns it.
+    pub fn open(&mut self, tls: &Tls, incarnation: &[u8]) -> io::Result<Option<Identity>> {
+        if self.stage != Stage::Handshaking || self.session.is_handshaking() {
+            return Ok(None);
+        }
+        let peer = tls.peer(&self.session).ok_or_else(|| io::Error::other("the session is for something else"))?;
+        if *self.peer.get_or_insert(peer) != peer {
+            return Err(io::Error::other(format!("another key answered: {peer}")));
+        }
+        let mut greeting = Vec::new();
+        wire::put_header(&mut greeting, incarnation.len(), Time::ZERO);
+        greeting.extend_from_slice(incarnation);
+        self.session.writer().write_all(&greeting)?;
+        (self.stage, self.deadline) = (Stage::Open, None);
+        Ok(Some(peer))
+    }
+
+    pub fn close(&mut self, now: Time) {
+        self.session.send_close_notify();
+        (self.stage, self.deadline) = (Stage::Closing, Some(now + HANDSHAKE_TIME_MAX));
+    }
+
+    /// The length of the frame that is arriving.
+    pub fn expected(&self) -> Option<usize> {
+        self.decoder.expected()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.session.wants_write() || !self.unfinished.is_empty()
+    }
+
+    /// Reads from the socket once. Frames that precede an error are still added.
+    pub fn read(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>) -> io::Result<()> {
+        let count = match self.socket.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
+        };
+        // A short read has emptied a stream socket, which saves the call that would say so. An end that came with
+        // the data is not reported again, though.
+        self.readable = count == buffer.len() || (self.hung_up && count > 0);
+        let mut input = &buffer[..count];
+        while !input.is_empty() && !self.peer_closed {
+            self.session.read_tls(&mut input)?;
+            self.peer_closed = self.session.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
+            let mut reader = self.session.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let count = plain.len();
+                self.decoder.feed(plain, frames)?;
+                reader.consume(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes what the session holds, and then frames from the outbox. Returns whether it stopped for the sake of
+    /// other sockets, with more to write.
+    pub fn write(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) -> io::Result<bool> {
+        for _ in 0..BYTES_PER_TURN_MAX / WRITE_BYTES {
+            if !self.drain()? {
+                return Ok(false);
+            }
+            self.fill(outbox, stamp, batch);
+            if batch.is_empty() {
+                return Ok(false);
+            }
+            self.session.writer().write_all(batch)?;
+        }
+        self.drain()
+    }
+
+    fn fill(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) {
+        batch.clear();
+        while batch.len() < WRITE_BYTES {
+            if self.unfinished.is_empty() {
+                // Even an empty slice would keep the last frame's memory alive.
+                self.unfinished = Bytes::new();
+                let Some(frame) = outbox.pop() else { return };
+                wire::put_header(batch, frame.len(), stamp);
+                self.unfinished = frame;
+            }
+            let count = self.unfinished.len().min(WRITE_BYTES.saturating_sub(batch.len()));
+            batch.extend_from_slice(&self.unfinished[..count]);
+            self.unfinished.advance(count);
+        }
+    }
+
+    /// Returns whether the socket took everything that the session held.
+    fn drain(&mut self) -> io::Result<bool> {
+        let mut drain = || {
+            if let Some(preamble) = self.preamble {
+                // A new socket's buffer is empty, so it takes all of this or, until it has connected, nothing.
+                self.socket.write_all(&preamble)?;
+                self.preamble = None;
+            }
+            while self.session.wants_write() {
+                self.session.write_tls(&mut self.socket)?;
+            }
+            io::Result::Ok(())
+        };
+        match drain() {
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! How connections begin and end.
+
+use std::fmt::Display;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::Identity;
+use mio::Token;
+use mio::net::TcpStream;
+
+use super::Endpoint;
+use crate::connection::{Connection, Stage};
+use crate::mailbox::Mail;
+use crate::poller::{self, Time};
+use crate::{Conditions, HANDSHAKES_MAX, STRANGERS_MAX};
+
+const CANDIDATES_MAX: usize = 8;
+/// Deadlines are checked no more often than this, since that visits every connection.
+const SWEEP_GAP_MIN: Duration = Duration::from_millis(50);
+
+impl Endpoint {
+    pub(super) fn accept(&mut self, socket: TcpStream) {
+        let nameless: Vec<_> = self.connections.iter().filter(|(_, c)| c.peer.is_none()).map(|(t, _)| *t).collect();
+        if nameless.len() >= HANDSHAKES_MAX {
+            self.remove(nameless[0]);
+        }
+        if let Err(error) = Connection::accept(&self.tls, socket, poller::now()).and_then(|c| self.add(c)) {
+            tracing::debug!(%error, "cannot take a connection");
+        }
+    }
+
+    pub(super) fn dial(&mut self, identity: Identity) {
+        let mailbox = self.mailbox.clone();
+        let peer = self.peer(identity);
+        if let Ok(addresses) = peer.addresses.iter().map(|address| address.parse()).collect() {
+            return self.resolved(identity, addresses);
+        }
+        // A look-up can block for seconds. With a thread each, one bad name holds up no other peer.
+        let names = peer.addresses.clone();
+        let look_up = move || {
+            let found = names.iter().filter_map(|name| name.to_socket_addrs().ok()).flatten();
+            mailbox.post(Mail::Resolved(identity, found.collect()));
+        };
+        match std::thread::Builder::new().name("resolver".into()).spawn(look_up) {
+            Ok(_) => peer.resolving = true,
+            Err(error) => self.disconnect(identity, error),
+        }
+    }
+
+    pub(super) fn resolved(&mut self, identity: Identity, addresses: Vec<SocketAddr>) {
+        let peer = self.peer(identity);
+        peer.resolving = false;
+        if peer.wants_dial() {
+            peer.candidates = addresses.into_iter().take(CANDIDATES_MAX).rev().collect();
+            self.dial_next(identity, "it has no address".into());
+        }
+    }
+
+    fn dial_next(&mut self, identity: Identity, mut reason: String) {
+        while let Some(address) = self.peer(identity).candidates.pop() {
+            match Connection::dial(&self.tls, identity, address, poller::now()).and_then(|c| self.add(c)) {
+                Ok(token) => return self.peer(identity).connections.push(token),
+                Err(error) => reason = error.to_string(),
+            }
+        }
+        self.disconnect(identity, reason);
+    }
+
+    fn add(&mut self, mut connection: Connection) -> io::Result<Token> {
+        self.last_token.0 += 1;
+        self.poller.add(&mut connection.socket, self.last_token)?;
+        self.next_sweep = self.next_sweep.min(connection.deadline.unwrap_or(Time::MAX));
+        self.connections.insert(self.last_token, Box::new(connection));
+        Ok(self.last_token)
+    }
+
+    /// The handshake has proved who is at the other end.
+    pub(super) fn opened(&mut self, token: Token, identity: Identity) -> io::Result<()> {
+        if identity == self.shared.settings.secret.identity() {
+            return Err(io::Error::other("it has this process's own key"));
+        }
+        if !self.peer(identity).connections.contains(&token) {
+            // A peer dials again only once it has given up its earlier connection.
+            self.supersede(identity, |earlier| !earlier.dialed);
+            self.peer(identity).connections.push(token);
+        }
+        if !self.knows(&identity) {
+            self.limit_strangers(identity);
+        }
+        self.choose_sender(identity);
+        self.place(token)
+    }
+
+    /// The peer has named its incarnation. Connections to an earlier one are dead, though no packet may say so.
+    pub(super) fn greeted(&mut self, token: Token, identity: Identity) {
+        let current = self.connections.get(&token).and_then(|connection| connection.incarnation.clone());
+        self.supersede(identity, |other| other.incarnation.is_some() && other.incarnation != current);
+        let peer = self.peer(identity);
+        (peer.backoff, peer.dial_after) = (Duration::ZERO, Time::ZERO);
+    }
+
+    fn supersede(&mut self, identity: Identity, dead: impl Fn(&Connection) -> bool) {
+        let mut tokens = self.peer(identity).connections.clone();
+        tokens.retain(|token| self.connections.get(token).is_some_and(|connection| dead(connection)));
+        if !tokens.is_empty() {
+            tokens.into_iter().for_each(|token| _ = self.remove(token));
+            self.report_down(identity, "it connected anew");
+        }
+    }
+
+    fn choose_sender(&mut self, identity: Identity) {
+        let Some(peer) = self.peers.get_mut(&identity) else { return };
+        let open = |token: &Token| self.connections.get(token).is_some_and(|c| c.stage == Stage::Open);
+        peer.sending_on = peer.sending_on.filter(open).or_else(|| peer.connections.iter().copied().find(open));
+        self.to_write.extend(peer.sending_on);
+        self.schedule(identity);
+    }
+
+    fn place(&mut self, token: Token) -> io::Result<()> {
+        let connection = self.connections.get_mut(&token).filter(|connection| connection.stage == Stage::Open);
+        let Some(connection) = connection else { return Ok(()) };
+        let Some(peer) = connection.peer.and_then(|identity| self.peers.get(&identity)) else { return Ok(()) };
+        self.poller.place(&mut connection.socket, token, &mut connection.is_far, peer.route.delay)
+    }
+
+    /// Makes room for a new stranger. Those that have left but whose frames remain go first, then the oldest.
+    fn limit_strangers(&mut self, newcomer: Identity) {
+        self.peers.retain(|_, peer| !peer.is_spent());
+        let costly = self.peers.iter().filter(|(id, peer)| **id != newcomer && !peer.known && peer.holds_memory());
+        let mut strangers: Vec<_> = costly.map(|(id, peer)| (peer.connections.first().copied(), *id)).collect();
+        strangers.sort_unstable();
+        for &(_, identity) in strangers.iter().rev().skip(STRANGERS_MAX - 1) {
+            self.peer(identity).drop_frames();
+            self.disconnect(identity, "there are too many strangers");
+        }
+    }
+
+    pub(super) fn fail(&mut self, token: Token, reason: &dyn Display) {
+        let Some(connection) = self.remove(token) else { return };
+        let Some(identity) = connection.peer else {
+            return tracing::debug!(from = ?connection.socket.peer_addr().ok(), %reason, "a handshake failed");
+        };
+        if connection.stage != Stage::Handshaking {
+            self.disconnect(identity, reason);
+        } else if self.peer(identity).connections.is_empty() {
+            self.dial_next(identity, reason.to_string());
+        }
+    }
+
+    /// One side found the connection idle. Nothing is lost, unless the other had just begun a frame.
+    pub(super) fn closed_by_peer(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if connection.has_unsent() || connection.expected().is_some() || connection.stage == Stage::Handshaking {
+            return self.fail(token, &"it closed a busy connection");
+        }
+        self.close(token, poller::now());
+        if let Some(identity) = self.remove(token).and_then(|connection| connection.peer) {
+            self.choose_sender(identity);
+        }
+    }
+
+    fn close(&mut self, token: Token, now: Time) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        connection.close(now);
+        if let Some(identity) = connection.peer {
+            self.choose_sender(identity);
+        }
+        self.write(token);
+    }
+
+    /// Ends all of a peer's connections, so that it hears of the loss too.
+    pub(super) fn disconnect(&mut self, identity: Identity, reason: impl Display) {
+        for token in self.peer(identity).connections.clone() {
+            self.remove(token);
+        }
+        self.report_down(identity, reason);
+    }
+
+    fn report_down(&mut self, identity: Identity, reason: impl Display) {
+        tracing::debug!(peer = %identity, %reason, "a peer is down");
+        self.peer(identity).go_down(poller::now());
+        self.choose_sender(identity);
+    }
+
+    fn remove(&mut self, token: Token) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&token)?;
+        if let Some(peer) = connection.peer.and_then(|identity| self.peers.get_mut(&identity)) {
+            peer.connections.retain(|&other| other != token);
+            peer.sending_on = peer.sending_on.filter(|&other| other != token);
+        }
+        Some(connection)
+    }
+
+    pub(super) fn sweep(&mut self, now: Time) {
+        let idle_time = self.shared.settings.idle_time;
+        // Nobody can dial a process that doesn't listen, so it keeps its connections.
+        let reachable = self.shared.state().listening;
+        for token in self.connections.keys().copied().collect::<Vec<_>>() {
+            let Some(connection) = self.connections.get(&token) else { continue };
+            let quiet = connection.stage == Stage::Open && !connection.has_unsent() && connection.expected().is_none();
+            if connection.deadline.is_some_and(|deadline| deadline <= now) {
+                self.fail(token, &"it took too long");
+            } else if reachable && connection.dialed && quiet && connection.last_used + idle_time <= now {
+                self.close(token, now);
+            }
+        }
+        self.peers.retain(|_, peer| !peer.is_spent());
+        let deadlines = self.connections.values().filter_map(|connection| connection.deadline);
+        self.next_sweep = deadlines.fold(now + idle_time / 4, Time::min).max(now + SWEEP_GAP_MIN);
+    }
+
+    /// When a cut heals, connections that lost frames to it break, as they would have on a real network.
+    pub(super) fn obey(&mut self, conditions: Arc<Conditions>) {
+        let own = self.shared.settings.secret.identity();
+        let mut healed = Vec::new();
+        for (identity, peer) in &mut self.peers {
+            peer.route = conditions.route(identity, &own);
+            if !peer.route.cut && std::mem::take(&mut peer.lost) {
+                healed.push(*identity);
+            }
+        }
+        self.conditions = conditions;
+        healed.into_iter().for_each(|identity| self.disconnect(identity, "a cut has lost frames"));
+        for token in self.connections.keys().copied().collect::<Vec<_>>() {
+            if let Err(error) = self.place(token) {
+                self.fail(token, &error);
+            }
+        }
+    }
+}

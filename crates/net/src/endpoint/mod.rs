@@ -1,0 +1,284 @@
+//! One partition's connections: the owner's calls, and the loop turn.
+
+mod lifecycle;
+mod transfer;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chimera_types::{Identity, PartitionId};
+use mio::Token;
+
+use crate::connection::Connection;
+use crate::mailbox::{Mail, Mailbox};
+use crate::peer::Peer;
+use crate::poller::{self, Poller, Readiness, Time};
+use crate::tls::Tls;
+use crate::transport::Shared;
+use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, READ_BYTES, Waker, wire};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    Frame(Identity, Bytes),
+    /// A connection broke or a dial failed, and frames may have been lost either way. The next send dials again.
+    Down(Identity),
+}
+
+/// Totals since the endpoint was made. Bytes are those of payloads.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub frames_sent: u64,
+    pub bytes_sent: u64,
+    pub frames_received: u64,
+    pub bytes_received: u64,
+    pub downs: u64,
+    /// How often the thread went to the kernel for news.
+    pub waits: u64,
+}
+
+pub struct Endpoint {
+    shared: Arc<Shared>,
+    partition: PartitionId,
+    tls: Tls,
+    incarnation: [u8; 8],
+    conditions: Arc<Conditions>,
+    poller: Poller,
+    mailbox: Mailbox,
+    mail: Receiver<Mail>,
+
+    peers: HashMap<Identity, Peer>,
+    /// Oldest first, since tokens only grow.
+    connections: BTreeMap<Token, Box<Connection>>,
+    last_token: Token,
+
+    /// Peers that have something to deliver or to dial, by when.
+    agenda: BinaryHeap<Reverse<(Time, Identity)>>,
+    to_read: BTreeSet<Token>,
+    to_write: BTreeSet<Token>,
+    next_sweep: Time,
+
+    readiness: Vec<Readiness>,
+    frames: Vec<wire::Frame>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    traffic: Traffic,
+}
+
+impl Endpoint {
+    pub(crate) fn new(shared: Arc<Shared>, partition: PartitionId) -> io::Result<Endpoint> {
+        let preamble = wire::preamble(&shared.settings.network, partition);
+        let tls = Tls::new(&shared.settings.secret, preamble).map_err(io::Error::other)?;
+        let poller = Poller::new()?;
+        let (mailbox, mail) = Mailbox::new(poller.waker().clone());
+        let conditions = {
+            let mut state = shared.state();
+            if state.mailboxes.contains_key(&partition) {
+                return Err(io::Error::other(format!("partition {partition} has an endpoint already")));
+            }
+            state.mailboxes.insert(partition, mailbox.clone());
+            state.conditions.clone()
+        };
+        Ok(Endpoint {
+            shared,
+            partition,
+            tls,
+            incarnation: RandomState::new().hash_one(poller::now()).to_le_bytes(),
+            conditions,
+            poller,
+            mailbox,
+            mail,
+            peers: HashMap::new(),
+            connections: BTreeMap::new(),
+            last_token: Token(0),
+            agenda: BinaryHeap::new(),
+            to_read: BTreeSet::new(),
+            to_write: BTreeSet::new(),
+            next_sweep: Time::ZERO,
+            readiness: Vec::new(),
+            frames: Vec::new(),
+            read_buffer: vec![0; READ_BYTES],
+            write_buffer: Vec::new(),
+            traffic: Traffic::default(),
+        })
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.poller.waker().clone()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Lifts the limits on strangers from a peer, and sets where to dial it: `host:port`, tried in order. A peer with
+    /// no address is reached only over a connection that it made.
+    pub fn know(&mut self, identity: Identity, addresses: Vec<String>) {
+        let peer = self.peer(identity);
+        (peer.known, peer.addresses) = (true, addresses);
+        self.resume_reading(identity);
+        self.schedule(identity);
+    }
+
+    pub fn knows(&self, identity: &Identity) -> bool {
+        self.peers.get(identity).is_some_and(|peer| peer.known)
+    }
+
+    /// Makes a peer a stranger again.
+    pub fn forget(&mut self, identity: &Identity) {
+        if let Some(peer) = self.peers.get_mut(identity) {
+            (peer.known, peer.addresses) = (false, Vec::new());
+        }
+    }
+
+    /// Queues a frame for the next [`Endpoint::flush`], and dials if need be.
+    pub fn send(&mut self, to: Identity, frame: Bytes) {
+        self.traffic.frames_sent += 1;
+        self.traffic.bytes_sent += frame.len() as u64;
+        let peer = self.peer(to);
+        if peer.route.cut {
+            peer.lost = true;
+        } else if frame.len() > FRAME_BYTES_MAX {
+            tracing::error!(bytes = frame.len(), "a message is too large to send");
+            self.disconnect(to, "a frame for it is too large");
+        } else if peer.is_clogged() {
+            self.disconnect(to, "too much is waiting for it");
+        } else {
+            peer.outbox.push(frame);
+            match peer.sending_on {
+                Some(token) => _ = self.to_write.insert(token),
+                None => self.schedule(to),
+            }
+        }
+    }
+
+    /// Writes what has been queued, with one system call for each peer unless there is a lot.
+    pub fn flush(&mut self) {
+        for token in std::mem::take(&mut self.to_write) {
+            self.write(token);
+        }
+    }
+
+    /// Flushes, and waits until there are events to add, the waker is called or the timeout passes.
+    pub fn poll(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) -> io::Result<()> {
+        let end = timeout.map_or(Time::MAX, |timeout| poller::now().saturating_add(timeout));
+        let before = events.len();
+        loop {
+            self.flush();
+            let busy = !self.to_read.is_empty() || !self.to_write.is_empty();
+            let due = self.agenda.peek().map_or(Time::MAX, |Reverse((due, _))| *due);
+            let called = self.wait(if busy { Time::ZERO } else { end.min(due).min(self.next_sweep) })?;
+            if called {
+                self.read_mail();
+            }
+            for token in std::mem::take(&mut self.to_read) {
+                self.read(token);
+            }
+            let now = poller::now();
+            if now >= self.next_sweep {
+                self.sweep(now);
+            }
+            self.run_agenda(now, events);
+            if called || events.len() > before || now >= end {
+                self.count(&events[before..]);
+                return Ok(());
+            }
+        }
+    }
+
+    fn wait(&mut self, until: Time) -> io::Result<bool> {
+        self.traffic.waits += 1;
+        let called = self.poller.wait(until, &mut self.readiness)?;
+        for Readiness { token, readable, hung_up } in self.readiness.drain(..) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.hung_up |= hung_up;
+            connection.readable |= readable;
+            if readable {
+                self.to_read.insert(token);
+            }
+            if connection.has_unsent() {
+                self.to_write.insert(token);
+            }
+        }
+        Ok(called)
+    }
+
+    fn read_mail(&mut self) {
+        for _ in 0..HANDSHAKES_MAX {
+            match self.mail.try_recv() {
+                Ok(Mail::Accepted(socket)) => self.accept(socket),
+                Ok(Mail::Resolved(identity, addresses)) => self.resolved(identity, addresses),
+                Err(_) => break,
+            }
+        }
+        let conditions = self.shared.state().conditions.clone();
+        if !Arc::ptr_eq(&conditions, &self.conditions) {
+            self.obey(conditions);
+        }
+    }
+
+    /// Serves each peer that is due once, so that none can crowd out the others.
+    fn run_agenda(&mut self, now: Time, events: &mut Vec<Event>) {
+        let mut served = Vec::new();
+        while let Some(&Reverse((due, identity))) = self.agenda.peek().filter(|Reverse((due, _))| *due <= now) {
+            self.agenda.pop();
+            let Some(peer) = self.peers.get_mut(&identity).filter(|peer| peer.scheduled == Some(due)) else { continue };
+            peer.scheduled = None;
+            let was_full = !peer.has_room();
+            peer.deliver(identity, now, events);
+            served.push((identity, was_full, peer.wants_dial() && peer.dial_after <= now));
+        }
+        for (identity, was_full, dial) in served {
+            if was_full {
+                self.resume_reading(identity);
+            }
+            if dial {
+                self.dial(identity);
+            }
+            self.schedule(identity);
+        }
+    }
+
+    fn schedule(&mut self, identity: Identity) {
+        let Some(peer) = self.peers.get_mut(&identity) else { return };
+        if let Some(due) = peer.due().filter(|&due| peer.scheduled.is_none_or(|scheduled| due < scheduled)) {
+            peer.scheduled = Some(due);
+            self.agenda.push(Reverse((due, identity)));
+        }
+    }
+
+    fn peer(&mut self, identity: Identity) -> &mut Peer {
+        self.peers.entry(identity).or_insert_with(|| {
+            let mut peer = Peer::default();
+            peer.route = self.conditions.route(&identity, &self.shared.settings.secret.identity());
+            peer
+        })
+    }
+
+    fn count(&mut self, events: &[Event]) {
+        for event in events {
+            match event {
+                Event::Frame(_, frame) => {
+                    self.traffic.frames_received += 1;
+                    self.traffic.bytes_received += frame.len() as u64;
+                }
+                Event::Down(_) => self.traffic.downs += 1,
+            }
+        }
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        self.shared.state().mailboxes.remove(&self.partition);
+    }
+}

@@ -1,0 +1,105 @@
+//! Moves bytes between sockets and peers' queues.
+
+use std::io;
+
+use chimera_types::Identity;
+use mio::Token;
+
+use super::Endpoint;
+use crate::connection::Stage;
+use crate::peer::Outbox;
+use crate::poller::{self, Time};
+use crate::{BYTES_PER_TURN_MAX, READ_BYTES, STRANGER_BYTES_MAX, STRANGER_GRACE};
+
+impl Endpoint {
+    pub(super) fn write(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let peer = connection.peer.and_then(|identity| self.peers.get_mut(&identity));
+        let mut nothing = Outbox::default();
+        let outbox = peer.filter(|peer| peer.sending_on == Some(token)).map_or(&mut nothing, |peer| &mut peer.outbox);
+        let now = poller::now();
+        connection.last_used = now;
+        let stamp = if self.conditions.round_trips_ms.is_empty() { Time::ZERO } else { now };
+        match connection.write(outbox, stamp, &mut self.write_buffer) {
+            Ok(true) => _ = self.to_write.insert(token),
+            Ok(false) if connection.is_far && connection.has_unsent() => self.poller.hurry(now),
+            Ok(false) => {}
+            Err(error) => self.fail(token, &error),
+        }
+    }
+
+    pub(super) fn read(&mut self, token: Token) {
+        let now = poller::now();
+        for _ in 0..BYTES_PER_TURN_MAX / READ_BYTES {
+            match self.may_read(token, now).then(|| self.read_once(token, now)) {
+                Some(Ok(true)) => {}
+                Some(Ok(false)) | None => return,
+                Some(Err(error)) => return self.fail(token, &error),
+            }
+        }
+        self.to_read.insert(token);
+    }
+
+    /// Looks again at the sockets that [`Endpoint::may_read`] has left unread.
+    pub(super) fn resume_reading(&mut self, identity: Identity) {
+        self.to_read.extend(self.peers.get(&identity).into_iter().flat_map(|peer| &peer.connections));
+    }
+
+    fn may_read(&mut self, token: Token, now: Time) -> bool {
+        let Some(connection) = self.connections.get_mut(&token) else { return false };
+        let Some(peer) = connection.peer.and_then(|identity| self.peers.get(&identity)) else {
+            return connection.readable;
+        };
+        // A newcomer may send a large frame right behind the small one that will make it known.
+        let too_large = !peer.known && connection.expected().is_some_and(|length| length > STRANGER_BYTES_MAX);
+        if connection.stage == Stage::Open {
+            connection.deadline = too_large.then(|| connection.deadline.unwrap_or(now + STRANGER_GRACE));
+            self.next_sweep = self.next_sweep.min(connection.deadline.unwrap_or(Time::MAX));
+        }
+        connection.readable && !too_large && peer.has_room()
+    }
+
+    /// Returns whether the connection needs another look.
+    fn read_once(&mut self, token: Token, now: Time) -> io::Result<bool> {
+        let Some(connection) = self.connections.get_mut(&token) else { return Ok(false) };
+        self.frames.clear();
+        let outcome = connection.read(&mut self.read_buffer, &mut self.frames);
+        connection.last_used = now;
+        let opened = connection.open(&self.tls, &self.incarnation)?;
+        if connection.has_unsent() {
+            self.to_write.insert(token);
+        }
+        let unfinished = connection.expected().is_some();
+        if unfinished && connection.is_far {
+            self.poller.hurry(now);
+        }
+        let (more, peer_closed) = (connection.readable || unfinished, connection.peer_closed);
+        if let Some(identity) = opened {
+            self.opened(token, identity)?;
+        }
+        self.take_frames(token, now)?;
+        outcome?;
+        if peer_closed {
+            self.closed_by_peer(token);
+        }
+        Ok(more)
+    }
+
+    fn take_frames(&mut self, token: Token, now: Time) -> io::Result<()> {
+        let connection = self.connections.get_mut(&token).filter(|_| !self.frames.is_empty());
+        let Some((identity, connection)) = connection.and_then(|c| Some((c.peer?, c))) else { return Ok(()) };
+        if connection.incarnation.is_none() {
+            let greeting = self.frames.remove(0).payload;
+            if greeting.len() != self.incarnation.len() {
+                return Err(io::Error::other("its greeting is malformed"));
+            }
+            connection.incarnation = Some(greeting);
+            self.greeted(token, identity);
+        }
+        if let Some(peer) = self.peers.get_mut(&identity) {
+            self.frames.drain(..).for_each(|frame| peer.hold(frame.payload, frame.stamp.min(now)));
+        }
+        self.schedule(identity);
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! What a peer can cost. A *stranger* is a peer that the endpoint's owner has not marked as known.
+
+use std::time::Duration;
+
+pub const FRAME_BYTES_MAX: usize = 8 << 20;
+/// A peer that has more than this waiting for it is disconnected.
+pub const SEND_QUEUE_BYTES_MAX: usize = 32 << 20;
+/// A peer's socket is left unread while more than this waits out an injected delay.
+pub const HELD_BYTES_MAX: usize = 16 << 20;
+/// The most frames of one peer that one poll returns.
+pub const FRAMES_PER_TURN_MAX: usize = 64;
+/// The most bytes that one poll reads from, or writes to, one socket.
+pub const BYTES_PER_TURN_MAX: usize = 512 << 10;
+
+/// Bounds a stranger's frames, and what may wait to be sent to it.
+pub const STRANGER_BYTES_MAX: usize = 128 << 10;
+/// The oldest stranger is dropped to make room for another.
+pub const STRANGERS_MAX: usize = 32;
+/// The least time between two frames of one stranger.
+pub const STRANGER_FRAME_GAP: Duration = Duration::from_millis(5);
+/// How long a stranger's large frame waits, unread, for the stranger to become known.
+pub const STRANGER_GRACE: Duration = Duration::from_secs(2);
+
+/// Accepted sockets that have not proved a key yet. The oldest is dropped to make room for another.
+pub const HANDSHAKES_MAX: usize = 256;
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(4);
+pub const BACKOFF_MIN: Duration = Duration::from_millis(25);
+pub const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// How long the other machine may leave data unacknowledged, or its window shut, before the connection breaks.
+pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+pub const IDLE_TIME_DEFAULT: Duration = Duration::from_secs(180);
+
+/// What a queued frame counts for besides its bytes, so that empty frames fill a queue too.
+pub(crate) const FRAME_OVERHEAD_BYTES: usize = 64;
+/// One read. It is below [`STRANGER_BYTES_MAX`], so a frame's length is seen before too much of it is in memory.
+pub(crate) const READ_BYTES: usize = 64 << 10;

@@ -1,0 +1,89 @@
+//! The wire format, version 1. Integers are little-endian.
+//!
+//! ```text
+//! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | partition: u16
+//! TLS 1.3 handshake               raw Ed25519 keys both ways; the ALPN name is the preamble, which binds it
+//! frames, both ways               length: u32 | stamp: u64 | payload
+//! ```
+//!
+//! Each side's first frame is its *incarnation*, eight bytes that differ after a restart. The stamp is the sender's
+//! monotonic clock in nanoseconds while delay is injected, and zero otherwise. TLS's `close_notify` ends an idle
+//! connection; any other end is a break.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chimera_types::{Hash, PartitionId};
+
+use crate::{FRAME_BYTES_MAX, STRANGER_BYTES_MAX};
+
+const MAGIC: &[u8; 8] = b"CHIMERA\x01";
+pub(crate) const PREAMBLE_BYTES: usize = 42;
+const HEADER_BYTES: usize = 12;
+
+pub(crate) type Preamble = [u8; PREAMBLE_BYTES];
+
+pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
+    let mut bytes = [0; PREAMBLE_BYTES];
+    bytes[..8].copy_from_slice(MAGIC);
+    bytes[8..40].copy_from_slice(&network.0);
+    bytes[40..].copy_from_slice(&partition.to_le_bytes());
+    bytes
+}
+
+/// The partition that a preamble asks for, if it is of this version and network.
+pub(crate) fn partition_in(bytes: &Preamble, network: &Hash) -> Option<PartitionId> {
+    let partition = PartitionId::from_le_bytes([bytes[40], bytes[41]]);
+    (*bytes == preamble(network, partition)).then_some(partition)
+}
+
+pub(crate) fn put_header(out: &mut Vec<u8>, length: usize, stamp: Duration) {
+    out.extend_from_slice(&(length as u32).to_le_bytes());
+    out.extend_from_slice(&(stamp.as_nanos() as u64).to_le_bytes());
+}
+
+pub(crate) struct Frame {
+    pub stamp: Duration,
+    pub payload: Bytes,
+}
+
+/// Cuts a stream into frames. Between frames it holds no memory.
+#[derive(Default)]
+pub(crate) struct Decoder {
+    header: [u8; HEADER_BYTES],
+    header_filled: usize,
+    payload: Vec<u8>,
+}
+
+impl Decoder {
+    /// The length of the frame that is under way.
+    pub fn expected(&self) -> Option<usize> {
+        let length = u32::from_le_bytes(std::array::from_fn(|i| self.header[i]));
+        (self.header_filled == HEADER_BYTES).then_some(length as usize)
+    }
+
+    pub fn feed(&mut self, mut input: &[u8], frames: &mut Vec<Frame>) -> io::Result<()> {
+        while !input.is_empty() {
+            let (part, rest) = input.split_at(input.len().min(HEADER_BYTES - self.header_filled));
+            self.header[self.header_filled..][..part.len()].copy_from_slice(part);
+            self.header_filled += part.len();
+            let Some(length) = self.expected() else { break };
+            if length > FRAME_BYTES_MAX {
+                return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
+            }
+            let (part, rest) = rest.split_at(rest.len().min(length - self.payload.len()));
+            // A claimed length alone earns no more memory than a stranger may have.
+            let room = if self.payload.len() + part.len() > STRANGER_BYTES_MAX { length } else { STRANGER_BYTES_MAX };
+            self.payload.reserve_exact(room.min(length) - self.payload.len());
+            self.payload.extend_from_slice(part);
+            if self.payload.len() == length {
+                let stamp = Duration::from_nanos(u64::from_le_bytes(std::array::from_fn(|i| self.header[4 + i])));
+                frames.push(Frame { stamp, payload: std::mem::take(&mut self.payload).into() });
+                self.header_filled = 0;
+            }
+            input = rest;
+        }
+        Ok(())
+    }
+}
