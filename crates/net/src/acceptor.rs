@@ -32,7 +32,11 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub(crate) fn start(shared: Arc<Shared>, listener: std::net::TcpListener, dormant: Dormant) -> io::Result<Acceptor> {
+    pub(crate) fn start(
+        shared: Arc<Shared>,
+        listener: std::net::TcpListener,
+        dormant: Dormant,
+    ) -> io::Result<Acceptor> {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, BACKLOG)?;
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));

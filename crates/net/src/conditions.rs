@@ -48,7 +48,10 @@ impl Conditions {
         let read = || {
             let file: File<Conditions> = serde_json::from_slice(&std::fs::read(path)?)?;
             if file.format != FORMAT {
-                return Err(io::Error::other(format!("it has format {}, and this program reads {FORMAT}", file.format)));
+                return Err(io::Error::other(format!(
+                    "it has format {}, and this program reads {FORMAT}",
+                    file.format
+                )));
             }
             file.conditions.check().map(|()| file.conditions)
         };

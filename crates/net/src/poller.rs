@@ -83,7 +83,13 @@ impl Poller {
     }
 
     /// Moves a socket to the set that suits its delay. `is_far` says where it is.
-    pub fn place(&mut self, socket: &mut TcpStream, token: Token, is_far: &mut bool, delay: Duration) -> io::Result<()> {
+    pub fn place(
+        &mut self,
+        socket: &mut TcpStream,
+        token: Token,
+        is_far: &mut bool,
+        delay: Duration,
+    ) -> io::Result<()> {
         let far = delay >= FAR_DELAY_MIN;
         if far {
             self.far_delay = Some(self.far_delay.map_or(delay, |shortest| shortest.min(delay)));

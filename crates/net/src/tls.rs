@@ -8,7 +8,7 @@ use std::sync::Arc;
 use chimera_types::{Identity, Secret};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -34,13 +34,13 @@ pub(crate) struct Tls {
 impl Tls {
     pub fn new(secret: &Secret, preamble: Preamble) -> Result<Tls, Error> {
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![ring::kx_group::X25519],
-            ..ring::default_provider()
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            ..aws_lc_rs::default_provider()
         });
         let private = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, secret.seed()].concat());
         let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &secret.identity().0].concat());
-        let key = Arc::new(CertifiedKey::new(vec![public], ring::sign::any_eddsa_type(&private)?));
+        let key = Arc::new(CertifiedKey::new(vec![public], aws_lc_rs::sign::any_eddsa_type(&private)?));
         let verifier = Arc::new(AnyKey(provider.signature_verification_algorithms));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
