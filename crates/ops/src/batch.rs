@@ -1,0 +1,126 @@
+//! Signed batches of commands. Each names the digest of the one before, so that a signature covers those too.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Signature, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Var, append};
+use crate::limits::*;
+use crate::wire::Command;
+
+/// The first byte of an entry that is a batch in this format.
+pub const BATCH_TAG: u8 = 1;
+/// Checking a batch's Ed25519 signature.
+const SIGNATURE_WORK: u64 = 160;
+
+/// Whose keys and whose authority an operation uses.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Author {
+    Account(String),
+    /// The operator of the ledger at this position in the genesis.
+    Operator(u8),
+}
+
+impl Author {
+    pub fn operator(&self) -> Option<LedgerId> {
+        match self {
+            Author::Account(_) => None,
+            Author::Operator(ledger) => Some(*ledger),
+        }
+    }
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct BatchHead {
+    pub signer: Identity,
+    /// The digest of the signer's previous batch, or zero.
+    pub previous: Hash,
+    pub author: Author,
+    /// An account's batch has no effect in another era. An operator's ignores this.
+    pub era: Var,
+}
+
+/// A batch whose head is decoded.
+pub struct Batch<'a> {
+    pub head: BatchHead,
+    pub digest: Hash,
+    signature: Signature,
+    commands: &'a [u8],
+}
+
+fn digest(network: &Network, partition: PartitionId, signed: &[u8]) -> Hash {
+    Hash::of("chimera/1/batch", &(network.id(), partition, Hash::of_bulk(signed)))
+}
+
+impl<'a> Batch<'a> {
+    pub fn open(network: &Network, partition: PartitionId, entry: &'a [u8]) -> Option<Batch<'a>> {
+        let (signature, signed) = entry.strip_prefix(&[BATCH_TAG])?.split_first_chunk()?;
+        let mut commands = signed;
+        let head: BatchHead = BorshDeserialize::deserialize(&mut commands).ok()?;
+        let local = head.author.operator().is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
+        local.then(|| Batch {
+            head,
+            digest: digest(network, partition, signed),
+            signature: Signature(*signature),
+            commands,
+        })
+    }
+
+    pub fn is_signed(&self) -> bool {
+        self.head.signer.signed(&self.digest, &self.signature)
+    }
+
+    /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
+    pub fn decode(&self, network: &Network, partition: PartitionId, commands: &mut Vec<Command>) -> Option<u64> {
+        let (mut rest, mut work) = (self.commands, 0);
+        commands.clear();
+        while !rest.is_empty() {
+            commands.push(Command::deserialize(&mut rest).ok()?);
+            let body = &commands.last()?.body;
+            if commands.len() > BATCH_COMMANDS_MAX || !body.is_valid(network, partition, self.head.author.operator()) {
+                return None;
+            }
+            work += body.work();
+        }
+        (work <= BATCH_WORK_MAX).then_some(SIGNATURE_WORK + work)
+    }
+}
+
+/// Signs one author's batches for one partition.
+pub struct BatchSigner {
+    network: Arc<Network>,
+    partition: PartitionId,
+    author: Author,
+    secret: Secret,
+    previous: Hash,
+}
+
+impl BatchSigner {
+    pub fn new(network: Arc<Network>, partition: PartitionId, author: Author, secret: Secret) -> BatchSigner {
+        BatchSigner { network, partition, author, secret, previous: Hash::ZERO }
+    }
+
+    /// Signs as many of the first `commands` as fit in a batch, and says how many that is: at least one, if there is one.
+    pub fn seal<'a>(&mut self, era: Height, commands: impl IntoIterator<Item = &'a Command>) -> (Entry, usize) {
+        let (signer, author) = (self.secret.identity(), self.author.clone());
+        let mut signed = encode(&BatchHead { signer, previous: self.previous, author, era: Var(era) });
+        let (mut count, mut work) = (0, 0);
+        for command in commands.into_iter().take(BATCH_COMMANDS_MAX) {
+            let length = signed.len();
+            append(&mut signed, command);
+            work += command.body.work();
+            if count > 0 && (work > BATCH_WORK_MAX || signed.len() > BATCH_BYTES_MAX) {
+                signed.truncate(length);
+                break;
+            }
+            count += 1;
+        }
+        self.previous = digest(&self.network, self.partition, &signed);
+        let bytes = [&[BATCH_TAG][..], &self.secret.sign(&self.previous).0, &signed].concat();
+        (Entry::Application(bytes.into()), count)
+    }
+}

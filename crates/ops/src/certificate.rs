@@ -1,0 +1,118 @@
+//! Certificates, and how a leaf becomes the outcome that carries one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{Handover, Hash, Network, PartitionId, Proof};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::PoolDigest;
+use crate::*;
+
+pub const CERTIFICATE_FORMAT: u32 = 1;
+
+/// Together with its outcome's other fields, all that is needed to rebuild a leaf and climb to a decided header.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub format: u32,
+    /// The hash of the header.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub block: Hash,
+    /// Left out in a stream, if the last proof that the stream carried for `block` serves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
+    pub proof: Option<Arc<Proof>>,
+    pub author: Author,
+    /// The operation's digest.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub operation: Hash,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub salt: Option<Salt>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sent: Vec<Sent>,
+    /// The leaf's position in this block. For a repeated key it differs from the outcome's `index`.
+    pub position: u32,
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub path: Vec<Hash>,
+}
+
+impl Certificate {
+    /// The block that the certificate claims, unverified.
+    pub fn place(&self, network: &Network) -> Result<Place, &'static str> {
+        let draft = &self.proof.as_ref().ok_or("is a certificate without its proof: send the token")?.header.draft;
+        let place = Place { partition: draft.partition, ledger: self.author.operator(), height: draft.height };
+        if place.fits(network) { Ok(place) } else { Err("is not a certificate of this network") }
+    }
+}
+
+/// A leaf and its way to the root of an executed block.
+#[derive(Debug, Clone)]
+pub struct Receipt {
+    pub partition: PartitionId,
+    pub block: Hash,
+    pub leaf: Leaf,
+    pub position: u32,
+    pub path: Vec<Hash>,
+}
+
+impl Receipt {
+    /// The answer to `op`, the operation that gave this leaf, as [`Request::parse`] returned it.
+    pub fn outcome(
+        self,
+        network: &Network,
+        op: &Operation,
+        salt: Option<Salt>,
+        assurance: Assurance,
+        proof: Option<Arc<Proof>>,
+    ) -> Outcome {
+        let Receipt { partition, block, leaf, position, path } = self;
+        let Leaf { author, key, operation, height, index, verdict, holds } = leaf;
+        if verdict.reason == Some(Reason::KeyReused) {
+            let error = OpError::new(ErrorCode::KeyReused, "this key was first used for another operation");
+            return Outcome::error(op.key(), error);
+        }
+        let names: BTreeMap<_, _> = match holds.is_empty() {
+            true => BTreeMap::new(),
+            false => op.holdable_pools().into_iter().map(|name| (PoolDigest::of(name), name)).collect(),
+        };
+        let hold = |held: &Held<PoolDigest>| Hold {
+            leg: held.leg,
+            ledger: network.ledger(held.ledger).name.clone(),
+            pool: names.get(&held.pool).map_or_else(|| held.pool.to_string(), |name| name.to_string()),
+            units: held.units.iter().collect(),
+        };
+        let Business { moved, pages, epoch, sent } = verdict.business.map(|business| *business).unwrap_or_default();
+        let token = Token::new(network, [Place { partition, ledger: author.operator(), height: height.0 }]);
+        let format = CERTIFICATE_FORMAT;
+        Outcome {
+            key: Some(key.to_string()),
+            partition: Some(network.partition_name(partition).into()),
+            status: if verdict.reason.is_some() { Status::Refused } else { Status::Committed },
+            reason: verdict.reason,
+            leg: verdict.leg,
+            effect: verdict.effect,
+            height: Some(height.0),
+            index: Some(index.0 as u32),
+            assurance: Some(assurance),
+            holds: holds.iter().map(hold).collect(),
+            expires_ms: verdict.expires_ms,
+            moved,
+            pages,
+            epoch,
+            token: Some(token),
+            certificate: Some(Certificate { format, block, proof, author, operation, salt, sent, position, path }),
+            ..Outcome::default()
+        }
+    }
+}
+
+/// The answer to `GET /v1/sets`: each partition's handovers, in an order in which [`chimera_types::Sets`] adopts them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SetHistory {
+    #[cfg_attr(feature = "openapi", schema(value_type = BTreeMap<String, Vec<Object>>))]
+    pub partitions: BTreeMap<String, Vec<Arc<Handover>>>,
+}

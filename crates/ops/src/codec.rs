@@ -1,0 +1,111 @@
+//! Compact encodings that plug into borsh, whose own integers and lengths have a fixed width.
+
+use std::ops::{Deref, DerefMut};
+
+use borsh::io::{Error, ErrorKind, Read, Result, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+pub(crate) fn malformed(problem: &'static str) -> Error {
+    Error::new(ErrorKind::InvalidData, problem)
+}
+
+/// Appends the encoding of `value`.
+#[inline]
+pub fn append(bytes: &mut Vec<u8>, value: &(impl BorshSerialize + ?Sized)) {
+    value.serialize(bytes).expect("writing to memory cannot fail");
+}
+
+/// An unsigned integer in LEB128: seven bits a byte, lowest first, with the top bit set on all but the last.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Var(pub u64);
+
+impl Var {
+    #[inline]
+    pub fn read<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
+        T::try_from(Var::deserialize_reader(reader)?.0).map_err(|_| malformed("a number is out of range"))
+    }
+}
+
+impl BorshSerialize for Var {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let mut rest = self.0;
+        while rest >= 0x80 {
+            writer.write_all(&[rest as u8 | 0x80])?;
+            rest >>= 7;
+        }
+        writer.write_all(&[rest as u8])
+    }
+}
+
+impl BorshDeserialize for Var {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Var> {
+        let (mut value, mut byte) = (0, [0]);
+        for shift in (0..u64::BITS).step_by(7) {
+            reader.read_exact(&mut byte)?;
+            value |= u64::from(byte[0] & 0x7f) << shift;
+            if byte[0] < 0x80 {
+                return Ok(Var(value));
+            }
+        }
+        Err(malformed("a number is too long"))
+    }
+}
+
+/// A [`Var`] count and that many items, of which the first `INLINE` need no allocation.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct List<T, const INLINE: usize = 0>(pub SmallVec<[T; INLINE]>);
+
+/// No list in a command, a leaf or a record is longer.
+const LIST_ITEMS_MAX: usize = 1 << 16;
+
+impl<T, const INLINE: usize> Default for List<T, INLINE> {
+    fn default() -> Self {
+        List(SmallVec::new())
+    }
+}
+
+impl<T, const INLINE: usize> Deref for List<T, INLINE> {
+    type Target = SmallVec<[T; INLINE]>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<T, const INLINE: usize> DerefMut for List<T, INLINE> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl<T, const INLINE: usize> FromIterator<T> for List<T, INLINE> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        List(items.into_iter().collect())
+    }
+}
+
+impl<T: BorshSerialize, const INLINE: usize> BorshSerialize for List<T, INLINE> {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        Var(self.len() as u64).serialize(writer)?;
+        self.iter().try_for_each(|item| item.serialize(writer))
+    }
+}
+
+impl<T: BorshDeserialize, const INLINE: usize> BorshDeserialize for List<T, INLINE> {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let count: usize = Var::read(reader)?;
+        if count > LIST_ITEMS_MAX {
+            return Err(malformed("a list is too long"));
+        }
+        let mut list = List::default();
+        for _ in 0..count {
+            list.push(T::deserialize_reader(reader)?);
+        }
+        Ok(list)
+    }
+}

@@ -1,0 +1,33 @@
+//! Operations and outcomes, in each form that they take between a client and a ledger.
+//!
+//! A client's JSON is parsed into a [`Request`]. A gateway compiles a write into a [`wire::Command`] and signs it in a
+//! batch. Executing the command gives a [`Leaf`] of the block's Merkle tree, which the gateway turns into an
+//! [`Outcome`] with a [`Certificate`], and [`verify`] checks that offline. `docs/formats.md` has the bytes.
+
+mod batch;
+mod certificate;
+pub mod codec;
+mod compile;
+mod error;
+mod leaf;
+pub mod limits;
+mod operation;
+mod outcome;
+mod request;
+mod token;
+mod units;
+mod validate;
+mod verifier;
+pub mod wire;
+
+pub use batch::*;
+pub use certificate::*;
+pub use compile::*;
+pub use error::*;
+pub use leaf::*;
+pub use operation::*;
+pub use outcome::*;
+pub use request::*;
+pub use token::*;
+pub use units::*;
+pub use verifier::*;

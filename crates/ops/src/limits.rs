@@ -1,0 +1,36 @@
+//! The limits on one operation and one batch. Gateways and validators both enforce them.
+
+pub const OPERATION_BYTES_MAX: usize = 256 << 10;
+pub const LEGS_MAX: usize = 8;
+pub const OPTIONS_PER_LEG_MAX: usize = 32;
+pub const POOLS_PER_OPTION_MAX: usize = 31;
+pub const UNITS_PER_LEG_MAX: usize = 16;
+/// For keys, travelers and account names.
+pub const KEY_BYTES_MAX: usize = 64;
+pub const POOL_NAME_BYTES_MAX: usize = 128;
+pub const UNITS_PER_POOL_MAX: usize = 1 << 16;
+pub const HOLD_MS_MAX: u64 = 24 * 60 * 60 * 1_000;
+
+/// The pools that one operator's operation or one search lists, and those in one page of `all`.
+pub const POOLS_PER_OPERATION_MAX: usize = 1_024;
+/// Pools times units in a move or withdrawal that lists its pools, since the outcome lists every unit.
+pub const UNITS_PER_MOVE_MAX: usize = 1 << 22;
+/// Separate ranges in the `units` of an operator's operation.
+pub const RANGES_MAX: usize = 1_024;
+/// The keys that one account or operator holds at once.
+pub const IDENTITIES_MAX: usize = 8;
+pub const VALIDATOR_CHANGES_MAX: usize = 1_000;
+/// New cards in one operation, each of which costs every validator a pairing.
+pub const CARDS_MAX: usize = 16;
+
+pub const WAIT_MS_DEFAULT: u64 = 10_000;
+pub const WAIT_MS_MAX: u64 = 600_000;
+pub const AFTER_MAX: usize = 64;
+pub const PAGE_DEFAULT: u32 = 100;
+pub const PAGE_MAX: u32 = 1_024;
+
+pub const BATCH_COMMANDS_MAX: usize = 1_024;
+pub const BATCH_BYTES_MAX: usize = 1 << 20;
+pub const BATCH_WORK_MAX: u64 = 100_000;
+/// The work of one pairing; see [`chimera_types::Admission::work`].
+pub const PAIRING_WORK: u64 = 5_000;

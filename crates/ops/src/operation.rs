@@ -1,0 +1,338 @@
+//! The JSON shape of every operation.
+
+use chimera_types::{Card, Identity};
+use serde::{Deserialize, Serialize};
+
+/// Declares request bodies, which all reject unknown fields.
+macro_rules! bodies {
+    ($($item:item)*) => {$(
+        #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+        #[serde(deny_unknown_fields)]
+        $item
+    )*};
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Operation {
+    Book(Book),
+    Cancel(Amend),
+    Confirm(Amend),
+    Stock(Stock),
+    Move(Move),
+    Withdraw(Withdraw),
+    Retire(Retire),
+    AdmitAccount(AdmitAccount),
+    LimitAccount(LimitAccount),
+    SuspendAccount(SuspendAccount),
+    RotateOperator(RotateOperator),
+    SetValidators(SetValidators),
+    ReadPool(ReadPool),
+    ReadBooking(ReadBooking),
+    Search(Search),
+    Feed(Feed),
+}
+
+/// Units, as a list of numbers or as inclusive ranges such as `"0-99,120"`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(untagged, expecting = "expected a list of numbers from 0 to 65535, or ranges such as \"0-99,120\"")]
+pub enum UnitList {
+    Numbers(Vec<u16>),
+    Ranges(String),
+}
+
+bodies! {
+    /// Takes every leg or none, in the partition of exactly the legs' ledgers.
+    pub struct Book {
+        pub key: String,
+        /// Reaches the ledgers only as a keyed digest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub traveler: Option<String>,
+        pub legs: Vec<Leg>,
+        /// Releases the units after this long, unless the booking is confirmed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub hold_ms: Option<u64>,
+        /// The key of a booking in the same partition, which ends if and only if this one succeeds.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub replaces: Option<String>,
+    }
+
+    /// Either `pools` with `count` or `units`, or `any_of`.
+    pub struct Leg {
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<Vec<u16>>,
+        /// Options, of which the first that is wholly available is taken.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub any_of: Vec<LegOption>,
+        /// Takes the same unit numbers from each pool of an option.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+    }
+
+    /// The lowest `count` free units, or the listed `units`, of every one of `pools`.
+    pub struct LegOption {
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<Vec<u16>>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+    }
+
+    /// Cancels a booking, or confirms a hold.
+    pub struct Amend {
+        pub key: String,
+        pub partition: String,
+        /// The booking's key.
+        pub booking: String,
+    }
+
+    /// Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
+    pub struct Stock {
+        pub key: String,
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        /// Inclusive ranges, such as `0-199`.
+        pub units: String,
+        /// Where the units will be sold.
+        pub partition: String,
+    }
+
+    /// Moves free units: `units` or up to `count` from each of `pools`, or one page of `all`.
+    pub struct Move {
+        pub key: String,
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<UnitList>,
+        /// Every free unit in one page of the ledger's pools. The outcome says how many `pages` there are.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub all: bool,
+        /// With `all`: the page, from 0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub page: Option<u32>,
+        pub from: String,
+        pub to: String,
+    }
+
+    /// Takes free units out of sale. They can be stocked again.
+    pub struct Withdraw {
+        pub key: String,
+        pub ledger: String,
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<UnitList>,
+        pub partition: String,
+    }
+
+    /// Closes pools for good, in every partition. Seven days later their bookings and keys may be pruned.
+    pub struct Retire {
+        pub key: String,
+        pub ledger: String,
+        pub pools: Vec<String>,
+    }
+
+    /// Sets the keys that may sign for an account. The account keeps its bookings. With no keys it is shut out.
+    pub struct AdmitAccount {
+        pub key: String,
+        pub ledger: String,
+        pub account: String,
+        #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+        pub identities: Vec<Identity>,
+    }
+
+    /// Caps the units of this ledger that an account holds in each partition.
+    pub struct LimitAccount {
+        pub key: String,
+        pub ledger: String,
+        pub account: String,
+        /// Left out, it lifts the limit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub max_units: Option<u32>,
+    }
+
+    /// A suspended account can cancel and read, but can't book or confirm.
+    pub struct SuspendAccount {
+        pub key: String,
+        pub ledger: String,
+        pub account: String,
+        pub suspended: bool,
+    }
+
+    /// Sets the keys that may sign for the ledger's operator.
+    pub struct RotateOperator {
+        pub key: String,
+        pub ledger: String,
+        #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+        pub identities: Vec<Identity>,
+    }
+
+    /// Makes the ledger's next validator set. What isn't named stays as it is.
+    pub struct SetValidators {
+        pub key: String,
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub validators: Vec<ValidatorChange>,
+        /// In hundredths of a percent.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub min_margin: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub require_overlap: Option<bool>,
+    }
+
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+    pub struct ValidatorChange {
+        pub name: String,
+        /// 0 removes the validator.
+        pub weight: u32,
+        /// Needed for a validator that joins the ledger, or changes its keys or address.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
+        pub card: Option<Card>,
+    }
+
+    pub struct ReadPool {
+        pub partition: String,
+        pub ledger: String,
+        pub pool: String,
+        /// Answers with how many units there are, instead of which.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub counts: bool,
+    }
+
+    pub struct ReadBooking {
+        pub partition: String,
+        pub booking: String,
+    }
+
+    /// Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
+    pub struct Search {
+        pub partition: String,
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub prefix: Option<String>,
+        /// The `next` of the page before.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cursor: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub limit: Option<u32>,
+    }
+
+    /// Committed changes to the account's bookings, in order.
+    pub struct Feed {
+        pub partition: String,
+        /// For an operator: every account's changes to this ledger's items instead.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub ledger: Option<String>,
+        /// The `next` of the page before, from any replica.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cursor: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub limit: Option<u32>,
+    }
+}
+
+/// One option of a leg, whichever way the leg was written.
+#[derive(Debug, Clone, Copy)]
+pub struct OptionView<'a> {
+    pub pools: &'a [String],
+    pub count: Option<u32>,
+    pub units: Option<&'a [u16]>,
+    pub same_units: bool,
+}
+
+impl Leg {
+    pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
+        let Leg { pools, count, units, any_of, same_units, .. } = self;
+        let own = OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units };
+        let listed = any_of.iter().map(move |option| OptionView {
+            pools: &option.pools,
+            count: option.count,
+            units: option.units.as_deref(),
+            same_units: *same_units || option.same_units,
+        });
+        any_of.is_empty().then_some(own).into_iter().chain(listed)
+    }
+}
+
+impl Operation {
+    /// The idempotency key, which every write has and no read has.
+    pub fn key(&self) -> Option<&str> {
+        match self {
+            Operation::Book(Book { key, .. })
+            | Operation::Cancel(Amend { key, .. })
+            | Operation::Confirm(Amend { key, .. }) => Some(key),
+            _ => self.operator_fields().map(|(key, _)| key),
+        }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.key().is_none()
+    }
+
+    /// The ledger whose operator alone may send this write.
+    pub fn operator(&self) -> Option<&str> {
+        self.operator_fields().map(|(_, ledger)| ledger)
+    }
+
+    fn operator_fields(&self) -> Option<(&str, &str)> {
+        match self {
+            Operation::Stock(Stock { key, ledger, .. })
+            | Operation::Move(Move { key, ledger, .. })
+            | Operation::Withdraw(Withdraw { key, ledger, .. })
+            | Operation::Retire(Retire { key, ledger, .. })
+            | Operation::AdmitAccount(AdmitAccount { key, ledger, .. })
+            | Operation::LimitAccount(LimitAccount { key, ledger, .. })
+            | Operation::SuspendAccount(SuspendAccount { key, ledger, .. })
+            | Operation::RotateOperator(RotateOperator { key, ledger, .. })
+            | Operation::SetValidators(SetValidators { key, ledger, .. }) => Some((key, ledger)),
+            _ => None,
+        }
+    }
+
+    /// Every pool name in the operation, and a search's prefix.
+    pub(crate) fn pool_names_mut(&mut self) -> Vec<&mut String> {
+        fn of_leg(leg: &mut Leg) -> impl Iterator<Item = &mut String> {
+            leg.pools.iter_mut().chain(leg.any_of.iter_mut().flat_map(|option| &mut option.pools))
+        }
+        match self {
+            Operation::Book(book) => book.legs.iter_mut().flat_map(of_leg).collect(),
+            Operation::Stock(Stock { pool: one, pools, .. }) | Operation::Search(Search { prefix: one, pools, .. }) => {
+                one.iter_mut().chain(pools).collect()
+            }
+            Operation::Move(Move { pools, .. })
+            | Operation::Withdraw(Withdraw { pools, .. })
+            | Operation::Retire(Retire { pools, .. }) => pools.iter_mut().collect(),
+            Operation::ReadPool(read) => vec![&mut read.pool],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The pools that an outcome's `holds` can name.
+    pub(crate) fn holdable_pools(&self) -> Vec<&String> {
+        match self {
+            Operation::Book(book) => book.legs.iter().flat_map(Leg::options).flat_map(|option| option.pools).collect(),
+            Operation::Move(Move { pools, .. }) | Operation::Withdraw(Withdraw { pools, .. }) => pools.iter().collect(),
+            _ => Vec::new(),
+        }
+    }
+}

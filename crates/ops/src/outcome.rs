@@ -1,0 +1,246 @@
+//! The JSON shape of every answer.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Assurance, Certificate, OpError, Token, Units};
+
+/// Declares enumerations that are words in JSON and one byte, their position, in borsh. Add only at the end.
+macro_rules! words {
+    ($($item:item)*) => {$(
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+        #[serde(rename_all = "snake_case")]
+        $item
+    )*};
+}
+
+macro_rules! parts {
+    ($($item:item)*) => {$(
+        #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+        $item
+    )*};
+}
+
+words! {
+    #[derive(Default)]
+    pub enum Status {
+        Committed,
+        Refused,
+        #[default]
+        Pending,
+        Error,
+        Ok,
+    }
+
+    /// Why an operation was refused.
+    pub enum Reason {
+        SoldOut,
+        UnitUnavailable,
+        /// The partition has no such pool, or it is retired.
+        UnknownPool,
+        /// The key was cancelled before it arrived, or the booking to confirm or replace was cancelled.
+        Cancelled,
+        /// Only in a leaf. A client gets the error of the same name.
+        KeyReused,
+        AlreadyStocked,
+        /// A ledger requires overlap, and lacks it.
+        InsufficientOverlap,
+        /// The key names no booking that succeeded.
+        UnknownBooking,
+        Expired,
+        Replaced,
+        AccountSuspended,
+        AccountLimit,
+        UnknownAccount,
+        TooManyAccounts,
+        /// A card is bad or missing, or the set would be empty or repeat a key.
+        InvalidValidators,
+        /// Stock for a pool that is retired.
+        Retired,
+    }
+
+    /// What a cancellation or a confirmation did.
+    pub enum Effect {
+        Released,
+        AlreadyCancelled,
+        WasRefused,
+        Preempted,
+        AlreadyExpired,
+        AlreadyReplaced,
+        Confirmed,
+        AlreadyConfirmed,
+    }
+
+    pub enum BookingState {
+        Booked,
+        Cancelled,
+        Refused,
+        /// A block that changes the booking awaits its verdict.
+        Pending,
+        Unknown,
+        /// Booked until `expires_ms`, unless it is confirmed.
+        Held,
+        Expired,
+        Replaced,
+    }
+}
+
+parts! {
+    #[serde(deny_unknown_fields)]
+    pub struct Hold {
+        /// Counts from 0, and is 0 for a move or a withdrawal.
+        #[serde(default)]
+        pub leg: u8,
+        pub ledger: String,
+        pub pool: String,
+        pub units: Vec<u16>,
+    }
+
+    /// Units of one pool, as ranges.
+    #[derive(BorshSerialize, BorshDeserialize)]
+    #[serde(deny_unknown_fields)]
+    pub struct Lot {
+        pub pool: String,
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        pub units: Units,
+    }
+
+    /// Which units, or only how many.
+    #[serde(untagged)]
+    pub enum Tally {
+        Units(Vec<u16>),
+        Count(u32),
+    }
+
+    pub struct Booking {
+        pub state: BookingState,
+        /// What the booking holds now, so empty unless it is booked or held.
+        pub holds: Vec<Hold>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub expires_ms: Option<u64>,
+    }
+
+    /// One pool of a search.
+    pub struct PoolCounts {
+        pub pool: String,
+        pub free: u32,
+        pub booked: u32,
+        pub pending: u32,
+        /// Free units in the ledger's other partitions, by name.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        pub elsewhere: BTreeMap<String, u32>,
+    }
+
+    /// One item of a feed: a booking entered `state`, and took, kept or released `holds`.
+    pub struct Change {
+        pub height: u64,
+        pub account: String,
+        pub booking: String,
+        pub state: BookingState,
+        pub holds: Vec<Hold>,
+    }
+}
+
+/// The answer to any operation. Which fields it has depends on the operation and on `status`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Outcome {
+    /// In a stream: the request's number, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// Where the operation was ordered: a move's source, and the base chain for stock.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition: Option<String>,
+    pub status: Status,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<OpError>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effect: Option<Effect>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub height: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assurance: Option<Assurance>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
+    /// When a hold ends, in the partition's time, as milliseconds since 1970.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
+    /// What a move of `all` moved.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moved: Vec<Lot>,
+    /// For a move of `all`, a refused one too: how many pages the ledger's pools fill.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pages: Option<u32>,
+    /// The number of the validator set that `set_validators` made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u32>,
+
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub free: Option<Tally>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub booked: Option<Tally>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pending: Option<Tally>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub booking: Option<Booking>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pools: Option<Vec<PoolCounts>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<Change>>,
+    /// The `cursor` of the next page. A search has none on its last page, and a feed always has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
+    /// Whether a feed has more to read now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub more: Option<bool>,
+
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<Token>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<Certificate>,
+}
+
+impl Outcome {
+    pub fn error(key: Option<&str>, error: OpError) -> Outcome {
+        Outcome { key: key.map(str::to_owned), status: Status::Error, error: Some(error), ..Outcome::default() }
+    }
+
+    pub fn pending(key: &str, partition: &str) -> Outcome {
+        Outcome { key: Some(key.into()), partition: Some(partition.into()), ..Outcome::default() }
+    }
+
+    /// Whether this is a write's last word.
+    pub fn is_final(&self) -> bool {
+        matches!(self.status, Status::Committed | Status::Refused)
+    }
+
+    pub fn http_status(&self) -> u16 {
+        match self.status {
+            Status::Committed | Status::Ok => 200,
+            Status::Pending => 202,
+            Status::Refused => 409,
+            Status::Error => self.error.as_ref().map_or(500, |error| error.code.http_status()),
+        }
+    }
+}
+
+impl Tally {
+    pub fn count(&self) -> usize {
+        match self {
+            Tally::Units(units) => units.len(),
+            Tally::Count(count) => *count as usize,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Sets of a pool's units.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::codec::{List, Var, malformed};
+
+/// The units from `first` to `last`, both included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Run {
+    pub first: u16,
+    pub last: u16,
+}
+
+impl Run {
+    pub fn size(self) -> usize {
+        usize::from(self.last - self.first) + 1
+    }
+}
+
+/// A set of units as ascending runs with gaps between them. It takes 32 bytes until it has more than six runs.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Units(SmallVec<[Run; 6]>);
+
+impl Units {
+    #[inline]
+    pub fn runs(&self) -> &[Run] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|run| run.size()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u16> + '_ {
+        self.0.iter().flat_map(|run| run.first..=run.last)
+    }
+
+    /// The lowest `count` units, or all if there are fewer.
+    #[inline]
+    pub fn lowest(&self, mut count: usize) -> Units {
+        let mut lowest = Units::default();
+        for run in &self.0 {
+            if count == 0 {
+                break;
+            }
+            let taken = count.min(run.size());
+            lowest.0.push(Run { first: run.first, last: run.first + (taken - 1) as u16 });
+            count -= taken;
+        }
+        lowest
+    }
+
+    pub fn insert(&mut self, run: Run) {
+        let start = self.0.partition_point(|own| u32::from(own.last) + 1 < u32::from(run.first));
+        let end = self.0.partition_point(|own| u32::from(own.first) <= u32::from(run.last) + 1);
+        if start == end {
+            return self.0.insert(start, run);
+        }
+        self.0[start] = Run { first: run.first.min(self.0[start].first), last: run.last.max(self.0[end - 1].last) };
+        if end > start + 1 {
+            self.0.drain(start + 1..end);
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, run: Run) {
+        match self.0.first_mut() {
+            // Nearly every booking takes from the bottom.
+            Some(lowest) if lowest.first == run.first && lowest.last > run.last => lowest.first = run.last + 1,
+            _ => self.cut(run),
+        }
+    }
+
+    fn cut(&mut self, run: Run) {
+        let span = self.overlapping(run);
+        if span.is_empty() {
+            return;
+        }
+        let (first, last) = (self.0[span.start].first, self.0[span.end - 1].last);
+        let below = (first < run.first).then(|| Run { first, last: run.first - 1 });
+        let above = (last > run.last).then(|| Run { first: run.last + 1, last });
+        self.0.drain(span.clone());
+        above.into_iter().chain(below).for_each(|rest| self.0.insert(span.start, rest));
+    }
+
+    fn overlapping(&self, run: Run) -> std::ops::Range<usize> {
+        self.0.partition_point(|own| own.last < run.first)..self.0.partition_point(|own| own.first <= run.last)
+    }
+
+    pub fn intersection(&self, other: &Units) -> Units {
+        let mut common = Units::default();
+        for &run in &other.0 {
+            let clip = |own: &Run| Run { first: own.first.max(run.first), last: own.last.min(run.last) };
+            common.0.extend(self.0[self.overlapping(run)].iter().map(clip));
+        }
+        common
+    }
+
+    pub fn without(&self, other: &Units) -> Units {
+        let (mut gaps, mut next) = (Units::default(), Some(0));
+        for run in &other.0 {
+            gaps.0.extend(next.filter(|&first| first < run.first).map(|first| Run { first, last: run.first - 1 }));
+            next = run.last.checked_add(1);
+        }
+        gaps.0.extend(next.map(|first| Run { first, last: u16::MAX }));
+        self.intersection(&gaps)
+    }
+}
+
+impl FromIterator<Run> for Units {
+    fn from_iter<I: IntoIterator<Item = Run>>(runs: I) -> Units {
+        let mut units = Units::default();
+        runs.into_iter().for_each(|run| units.insert(run));
+        units
+    }
+}
+
+impl FromIterator<u16> for Units {
+    fn from_iter<I: IntoIterator<Item = u16>>(units: I) -> Units {
+        units.into_iter().map(|unit| Run { first: unit, last: unit }).collect()
+    }
+}
+
+impl fmt::Display for Units {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, Run { first, last }) in self.0.iter().enumerate() {
+            let comma = if index == 0 { "" } else { "," };
+            if first == last { write!(f, "{comma}{first}") } else { write!(f, "{comma}{first}-{last}") }?;
+        }
+        Ok(())
+    }
+}
+
+impl FromStr for Units {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Units, Self::Err> {
+        let run = |range: &str| {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            let run = Run { first: first.trim().parse().ok()?, last: last.trim().parse().ok()? };
+            (run.first <= run.last).then_some(run)
+        };
+        let units: Option<Units> = text.split(',').map(run).collect();
+        units.ok_or("must be inclusive ranges within 0-65535, such as 0-199 or 0-9,12")
+    }
+}
+
+impl From<Units> for String {
+    fn from(units: Units) -> String {
+        units.to_string()
+    }
+}
+
+impl TryFrom<String> for Units {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Units, Self::Error> {
+        text.parse()
+    }
+}
+
+impl BorshSerialize for Run {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(Var(self.first.into()), Var((self.last - self.first).into())), writer)
+    }
+}
+
+impl BorshDeserialize for Run {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Run> {
+        let first: u16 = Var::read(reader)?;
+        let last = first.checked_add(Var::read(reader)?).ok_or_else(|| malformed("a unit is out of range"))?;
+        Ok(Run { first, last })
+    }
+}
+
+impl BorshSerialize for Units {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        Var(self.0.len() as u64).serialize(writer)?;
+        self.0.iter().try_for_each(|run| run.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Units {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Units> {
+        let runs = List::<Run, 6>::deserialize_reader(reader)?.0;
+        let apart = runs.is_sorted_by(|a, b| u32::from(a.last) + 1 < u32::from(b.first));
+        if apart { Ok(Units(runs)) } else { Err(malformed("runs of units are out of order")) }
+    }
+}

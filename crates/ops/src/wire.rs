@@ -1,0 +1,324 @@
+//! The compact form in which validators receive a write.
+
+use std::fmt;
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, byte_string};
+use sha2::{Digest, Sha256};
+
+use crate::codec::{List, Var, append, malformed};
+use crate::limits::*;
+use crate::{Units, ValidatorChange};
+
+byte_string!(
+    /// Stands for a pool's name wherever the name itself would be too long.
+    PoolDigest,
+    16
+);
+
+/// The first half of the SHA-256 of the parts, joined.
+pub(crate) fn short_digest(parts: &[&[u8]]) -> [u8; 16] {
+    let digest = parts.iter().fold(Sha256::new(), Digest::chain_update).finalize();
+    std::array::from_fn(|index| digest[index])
+}
+
+impl PoolDigest {
+    /// The digest of a name that is already in NFC.
+    pub fn of(name: &str) -> PoolDigest {
+        PoolDigest(short_digest(&[b"chimera/1/pool", name.as_bytes()]))
+    }
+}
+
+/// An idempotency key as it is encoded: 0 and 16 bytes for a lower-case UUID, else a length and the text.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Key([u8; 1 + KEY_BYTES_MAX]);
+
+const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
+
+impl Key {
+    /// Fails if the text is empty or too long.
+    pub fn new(text: &str) -> Option<Key> {
+        let mut bytes = [0; 1 + KEY_BYTES_MAX];
+        let fits = |(index, byte): (usize, u8)| match UUID_DASHES.contains(&index) {
+            true => byte == b'-',
+            false => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
+        };
+        if text.len() == 36 && text.bytes().enumerate().all(fits) {
+            hex::decode_to_slice(text.replace('-', ""), &mut bytes[1..17]).ok()?;
+        } else {
+            bytes[0] = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
+            bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
+        }
+        Some(Key(bytes))
+    }
+
+    #[inline]
+    pub fn encoded(&self) -> &[u8] {
+        &self.0[..=Key::payload_length(self.0[0])]
+    }
+
+    /// How many bytes follow a key's first byte.
+    #[inline]
+    pub fn payload_length(first: u8) -> usize {
+        if first == 0 { 16 } else { first.into() }
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let payload = &self.encoded()[1..];
+        if self.0[0] != 0 {
+            return f.write_str(&String::from_utf8_lossy(payload));
+        }
+        let mut text = hex::encode(payload);
+        UUID_DASHES.iter().for_each(|&index| text.insert(index, '-'));
+        f.write_str(&text)
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.to_string(), f)
+    }
+}
+
+impl BorshSerialize for Key {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.encoded())
+    }
+}
+
+impl BorshDeserialize for Key {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Key> {
+        let mut bytes = [0; 1 + KEY_BYTES_MAX];
+        reader.read_exact(&mut bytes[..1])?;
+        let length = Key::payload_length(bytes[0]);
+        reader.read_exact(bytes.get_mut(1..=length).ok_or_else(|| malformed("a key is too long"))?)?;
+        Ok(Key(bytes))
+    }
+}
+
+/// A pool, by its number on its side of the partition or by its digest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PoolRef {
+    Number(u32),
+    Digest(PoolDigest),
+}
+
+impl BorshSerialize for PoolRef {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            PoolRef::Number(number) => Var(u64::from(*number) + 1).serialize(writer),
+            PoolRef::Digest(digest) => (0u8, digest).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for PoolRef {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<PoolRef> {
+        match Var::read::<u32>(reader)?.checked_sub(1) {
+            Some(number) => Ok(PoolRef::Number(number)),
+            None => PoolDigest::deserialize_reader(reader).map(PoolRef::Digest),
+        }
+    }
+}
+
+/// What an option takes from each of its pools.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    Lowest(u8),
+    /// The lowest units that are free in all the pools.
+    Same(u8),
+    Units(Units),
+}
+
+impl Want {
+    pub fn count(&self) -> usize {
+        match self {
+            Want::Lowest(count) | Want::Same(count) => usize::from(*count),
+            Want::Units(units) => units.len(),
+        }
+    }
+}
+
+/// One option of one leg.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Choice {
+    pub leg: u8,
+    pub ledger: LedgerId,
+    /// How many of [`Bundle::pools`] are this option's.
+    pub pools: u8,
+    pub want: Want,
+}
+
+/// A booking, flattened so that an ordinary one needs no allocation.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    pub traveler: Option<[u8; 16]>,
+    /// 0 for a booking that needs no confirmation.
+    pub hold_ms: Var,
+    pub replaces: Option<Box<Key>>,
+    pub choices: List<Choice, 4>,
+    /// The pools of the first choice, then those of the second, and so on.
+    pub pools: List<PoolRef, 16>,
+}
+
+/// How much a move or a withdrawal takes from each pool, as far as it is free.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Amount {
+    UpTo(u32),
+    Units(Units),
+}
+
+impl Amount {
+    pub fn most(&self) -> usize {
+        match self {
+            Amount::UpTo(count) => *count as usize,
+            Amount::Units(units) => units.len(),
+        }
+    }
+}
+
+/// What is compared when a key is repeated.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "bookings are the common case, and a box would cost each an allocation")]
+pub enum Body {
+    Book(Bundle),
+    Cancel(Key),
+    Confirm(Key),
+    Stock { pools: Vec<String>, units: Units, to: PartitionId },
+    Move { pools: Vec<PoolDigest>, amount: Amount, to: PartitionId },
+    MoveAll { page: u32, to: PartitionId },
+    Withdraw { pools: Vec<PoolDigest>, amount: Amount },
+    Retire { pools: Vec<PoolDigest> },
+    AdmitAccount { account: String, identities: Vec<Identity> },
+    LimitAccount { account: String, max_units: Option<u32> },
+    SuspendAccount { account: String, suspended: bool },
+    RotateOperator { identities: Vec<Identity> },
+    SetValidators { changes: Vec<ValidatorChange>, min_margin: Option<u32>, require_overlap: Option<bool> },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Command {
+    pub key: Key,
+    pub body: Body,
+}
+
+impl Command {
+    /// Replaces the digests of a booking's pools with their numbers, where `number` knows them.
+    ///
+    /// A number must come from state that the pool's ledger has decided.
+    pub fn shorten(&mut self, number: impl Fn(LedgerId, &PoolDigest) -> Option<u32>) {
+        let Body::Book(bundle) = &mut self.body else { return };
+        for (ledger, pool) in bundle.pools_mut() {
+            if let PoolRef::Digest(digest) = pool {
+                *pool = number(ledger, digest).map_or(*pool, PoolRef::Number);
+            }
+        }
+    }
+}
+
+impl Bundle {
+    /// Each pool, with its ledger.
+    #[inline]
+    pub fn pools_mut(&mut self) -> impl Iterator<Item = (LedgerId, &mut PoolRef)> {
+        let ledgers = self.choices.iter().flat_map(|choice| std::iter::repeat_n(choice.ledger, choice.pools.into()));
+        ledgers.zip(self.pools.iter_mut())
+    }
+
+    /// The options of each leg.
+    #[inline]
+    pub fn legs(&self) -> impl Iterator<Item = &[Choice]> {
+        self.choices.chunk_by(|a, b| a.leg == b.leg)
+    }
+
+    fn is_valid(&self, ledgers: &[LedgerId]) -> bool {
+        let option = |choice: &Choice| {
+            (1..=POOLS_PER_OPTION_MAX).contains(&choice.pools.into())
+                && (1..=UNITS_PER_LEG_MAX).contains(&choice.want.count())
+                && ledgers.contains(&choice.ledger)
+        };
+        let leg = |(index, options): (usize, &[Choice])| {
+            (index < LEGS_MAX && usize::from(options[0].leg) == index && options.len() <= OPTIONS_PER_LEG_MAX)
+                && options.iter().all(|choice| choice.ledger == options[0].ledger && option(choice))
+        };
+        self.hold_ms.0 <= HOLD_MS_MAX
+            && self.legs().enumerate().all(leg)
+            && self.choices.iter().map(|choice| usize::from(choice.pools)).sum::<usize>() == self.pools.len()
+            && ledgers.iter().all(|&ledger| self.choices.iter().any(|choice| choice.ledger == ledger))
+    }
+}
+
+impl Body {
+    /// The operation's digest, if every pool in it is a digest. `scratch` only saves an allocation.
+    pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
+        scratch.clear();
+        scratch.extend_from_slice(b"chimera/1/op");
+        append(scratch, self);
+        Hash(Sha256::digest(scratch).into())
+    }
+
+    /// The cost of executing it, in the unit of [`chimera_types::Admission::work`].
+    pub fn work(&self) -> u64 {
+        const KEY: usize = 4;
+        const RELEASE: usize = 12;
+        const NEW_POOL: usize = 12;
+        let work = match self {
+            Body::Book(bundle) => {
+                // Each run of units is an effect of its own, and an option that fails is taken back.
+                let option = |choice: &Choice| usize::from(choice.pools) * choice.want.count().div_ceil(4);
+                bundle.choices.iter().map(option).sum::<usize>() + bundle.replaces.as_ref().map_or(0, |_| RELEASE)
+            }
+            Body::Cancel(_) | Body::Confirm(_) => RELEASE,
+            Body::Stock { pools, units, .. } => pools.len() * (NEW_POOL + units.runs().len() / 16),
+            Body::Move { pools, .. } | Body::Withdraw { pools, .. } | Body::Retire { pools } => pools.len() * NEW_POOL,
+            Body::MoveAll { .. } => POOLS_PER_OPERATION_MAX * NEW_POOL,
+            Body::SetValidators { changes, .. } => {
+                PAIRING_WORK as usize * (1 + changes.iter().filter(|change| change.card.is_some()).count())
+            }
+            _ => 1_000,
+        };
+        (KEY + work) as u64
+    }
+
+    /// Whether it is within the limits, and something that an account (`None`) or an operator may ask here.
+    pub fn is_valid(&self, network: &Network, partition: PartitionId, operator: Option<LedgerId>) -> bool {
+        let ledgers = network.ledgers_of(partition);
+        let Some(ledger) = operator else {
+            return match self {
+                Body::Book(bundle) => bundle.is_valid(ledgers),
+                other => matches!(other, Body::Cancel(_) | Body::Confirm(_)),
+            };
+        };
+        let on_base = ledgers == [ledger];
+        let reaches = |to: &PartitionId| network.partitions().contains(to) && network.ledgers_of(*to).contains(&ledger);
+        let few = |pools: usize| (1..=POOLS_PER_OPERATION_MAX).contains(&pools);
+        let ranges = |units: &Units| (1..=RANGES_MAX).contains(&units.runs().len());
+        let picks = |pools: &[PoolDigest], amount: &Amount| {
+            few(pools.len()) && (1..=UNITS_PER_MOVE_MAX / pools.len()).contains(&amount.most())
+        };
+        let named = |name: &String, most: usize| (1..=most).contains(&name.len());
+        match self {
+            Body::Book(_) | Body::Cancel(_) | Body::Confirm(_) => false,
+            Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
+            Body::MoveAll { to, .. } => reaches(to) && *to != partition,
+            Body::Withdraw { pools, amount } => picks(pools, amount),
+            _ if !on_base => false,
+            Body::Stock { pools, units, to } => {
+                few(pools.len()) && pools.iter().all(|p| named(p, POOL_NAME_BYTES_MAX)) && ranges(units) && reaches(to)
+            }
+            Body::Retire { pools } => few(pools.len()),
+            Body::AdmitAccount { account, identities } => {
+                named(account, KEY_BYTES_MAX) && identities.len() <= IDENTITIES_MAX
+            }
+            Body::LimitAccount { account, .. } | Body::SuspendAccount { account, .. } => named(account, KEY_BYTES_MAX),
+            Body::RotateOperator { identities } => (1..=IDENTITIES_MAX).contains(&identities.len()),
+            Body::SetValidators { changes, .. } => changes.len() <= VALIDATOR_CHANGES_MAX,
+        }
+    }
+}
