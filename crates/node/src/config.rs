@@ -1,0 +1,90 @@
+//! The `[node]` table of a validator's or gateway's configuration file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use chimera_types::{Identity, Network, PartitionId};
+use serde::{Deserialize, Serialize};
+
+const PORT_DEFAULT: u16 = 7400;
+const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This process's own key. No two processes may run the same partition with the same key.
+    pub key: PathBuf,
+    pub genesis: PathBuf,
+    pub data_dir: PathBuf,
+    /// Where a validator accepts its peers. A gateway only dials.
+    #[serde(default = "listen_default")]
+    pub listen: SocketAddr,
+    /// Which hub a gateway follows. A validator's region is on its card.
+    pub region: Option<String>,
+    /// The least time between two blocks while this validator leads.
+    pub block_interval_ms: Option<u64>,
+    /// A file of delays and cuts to inject, for a network on one machine.
+    pub conditions: Option<PathBuf>,
+    /// Restricts the process to these partitions.
+    pub partitions: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<Seed>,
+}
+
+/// A validator to ask when none of those that this process knows of is left. Its address is tried before its card's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seed {
+    pub identity: Identity,
+    /// As `host:port`.
+    pub address: String,
+}
+
+fn listen_default() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, PORT_DEFAULT).into()
+}
+
+impl Config {
+    pub fn new(key: impl Into<PathBuf>, genesis: impl Into<PathBuf>, data_dir: impl Into<PathBuf>) -> Config {
+        Config {
+            key: key.into(),
+            genesis: genesis.into(),
+            data_dir: data_dir.into(),
+            listen: listen_default(),
+            region: None,
+            block_interval_ms: None,
+            conditions: None,
+            partitions: None,
+            seeds: Vec::new(),
+        }
+    }
+
+    /// Resolves relative paths against the directory of the file that named them.
+    #[must_use]
+    pub fn relative_to(mut self, directory: &Path) -> Config {
+        for path in [&mut self.key, &mut self.genesis, &mut self.data_dir].into_iter().chain(&mut self.conditions) {
+            *path = directory.join(&path);
+        }
+        self
+    }
+
+    /// Checks the values, and returns the partitions that the process may run.
+    pub fn check(&self, network: &Network) -> Result<Vec<PartitionId>> {
+        let paced = self.block_interval_ms.is_none_or(|ms| (1..=BLOCK_INTERVAL_MS_MAX).contains(&ms));
+        ensure!(paced, "block_interval_ms must be 1 to {BLOCK_INTERVAL_MS_MAX}");
+        for Seed { address, .. } in &self.seeds {
+            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            ensure!(port.is_some(), "the seed address {address:?} is not host:port");
+        }
+        let Some(names) = &self.partitions else { return Ok(network.partitions().collect()) };
+        ensure!(!names.is_empty(), "the list of partitions is empty; leave it out to run all of them");
+        let find = |name: &String| {
+            network.partition_named(name).with_context(|| format!("the genesis has no partition {name:?}"))
+        };
+        let mut partitions = names.iter().map(find).collect::<Result<Vec<_>>>()?;
+        partitions.sort_unstable();
+        partitions.dedup();
+        Ok(partitions)
+    }
+}
