@@ -1,0 +1,292 @@
+//! Follows each booking's life: what cancels, confirms, swaps and reads say of it must form one story.
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+
+use crate::history::{History, Read, View};
+use crate::json::{Booking, Kind, Outcome, Status};
+use crate::keys::{Place, Write};
+use crate::name::Name;
+use crate::order::Sighting;
+use crate::report::{Promise, Report};
+
+/// How far the clocks that time a hold may be from the client's.
+const CLOCK_SLACK_MS: f64 = 1_000.0;
+
+/// How a committed booking ends.
+#[derive(Clone, Copy)]
+pub struct Fate {
+    /// It was certainly live up to here.
+    pub live_until: Place,
+    /// From this time it may have ended unseen, by expiry or by an operation that got no answer.
+    pub fragile_ms: f64,
+    /// It had certainly ended by here, with the write that says so, if it was one.
+    pub ended: Option<(Place, Option<usize>)>,
+}
+
+impl Fate {
+    pub fn may_have_ended(&self, place: Place, latest_ms: f64) -> bool {
+        place > self.live_until && self.fragile_ms <= latest_ms
+    }
+}
+
+pub struct Fates {
+    /// By the write's number.
+    pub of: Vec<Fate>,
+    pub sightings: Vec<Sighting>,
+}
+
+/// What an answer says of a booking just before that answer's place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Claim {
+    Live,
+    Ended,
+    Refused,
+    Absent,
+    NotLive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    /// The history shows that the booking comes later, or never.
+    NotYetMade,
+    /// The booking is older than the history, or got no answer.
+    Opaque,
+    Live,
+    Ended,
+    Refused,
+    Preempted,
+}
+
+struct Story {
+    state: State,
+    /// The booking's own write.
+    write: Option<usize>,
+    changed_by: Option<usize>,
+    /// When a cancel or swap was first sent that got no answer.
+    doubt_ms: f64,
+    is_confirmed: bool,
+}
+
+impl Default for Story {
+    fn default() -> Self {
+        Self { state: State::Opaque, write: None, changed_by: None, doubt_ms: f64::INFINITY, is_confirmed: false }
+    }
+}
+
+/// An answer that speaks of a booking.
+#[derive(Clone, Copy)]
+struct Witness {
+    line: usize,
+    place: Place,
+    done_ms: f64,
+    write: Option<usize>,
+}
+
+struct Stories<'a> {
+    writes: &'a [Write<'a>],
+    stories: HashMap<(Name, &'a str), Story>,
+    fates: Fates,
+    report: &'a mut Report,
+}
+
+pub fn follow(history: &History, writes: &[Write], report: &mut Report) -> Fates {
+    let fate = |write: &Write| Fate { live_until: write.place, fragile_ms: f64::INFINITY, ended: None };
+    let fates = Fates { of: writes.iter().map(fate).collect(), sightings: Vec::new() };
+    let mut stories = Stories { writes, stories: HashMap::default(), fates, report };
+    let marketplace = || writes.iter().enumerate().filter(|(_, write)| write.chain.ledger.is_none());
+    marketplace().for_each(|(number, write)| stories.introduce(number, write));
+
+    let reads = history.reads.iter().filter(|read| read.chain.ledger.is_none());
+    let mut events: Vec<_> = reads.map(|read| (Place::end_of(read.height), Err(read))).collect();
+    events.extend(marketplace().map(|(number, write)| (write.place, Ok(number))));
+    events.par_sort_by_key(|(place, _)| *place);
+    for (_, event) in events {
+        match event {
+            Ok(number) => stories.write(number),
+            Err(read) => stories.read(read),
+        }
+    }
+    for story in stories.stories.values() {
+        if let Some(number) = story.write {
+            stories.fates.of[number].fragile_ms = story.fragile_ms(writes);
+        }
+    }
+    stories.fates
+}
+
+impl Story {
+    fn fragile_ms(&self, writes: &[Write]) -> f64 {
+        let Some(write) = self.write.map(|number| &writes[number]).filter(|write| write.outcome.is_some()) else {
+            return f64::NEG_INFINITY;
+        };
+        let hold_ms = write.op.hold_ms.filter(|_| !self.is_confirmed);
+        self.doubt_ms.min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
+    }
+}
+
+impl<'a> Stories<'a> {
+    fn story(&mut self, partition: Name, key: &'a str) -> &mut Story {
+        self.stories.entry((partition, key)).or_default()
+    }
+
+    fn introduce(&mut self, number: usize, write: &'a Write) {
+        let (op, partition) = (write.op, write.chain.partition);
+        if op.op == Kind::Book {
+            let story = self.story(partition, &op.key);
+            if write.is_unresolved {
+                (story.state, story.write) = (State::Opaque, Some(number));
+            } else if story.write.is_none() && (write.outcome.is_some() || !write.was_called_reused) {
+                (story.state, story.write) = (State::NotYetMade, Some(number));
+            }
+        }
+        let ends = if op.op == Kind::Cancel { &op.booking } else { &op.replaces };
+        if let Some(key) = ends.as_deref().filter(|_| write.is_unresolved) {
+            let story = self.story(partition, key);
+            story.doubt_ms = story.doubt_ms.min(write.sent_ms);
+        }
+    }
+
+    fn write(&mut self, number: usize) {
+        let write = &self.writes[number];
+        let Some(outcome) = write.outcome else { return };
+        let by = Witness { line: write.line, place: write.place, done_ms: write.known_ms, write: Some(number) };
+        let (op, partition) = (write.op, write.chain.partition);
+        let is_committed = outcome.status == Status::Committed;
+        if let Some(key) = op.booking.as_deref().or(op.replaces.as_deref()) {
+            match claim_of(op.op, outcome) {
+                Some(claim) => self.hear(partition, key, claim, by),
+                None if op.op == Kind::Book => {}
+                None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
+            }
+            match op.op {
+                Kind::Confirm if is_committed => self.story(partition, key).is_confirmed = true,
+                Kind::Cancel | Kind::Book if is_committed => self.end(partition, key, by),
+                _ => {}
+            }
+        }
+        if op.op == Kind::Book {
+            self.book(write, outcome, number);
+        }
+    }
+
+    fn book(&mut self, write: &'a Write, outcome: &Outcome, number: usize) {
+        let key = &write.op.key;
+        let story = self.story(write.chain.partition, key);
+        let (was_preempted, may_be_preempted) = (story.state == State::Preempted, story.doubt_ms <= write.known_ms);
+        story.state = if outcome.status == Status::Committed { State::Live } else { State::Refused };
+        story.changed_by = Some(number);
+        if was_preempted {
+            self.report.require(Promise::BookingLifecycle, outcome.status == Status::Refused, write.line, || {
+                format!("{key:?} is booked after a cancel preempted it")
+            });
+        } else if outcome.reason() == "cancelled" && write.op.replaces.is_none() {
+            self.report.require(Promise::JustifiedRefusals, may_be_preempted, write.line, || {
+                format!("{key:?} is refused as cancelled, but no cancel came before it")
+            });
+        }
+    }
+
+    /// A committed cancel or swap leaves nothing live.
+    fn end(&mut self, partition: Name, key: &'a str, by: Witness) {
+        let story = self.story(partition, key);
+        let (was, number) = (story.state, story.write);
+        story.state = match was {
+            State::Live => State::Ended,
+            State::NotYetMade => State::Preempted,
+            _ => return,
+        };
+        story.changed_by = by.write;
+        if let Some(number) = number.filter(|_| was == State::Live) {
+            self.fates.of[number].ended = Some((by.place, by.write));
+        }
+    }
+
+    fn read(&mut self, read: &'a Read) {
+        let View::Booking { key, booking } = &read.view else { return };
+        let claim = match booking.state.as_str() {
+            "booked" | "held" => Claim::Live,
+            "cancelled" | "expired" | "replaced" => Claim::Ended,
+            "refused" => Claim::Refused,
+            "unknown" => Claim::Absent,
+            _ => return self.report.cannot_judge("reads of a booking whose verdict was pending"),
+        };
+        let by = Witness { line: read.line, place: Place::end_of(read.height), done_ms: read.done_ms, write: None };
+        self.hear(read.chain.partition, key, claim, by);
+        let story = self.story(read.chain.partition, key);
+        let (write, changed_by) = (story.write, story.changed_by);
+        self.fates.sightings.extend(changed_by.map(|write| Sighting { write, line: by.line, done_ms: by.done_ms }));
+        if let Some(write) = write.map(|number| &self.writes[number]).filter(|_| claim == Claim::Live) {
+            check_holds(read, booking, write, self.report);
+        }
+    }
+
+    /// Checks a claim against the story so far, and adds to the story what the claim reveals.
+    fn hear(&mut self, partition: Name, key: &'a str, claim: Claim, by: Witness) {
+        let story = self.stories.entry((partition, key)).or_default();
+        let was = story.state;
+        let is_consistent = match (was, claim) {
+            (State::Opaque, _) => true,
+            (State::Live, Claim::Live) => true,
+            (State::Live, Claim::Ended | Claim::NotLive) => story.fragile_ms(self.writes) <= by.done_ms,
+            (State::Live, _) | (_, Claim::Live) => false,
+            (_, Claim::NotLive) | (State::Preempted, _) => true,
+            (State::NotYetMade, _) => claim == Claim::Absent || story.doubt_ms <= by.done_ms,
+            (State::Ended, _) => claim == Claim::Ended,
+            // A booking that was preempted is both refused and cancelled.
+            (State::Refused, _) => {
+                claim == Claim::Refused || (claim == Claim::Ended && was_cancelled(story, self.writes))
+            }
+        };
+        let got_only_errors = was == State::NotYetMade && story.write.is_some_and(|n| self.writes[n].outcome.is_none());
+        let promise = match by.write {
+            _ if got_only_errors => Promise::ErrorsChangeNothing,
+            Some(_) => Promise::BookingLifecycle,
+            None => Promise::TrueReads,
+        };
+        self.report.require(promise, is_consistent, by.line, || {
+            format!("at {} booking {key:?} is said to be {claim:?}, but the history has it {was:?}", by.place)
+        });
+        story.state = match (was, claim) {
+            (State::Opaque, Claim::Live) => State::Live,
+            (State::Live, Claim::Ended | Claim::NotLive) | (State::Opaque, Claim::Ended) if is_consistent => {
+                State::Ended
+            }
+            _ => was,
+        };
+        if let Some(fate) = story.write.filter(|_| was == State::Live).map(|number| &mut self.fates.of[number]) {
+            match story.state {
+                State::Ended => fate.ended = Some((by.place, None)),
+                _ => fate.live_until = by.place,
+            }
+        }
+    }
+}
+
+fn was_cancelled(story: &Story, writes: &[Write]) -> bool {
+    story.write.and_then(|number| writes[number].outcome).is_some_and(|outcome| outcome.reason() == "cancelled")
+}
+
+/// What a cancel, a confirm or a swap says of the booking that it names.
+fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
+    Some(match (kind, outcome.status, outcome.effect.map_or(outcome.reason(), Name::as_str)) {
+        (Kind::Cancel, Status::Committed, "released") | (Kind::Confirm | Kind::Book, Status::Committed, _) => {
+            Claim::Live
+        }
+        (Kind::Cancel, Status::Committed, "already_cancelled" | "already_expired" | "already_replaced") => Claim::Ended,
+        (Kind::Cancel, Status::Committed, "was_refused") => Claim::Refused,
+        (Kind::Cancel, Status::Committed, "preempted") => Claim::Absent,
+        (_, Status::Refused, "expired" | "replaced") => Claim::Ended,
+        (Kind::Confirm, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
+        _ => return None,
+    })
+}
+
+fn check_holds(read: &Read, booking: &Booking, write: &Write, report: &mut Report) {
+    let Some(outcome) = write.committed() else { return };
+    let is_same =
+        booking.holds.len() == outcome.holds.len() && outcome.holds.iter().all(|hold| booking.holds.contains(hold));
+    report.require(Promise::WholeBundles, is_same, read.line, || {
+        format!("booking {:?} is read with other holds than line {} gave it", write.op.key, write.line)
+    });
+}

@@ -1,0 +1,208 @@
+//! Reads a history, in parallel, and keeps what the checks need.
+
+use std::io::{self, BufRead, BufReader, Read as _};
+
+use anyhow::{Result, anyhow};
+use rayon::prelude::*;
+
+use crate::json::{Booking, Chain, Hold, Kind, Line, Listing, Lot, Outcome, Request, Status, Unit};
+use crate::name::{Name, Token};
+use crate::report::{Promise, Report};
+
+/// How much of the file is in memory at once.
+const CHUNK_BYTES: u64 = 64 << 20;
+/// A longer line is refused.
+const LINE_BYTES_MAX: u64 = 256 << 20;
+/// The errors that promise to have changed nothing. Any other may be a client's own word for a lost connection.
+const DEFINITE_ERRORS: [&str; 7] =
+    ["invalid", "too_large", "unauthorized", "key_reused", "overloaded", "partition_unavailable", "behind"];
+
+#[derive(Default)]
+pub struct History {
+    pub(crate) lines: usize,
+    pub(crate) attempts: Vec<Attempt>,
+    pub(crate) reads: Vec<Read>,
+    /// What reading alone has shown.
+    pub(crate) remarks: Report,
+}
+
+/// One try at an operation that may change something.
+pub struct Attempt {
+    pub line: usize,
+    pub op: Box<Request>,
+    pub chain: Chain,
+    pub sent_ms: f64,
+    pub done_ms: f64,
+    pub reply: Reply,
+}
+
+pub enum Reply {
+    Final(Box<Outcome>),
+    Error(&'static str),
+    Unknown,
+}
+
+/// A read that was answered.
+pub struct Read {
+    pub line: usize,
+    pub chain: Chain,
+    pub sent_ms: f64,
+    pub done_ms: f64,
+    pub is_latest: bool,
+    pub after: Box<[Token]>,
+    pub height: u64,
+    pub token: Option<Token>,
+    pub view: View,
+}
+
+pub enum View {
+    Pool { pool: Name, free: Listing, booked: Listing, pending: Listing },
+    Booking { key: Box<str>, booking: Box<Booking> },
+}
+
+enum Entry {
+    Attempt(Attempt),
+    Read(Read),
+    Unsound(&'static str),
+    Unjudged(&'static str),
+    Nothing,
+}
+
+impl History {
+    pub fn read(source: impl io::Read) -> Result<Self> {
+        let mut source = BufReader::new(source);
+        let mut history = Self::default();
+        let mut chunk = Vec::new();
+        let mut first_line = 1;
+        while source.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+            source.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut chunk)?;
+            let lines: Vec<_> = chunk.strip_suffix(b"\n").unwrap_or(&chunk).par_split(|byte| *byte == b'\n').collect();
+            let entries: Vec<_> = lines.par_iter().enumerate().map(|(n, text)| parse(first_line + n, text)).collect();
+            for (n, entries) in entries.into_iter().enumerate() {
+                history.lines += usize::from(!lines[n].trim_ascii().is_empty());
+                entries?.into_iter().for_each(|entry| history.add(first_line + n, entry));
+            }
+            first_line += lines.len();
+            chunk.clear();
+        }
+        history.forget_what_follows_retirement();
+        Ok(history)
+    }
+
+    fn add(&mut self, line: usize, entry: Entry) {
+        match entry {
+            Entry::Attempt(attempt) => self.attempts.push(attempt),
+            Entry::Read(read) => self.reads.push(read),
+            Entry::Unsound(why) => self.remarks.require(Promise::SoundAnswers, false, line, || why.into()),
+            Entry::Unjudged(why) => self.remarks.cannot_judge(why),
+            Entry::Nothing => {}
+        }
+    }
+
+    /// Retiring a pool drops its units, bookings and keys in every partition, at places that no answer names.
+    fn forget_what_follows_retirement(&mut self) {
+        let retirements = self.attempts.extract_if(.., |attempt| attempt.op.op == Kind::Retire);
+        let effective = retirements.filter(|attempt| !matches!(attempt.reply, Reply::Error(_)));
+        let retired_ms = effective.map(|attempt| attempt.sent_ms).fold(f64::INFINITY, f64::min);
+        self.reads.retain(|read| read.done_ms <= retired_ms);
+        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.done_ms > retired_ms) {
+            attempt.reply = Reply::Unknown;
+            self.remarks.cannot_judge("answers that came after pools were retired");
+        }
+    }
+}
+
+/// The line's entry, and a remark on it.
+fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
+    if text.trim_ascii().is_empty() {
+        return Ok([Entry::Nothing, Entry::Nothing]);
+    }
+    let line = match serde_json::from_slice::<Line>(text) {
+        Ok(line) => line,
+        Err(error) => {
+            let entry = parse_odd(text).ok_or_else(|| anyhow!("line {number} is not a line of a history: {error}"))?;
+            return Ok([entry, Entry::Nothing]);
+        }
+    };
+    let flaw = flaw(&line);
+    let entry = match line.op.op {
+        Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
+        Kind::ReadPool | Kind::ReadBooking => read(number, line).map_or(Entry::Nothing, Entry::Read),
+        _ => Entry::Attempt(attempt(number, line, flaw.is_none())),
+    };
+    Ok([entry, flaw.map_or(Entry::Nothing, Entry::Unsound)])
+}
+
+const OTHER_OPERATIONS: &str = "operations of other kinds, which move no units";
+
+/// A line may fail to parse because it has a kind of operation with other fields, or one that the server rejected too.
+fn parse_odd(text: &[u8]) -> Option<Entry> {
+    let line: serde_json::Value = serde_json::from_slice(text).ok()?;
+    if matches!(line["outcome"]["error"]["code"].as_str(), Some("invalid" | "too_large")) {
+        return Some(Entry::Nothing);
+    }
+    let kind: Kind = serde_json::from_value(line["op"]["op"].clone()).ok()?;
+    (kind == Kind::Other).then_some(Entry::Unjudged(OTHER_OPERATIONS))
+}
+
+fn flaw(Line { op, outcome, sent_ms, done_ms }: &Line) -> Option<&'static str> {
+    let outcome = outcome.as_ref()?;
+    let is_read = matches!(op.op, Kind::ReadPool | Kind::ReadBooking);
+    let has_view = outcome.booking.is_some() || (outcome.free.is_some() && outcome.booked.is_some());
+    let is_elsewhere = |partition| partition != op.chain().partition && partition != op.partition;
+    Some(match outcome.status {
+        _ if outcome.unverified => "the client could not verify the certificate",
+        Status::Pending | Status::Error => return None,
+        _ if op.op == Kind::Other => return None,
+        _ if done_ms.is_none_or(|done_ms| done_ms < *sent_ms) => "the answer has no time, or precedes its request",
+        status if is_read != (status == Status::Ok) => "the status doesn't fit the operation",
+        _ if outcome.height.is_none() => "the answer has no height",
+        Status::Ok if !has_view => "the read shows nothing",
+        Status::Ok => return None,
+        _ if outcome.index.is_none() => "the answer has no index",
+        _ if outcome.key.as_ref().is_some_and(|key| *key != op.key) => "the answer is for another key",
+        _ if outcome.partition.is_some_and(is_elsewhere) => "the answer is from another partition",
+        _ => return None,
+    })
+}
+
+fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome }: Line, is_sound: bool) -> Attempt {
+    if op.op == Kind::Stock && op.pools.is_empty() {
+        op.pools = Box::new([op.pool]);
+    }
+    let reply = match outcome {
+        Some(mut outcome) if is_sound && matches!(outcome.status, Status::Committed | Status::Refused) => {
+            if op.all {
+                let hold = |Lot { pool, units }| Hold {
+                    leg: 0,
+                    ledger: op.ledger,
+                    pool,
+                    units: units.0.iter().map(|unit| unit as Unit).collect(),
+                };
+                outcome.holds = std::mem::take(&mut outcome.moved).into_iter().map(hold).collect();
+            }
+            Reply::Final(Box::new(outcome))
+        }
+        Some(Outcome { status: Status::Error, error: Some(error), .. })
+            if DEFINITE_ERRORS.contains(&error.code.as_str()) =>
+        {
+            Reply::Error(error.code.as_str())
+        }
+        _ => Reply::Unknown,
+    };
+    Attempt { line, chain: op.chain(), op: Box::new(op), sent_ms, done_ms: done_ms.unwrap_or(f64::INFINITY), reply }
+}
+
+fn read(line: usize, Line { op, sent_ms, done_ms, outcome }: Line) -> Option<Read> {
+    let outcome = outcome.filter(|outcome| outcome.status == Status::Ok)?;
+    let chain = op.chain();
+    let view = if op.op == Kind::ReadPool {
+        let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));
+        View::Pool { pool: op.pool, free: outcome.free?, booked: outcome.booked?, pending }
+    } else {
+        View::Booking { key: op.booking?, booking: outcome.booking? }
+    };
+    let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest");
+    let (height, token) = (outcome.height?, outcome.token);
+    Some(Read { line, chain, sent_ms, done_ms: done_ms?, is_latest, after: op.after, height, token, view })
+}

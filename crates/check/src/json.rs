@@ -1,0 +1,301 @@
+//! A history's lines, as the public interface describes them. Unknown fields are ignored.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Deserializer, de};
+
+use crate::name::{Name, Token};
+
+/// A unit's number within its pool.
+pub type Unit = u16;
+
+#[derive(Deserialize)]
+pub struct Line {
+    pub op: Request,
+    pub sent_ms: f64,
+    pub done_ms: Option<f64>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Book,
+    Cancel,
+    Confirm,
+    Move,
+    Stock,
+    Withdraw,
+    Retire,
+    ReadPool,
+    ReadBooking,
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Request {
+    pub op: Kind,
+    #[serde(default)]
+    pub key: Box<str>,
+    pub traveler: Option<Box<str>>,
+    #[serde(default)]
+    pub legs: Box<[Leg]>,
+    pub hold_ms: Option<u64>,
+    pub replaces: Option<Box<str>>,
+    pub booking: Option<Box<str>>,
+    #[serde(default)]
+    pub partition: Name,
+    #[serde(default)]
+    pub ledger: Name,
+    #[serde(default)]
+    pub pool: Name,
+    #[serde(default)]
+    pub pools: Box<[Name]>,
+    pub count: Option<u64>,
+    pub units: Option<Units>,
+    #[serde(default)]
+    pub all: bool,
+    pub page: Option<u32>,
+    pub from: Option<Name>,
+    pub to: Option<Name>,
+    pub consistency: Option<Name>,
+    #[serde(default)]
+    pub after: Box<[Token]>,
+}
+
+impl Request {
+    /// What a repeated key must repeat.
+    pub fn body(&self) -> impl PartialEq {
+        let marketplace = (&self.traveler, &self.legs, self.hold_ms, &self.replaces, &self.booking);
+        let operator =
+            (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
+        (self.op, self.partition, marketplace, operator)
+    }
+
+    /// The chains that order this operation.
+    pub fn chain(&self) -> Chain {
+        let own = |partition| Chain { partition, ledger: Some(self.ledger) };
+        match self.op {
+            Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
+            Kind::Cancel | Kind::Confirm | Kind::ReadBooking => Chain::joint(self.partition),
+            Kind::Stock => own(self.ledger),
+            _ => own(self.from.unwrap_or(self.partition)),
+        }
+    }
+}
+
+/// One ledger's chain in a partition or, with no ledger, the joint blocks that are on all of its chains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Chain {
+    pub partition: Name,
+    pub ledger: Option<Name>,
+}
+
+impl Chain {
+    pub fn joint(partition: Name) -> Self {
+        Self { partition, ledger: None }
+    }
+
+    /// The chains of single ledgers that have what this one has.
+    pub fn sides(self) -> impl Iterator<Item = Chain> {
+        let ledgers = self.partition.ledgers().filter(move |ledger| self.ledger.is_none_or(|own| own == *ledger));
+        ledgers.map(move |ledger| Chain { ledger: Some(ledger), ..self })
+    }
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(from = "WrittenLeg")]
+pub struct Leg {
+    pub ledger: Name,
+    pub options: Box<[Wanted]>,
+}
+
+/// One option of a leg.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Wanted {
+    pub pools: Box<[Name]>,
+    pub count: Option<u64>,
+    pub units: Option<Units>,
+    #[serde(default)]
+    pub same_units: bool,
+}
+
+#[derive(Deserialize)]
+struct WrittenLeg {
+    ledger: Name,
+    any_of: Option<Box<[Wanted]>>,
+    #[serde(default)]
+    pools: Box<[Name]>,
+    count: Option<u64>,
+    units: Option<Units>,
+    #[serde(default)]
+    same_units: bool,
+}
+
+impl From<WrittenLeg> for Leg {
+    fn from(WrittenLeg { ledger, any_of, pools, count, units, same_units }: WrittenLeg) -> Self {
+        let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units }]));
+        options.iter_mut().for_each(|option| option.same_units |= same_units);
+        Self { ledger, options }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Committed,
+    Refused,
+    Pending,
+    Error,
+    Ok,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Outcome {
+    pub status: Status,
+    pub key: Option<Box<str>>,
+    pub partition: Option<Name>,
+    pub height: Option<u64>,
+    pub index: Option<u32>,
+    pub assurance: Option<Name>,
+    #[serde(default)]
+    pub holds: Box<[Hold]>,
+    /// What a move of `all` moved. Reading turns these into `holds`.
+    #[serde(default)]
+    pub moved: Box<[Lot]>,
+    pub pages: Option<u32>,
+    pub reason: Option<Name>,
+    pub leg: Option<usize>,
+    pub effect: Option<Name>,
+    pub error: Option<Failure>,
+    pub token: Option<Token>,
+    pub free: Option<Listing>,
+    pub booked: Option<Listing>,
+    pub pending: Option<Listing>,
+    pub booking: Option<Box<Booking>>,
+    /// Set by a client that got a certificate which did not verify.
+    #[serde(default)]
+    pub unverified: bool,
+}
+
+impl Outcome {
+    /// What a repeated key must get again.
+    pub fn result(&self) -> impl PartialEq {
+        (self.status, self.height, self.index, &self.holds, self.reason, self.leg, self.effect)
+    }
+
+    pub fn is_overlap(&self) -> bool {
+        self.assurance.is_some_and(|assurance| assurance.as_str() == "overlap")
+    }
+
+    pub fn reason(&self) -> &'static str {
+        self.reason.map_or("", Name::as_str)
+    }
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Failure {
+    pub code: Name,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Booking {
+    pub state: Name,
+    #[serde(default)]
+    pub holds: Box<[Hold]>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Hold {
+    #[serde(default)]
+    pub leg: usize,
+    pub ledger: Name,
+    pub pool: Name,
+    pub units: Box<[Unit]>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Lot {
+    pub pool: Name,
+    pub units: Units,
+}
+
+impl Hold {
+    pub fn set(&self) -> RoaringBitmap {
+        self.units.iter().map(|unit| u32::from(*unit)).collect()
+    }
+}
+
+/// A set of units, written as a list or as ranges such as `"0-99,120"`.
+#[derive(Debug, PartialEq)]
+pub struct Units(pub RoaringBitmap);
+
+/// A read's units of one kind, or only their number.
+#[derive(Debug)]
+pub enum Listing {
+    Count(u64),
+    Units(RoaringBitmap),
+}
+
+impl Listing {
+    pub fn count(&self) -> u64 {
+        match self {
+            Self::Count(count) => *count,
+            Self::Units(units) => units.len(),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Listing {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ListingVisitor)
+    }
+}
+
+impl<'de> Deserialize<'de> for Units {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Listing::deserialize(deserializer)? {
+            Listing::Units(units) => Ok(Self(units)),
+            Listing::Count(_) => Err(de::Error::custom("units are a list or a range")),
+        }
+    }
+}
+
+struct ListingVisitor;
+
+impl<'de> de::Visitor<'de> for ListingVisitor {
+    type Value = Listing;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list, range or number of units")
+    }
+
+    fn visit_u64<E>(self, count: u64) -> Result<Listing, E> {
+        Ok(Listing::Count(count))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Listing, E> {
+        let mut units = RoaringBitmap::new();
+        for range in text.split(',') {
+            units.insert_range(parse_range(range).ok_or_else(|| E::custom(format!("{range:?} is no range of units")))?);
+        }
+        Ok(Listing::Units(units))
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Listing, A::Error> {
+        let mut units = RoaringBitmap::new();
+        while let Some(unit) = list.next_element::<Unit>()? {
+            units.insert(unit.into());
+        }
+        Ok(Listing::Units(units))
+    }
+}
+
+fn parse_range(text: &str) -> Option<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let number = |text: &str| text.trim().parse::<Unit>().ok().map(u32::from);
+    Some(number(first)?..=number(last)?)
+}

@@ -1,0 +1,137 @@
+//! Merges the attempts at each key into one write, and checks that they agree.
+
+use std::fmt;
+
+use rayon::prelude::*;
+
+use crate::history::{Attempt, History, Reply};
+use crate::json::{Chain, Outcome, Request, Status};
+use crate::report::{Promise, Report};
+
+/// A place in a chain's order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub height: u64,
+    pub index: u32,
+}
+
+impl Place {
+    pub const NEVER: Self = Self::end_of(u64::MAX);
+
+    /// Where a read of that height stands.
+    pub const fn end_of(height: u64) -> Self {
+        Self { height, index: u32::MAX }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "height {}", self.height)?;
+        if self.index == u32::MAX { Ok(()) } else { write!(f, " index {}", self.index) }
+    }
+}
+
+/// All that the history knows of one key with one body.
+pub struct Write<'h> {
+    pub line: usize,
+    pub op: &'h Request,
+    pub chain: Chain,
+    pub outcome: Option<&'h Outcome>,
+    /// `NEVER` without an outcome.
+    pub place: Place,
+    /// Whether it may have taken effect, at a place that the history doesn't show.
+    pub is_unresolved: bool,
+    /// Whether an attempt was told that another body has its key.
+    pub was_called_reused: bool,
+    /// When it may first have been put in a block, even one that ended void.
+    pub tried_ms: f64,
+    /// When the first attempt that may have taken effect was sent.
+    pub sent_ms: f64,
+    /// When its outcome was first known, with any assurance.
+    pub known_ms: f64,
+    /// When its outcome was first known with full assurance.
+    pub done_ms: f64,
+}
+
+impl<'h> Write<'h> {
+    pub fn committed(&self) -> Option<&'h Outcome> {
+        self.outcome.filter(|outcome| outcome.status == Status::Committed)
+    }
+}
+
+pub fn merge_attempts<'h>(history: &'h History, report: &mut Report) -> Vec<Write<'h>> {
+    let scope = |attempt: &'h Attempt| (&attempt.op.key, attempt.chain.partition, attempt.chain.ledger);
+    let mut attempts: Vec<_> = history.attempts.iter().collect();
+    attempts.par_sort_unstable_by(|a, b| scope(a).cmp(&scope(b)).then(a.done_ms.total_cmp(&b.done_ms)));
+    let mut writes = Vec::new();
+    for same_key in attempts.chunk_by(|a, b| scope(a) == scope(b)) {
+        merge_key(same_key, &mut writes, report);
+    }
+    writes
+}
+
+fn merge_key<'h>(attempts: &[&'h Attempt], writes: &mut Vec<Write<'h>>, report: &mut Report) {
+    let finals = || {
+        attempts.iter().filter_map(|attempt| match &attempt.reply {
+            Reply::Final(outcome) => Some((*attempt, &**outcome)),
+            _ => None,
+        })
+    };
+    let Some((first, outcome)) = finals().min_by_key(|(_, outcome)| outcome.is_overlap()) else {
+        return merge_unanswered(attempts, writes, report);
+    };
+    let key = &first.op.key;
+    for (other, result) in finals().filter(|(other, _)| other.line != first.line) {
+        let same = other.op.body() == first.op.body() && result.result() == outcome.result();
+        let promise = if result.is_overlap() { Promise::OverlapUpheld } else { Promise::IdempotentKeys };
+        report.require(promise, same, other.line, || {
+            format!("key {key:?} has another body or result on line {}", first.line)
+        });
+    }
+    if outcome.is_overlap() {
+        report.cannot_judge("overlap answers that no full answer followed (taken as upheld)");
+    }
+    let same_body: Vec<_> = attempts.iter().copied().filter(|other| other.op.body() == first.op.body()).collect();
+    for other in attempts.iter().filter(|other| matches!(other.reply, Reply::Error("key_reused"))) {
+        report.require(Promise::IdempotentKeys, other.op.body() != first.op.body(), other.line, || {
+            format!("key {key:?} is called reused, but line {} has a result for the same body", first.line)
+        });
+    }
+    let place = Place { height: outcome.height.unwrap_or_default(), index: outcome.index.unwrap_or_default() };
+    let known_ms = finals().map(|(attempt, _)| attempt.done_ms).fold(f64::INFINITY, f64::min);
+    let done_ms = if outcome.is_overlap() { f64::INFINITY } else { first.done_ms };
+    writes.push(Write { outcome: Some(outcome), place, known_ms, done_ms, ..unanswered(first, &same_body) });
+}
+
+/// Any one of the bodies may have taken the key.
+fn merge_unanswered<'h>(attempts: &[&'h Attempt], writes: &mut Vec<Write<'h>>, report: &mut Report) {
+    let mut rest = attempts.to_vec();
+    while let Some(&first) = rest.first() {
+        let same_body: Vec<_> = rest.extract_if(.., |other| other.op.body() == first.op.body()).collect();
+        let is_unresolved = same_body.iter().any(|attempt| matches!(attempt.reply, Reply::Unknown));
+        if is_unresolved {
+            report.cannot_judge("operations that never got a final answer");
+        }
+        writes.push(Write { is_unresolved, ..unanswered(first, &same_body) });
+    }
+}
+
+fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
+    let first_sent = |counts: fn(&Reply) -> bool| {
+        let counted = attempts.iter().filter(|attempt| counts(&attempt.reply));
+        counted.map(|attempt| attempt.sent_ms).fold(f64::INFINITY, f64::min)
+    };
+    Write {
+        line: first.line,
+        op: &first.op,
+        chain: first.chain,
+        outcome: None,
+        place: Place::NEVER,
+        is_unresolved: false,
+        was_called_reused: attempts.iter().any(|attempt| matches!(attempt.reply, Reply::Error("key_reused"))),
+        tried_ms: first_sent(|reply| !matches!(reply, Reply::Error(code) if *code != "partition_unavailable")),
+        sent_ms: first_sent(|reply| !matches!(reply, Reply::Error(_))),
+        known_ms: f64::INFINITY,
+        done_ms: f64::INFINITY,
+    }
+}

@@ -1,0 +1,71 @@
+//! Compares the holds in an answer with what was asked for.
+
+use roaring::RoaringBitmap;
+
+use crate::json::{Hold, Kind, Leg, Outcome, Request, Status, Units, Wanted};
+use crate::keys::Write;
+use crate::name::Name;
+use crate::report::{Promise, Report};
+
+pub fn check_holds(writes: &[Write]) -> Report {
+    let mut report = Report::default();
+    for write in writes {
+        let Some(outcome) = write.outcome else { continue };
+        let (promise, fits) = match (write.op.op, outcome.status) {
+            (Kind::Book, Status::Committed) => (Promise::WholeBundles, is_whole(write.op, outcome)),
+            (Kind::Book, _) => {
+                let names_a_leg = outcome.leg.is_none_or(|leg| leg < write.op.legs.len());
+                (Promise::WholeBundles, outcome.holds.is_empty() && names_a_leg)
+            }
+            (Kind::Move | Kind::Withdraw, Status::Committed) => (Promise::Moves, is_within(write.op, outcome)),
+            _ => continue,
+        };
+        report
+            .require(promise, fits, write.line, || format!("the answer to {:?} doesn't fit the request", write.op.key));
+    }
+    report
+}
+
+fn is_whole(op: &Request, outcome: &Outcome) -> bool {
+    outcome.holds.iter().all(|hold| op.legs.get(hold.leg).is_some_and(|leg| leg.ledger == hold.ledger))
+        && op.legs.iter().enumerate().all(|(number, leg)| chosen_option(leg, number, &outcome.holds).is_some())
+}
+
+/// The first option of the leg that gives exactly its holds.
+pub fn chosen_option(leg: &Leg, number: usize, holds: &[Hold]) -> Option<usize> {
+    let holds: Vec<_> = holds.iter().filter(|hold| hold.leg == number).collect();
+    leg.options.iter().position(|option| gives(option, &holds))
+}
+
+fn gives(option: &Wanted, holds: &[&Hold]) -> bool {
+    let has_its_units = |pool: &Name| {
+        let listed = || holds.iter().filter(|hold| hold.pool == *pool).flat_map(|hold| hold.units.iter());
+        let units: RoaringBitmap = listed().map(|unit| u32::from(*unit)).collect();
+        units.len() == listed().count() as u64
+            && units.len() == demand(option, *pool)
+            && option.units.as_ref().is_none_or(|Units(named)| *named == units)
+    };
+    holds.iter().all(|hold| option.pools.contains(&hold.pool))
+        && option.pools.iter().all(has_its_units)
+        && (!option.same_units || holds.array_windows().all(|[one, other]| one.units == other.units))
+}
+
+/// How many units the option takes from the pool.
+pub fn demand(option: &Wanted, pool: Name) -> u64 {
+    let each = option.units.as_ref().map_or(option.count.unwrap_or(1), |Units(named)| named.len());
+    each.saturating_mul(option.pools.iter().filter(|other| **other == pool).count() as u64)
+}
+
+/// Whether a move or a withdrawal took something, and only what it was allowed.
+fn is_within(op: &Request, outcome: &Outcome) -> bool {
+    let is_allowed = |hold: &Hold| {
+        let units = hold.set();
+        let repeats = op.pools.iter().filter(|pool| **pool == hold.pool).count() as u64;
+        hold.ledger == op.ledger
+            && (op.pools.is_empty() || repeats > 0)
+            && units.len() == hold.units.len() as u64
+            && op.count.is_none_or(|count| units.len() <= count.saturating_mul(repeats.max(1)))
+            && op.units.as_ref().is_none_or(|Units(named)| units.is_subset(named))
+    };
+    outcome.holds.iter().any(|hold| !hold.units.is_empty()) && outcome.holds.iter().all(is_allowed)
+}

@@ -1,0 +1,49 @@
+//! Judges a history, the record of what clients sent and got back, against Chimera's promises.
+//!
+//! This crate knows only the public JSON interface. It shares no types and no logic with the code that it judges.
+//!
+//! Every final answer names its place in a partition, so no search for an order is needed. The checker verifies that
+//! the claimed order respects real time, and then replays it. What the history doesn't reveal stays unknown in the
+//! replay: the report lists what could not be judged, and never calls it a violation.
+
+mod bookings;
+mod command;
+mod history;
+mod json;
+mod keys;
+mod legs;
+mod name;
+mod order;
+mod placement;
+mod report;
+mod shelf;
+mod side;
+mod stock;
+
+pub use command::{Args, run};
+pub use history::History;
+pub use report::{Promise, Report, Violation};
+pub use stock::{Inventory, Scope};
+
+/// Judges `history`, which began with `inventory` in stock and unsold.
+pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
+    let mut report = Report::new(history);
+    let writes = keys::merge_attempts(history, &mut report);
+    let fates = bookings::follow(history, &writes, &mut report);
+    let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
+    let (replays, (holds, placements)) = rayon::join(
+        || side::replay_all(history, &writes, &fates, &origins),
+        || rayon::join(|| legs::check_holds(&writes), || placement::held_in_one_partition(&writes, &fates)),
+    );
+    report.absorb(holds);
+    report.absorb(placements);
+    placement::end_together(&writes, &replays, &mut report);
+    placement::start_in_one_partition(&replays, &mut report);
+    let mut sightings = fates.sightings;
+    for replay in replays {
+        sightings.extend(replay.sightings);
+        report.absorb(replay.report);
+    }
+    order::check(history, &writes, &sightings, &mut report);
+    report
+}

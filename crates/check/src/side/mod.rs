@@ -1,0 +1,319 @@
+//! Replays one ledger's items in one partition, in the order that the answers claim.
+
+mod reads;
+mod writes;
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+use roaring::RoaringBitmap;
+
+use crate::bookings::{Fate, Fates};
+use crate::history::{History, Read};
+use crate::json::{Chain, Hold, Kind, Units};
+use crate::keys::{Place, Write};
+use crate::name::Name;
+use crate::order::Sighting;
+use crate::report::{Promise, Report};
+use crate::shelf::{Arrival, Shelf, Window};
+use crate::stock::{Origins, Pool};
+
+#[derive(Clone, Copy)]
+enum Event<'a> {
+    /// A booking has ended by this place.
+    Release(usize),
+    Write(usize),
+    Read(&'a Read),
+}
+
+/// A booking's end as one side saw it, with the lines that show it.
+#[derive(Clone, Copy, Default)]
+pub struct Evidence {
+    pub live_until: Option<(Place, usize)>,
+    pub ended_by: Option<(Place, usize)>,
+}
+
+/// What a replay leaves for the checks across sides.
+#[derive(Default)]
+pub struct Replay {
+    pub report: Report,
+    pub sightings: Vec<Sighting>,
+    /// Of bookings that may have ended unseen.
+    pub evidence: HashMap<usize, Evidence>,
+    /// The shelves, with their partition, that had units from the start.
+    pub found: Vec<(Pool, Name, Shelf)>,
+}
+
+pub struct Side<'a> {
+    partition: Name,
+    ledger: Name,
+    writes: &'a [Write<'a>],
+    fates: &'a [Fate],
+    origins: &'a Origins<'a>,
+    events: Vec<(Place, Event<'a>)>,
+    shelves: HashMap<Name, Shelf>,
+    holders: HashMap<(Name, u32), usize>,
+    /// When the first unanswered move of every pool was sent.
+    blurred_ms: f64,
+    /// When the newest bundle so far was sent.
+    bundled_ms: f64,
+    /// The bookings that wanted each pool from which units were moved.
+    contenders: HashMap<Name, Vec<(f64, Place)>>,
+    // The event that is being judged.
+    line: usize,
+    place: Place,
+    window: Window,
+    replay: Replay,
+}
+
+pub fn replay_all<'a>(
+    history: &'a History,
+    writes: &'a [Write],
+    fates: &'a Fates,
+    origins: &'a Origins,
+) -> Vec<Replay> {
+    let mut chains: Vec<Chain> = Vec::new();
+    let destinations = writes.iter().filter_map(destination);
+    for chain in writes.iter().map(|w| w.chain).chain(destinations).chain(history.reads.iter().map(|read| read.chain)) {
+        if !chains.contains(&chain) {
+            chains.push(chain);
+        }
+    }
+    let mut sides: Vec<_> =
+        chains.into_iter().flat_map(Chain::sides).flat_map(|c| Some((c.partition, c.ledger?))).collect();
+    sides.sort_unstable();
+    sides.dedup();
+    let replay = |(partition, ledger)| {
+        let mut side = Side::new(partition, ledger, writes, &fates.of, origins);
+        side.gather(history);
+        side.run()
+    };
+    sides.into_par_iter().map(replay).collect()
+}
+
+/// The side that a write sends units to, unless that is its own.
+fn destination(write: &Write) -> Option<Chain> {
+    let partition = match write.op.op {
+        Kind::Move => write.op.to?,
+        Kind::Stock => write.op.partition,
+        _ => return None,
+    };
+    (partition != write.chain.partition).then_some(Chain { partition, ..write.chain })
+}
+
+/// Every pool of the ledger that a write names.
+fn pools_of<'a>(write: &'a Write, ledger: Name) -> impl Iterator<Item = Name> + 'a {
+    let options = write.op.legs.iter().filter(move |leg| leg.ledger == ledger).flat_map(|leg| &leg.options);
+
+    options.flat_map(|option| &option.pools).chain(&write.op.pools).copied()
+}
+
+impl<'a> Side<'a> {
+    fn new(partition: Name, ledger: Name, writes: &'a [Write], fates: &'a [Fate], origins: &'a Origins) -> Self {
+        Self {
+            partition,
+            ledger,
+            writes,
+            fates,
+            origins,
+            events: Vec::new(),
+            shelves: HashMap::default(),
+            holders: HashMap::default(),
+            blurred_ms: f64::INFINITY,
+            bundled_ms: f64::NEG_INFINITY,
+            contenders: HashMap::default(),
+            line: 0,
+            place: Place::default(),
+            window: Window { earliest_ms: f64::NEG_INFINITY, latest_ms: f64::NEG_INFINITY },
+            replay: Replay::default(),
+        }
+    }
+
+    fn gather(&mut self, history: &'a History) {
+        let chain = Chain { partition: self.partition, ledger: Some(self.ledger) };
+        for (number, write) in self.writes.iter().enumerate() {
+            let is_here = write.chain == chain || write.chain == Chain::joint(self.partition);
+            let comes_here = destination(write) == Some(chain);
+            if write.is_unresolved && (is_here || comes_here) {
+                self.blur(write);
+            } else if comes_here {
+                self.expect(write);
+            } else if is_here && write.outcome.is_some() {
+                self.events.extend(self.fates[number].ended.map(|(place, _)| (place, Event::Release(number))));
+                self.events.push((write.place, Event::Write(number)));
+            }
+        }
+        let reads = history.reads.iter().filter(|read| read.chain == chain);
+        self.events.extend(reads.map(|read| (Place::end_of(read.height), Event::Read(read))));
+        // A swap gives up the old units before it takes the new.
+        self.events.par_sort_by_key(|(place, event)| (*place, !matches!(event, Event::Release(_))));
+        for shelf in self.shelves.values_mut() {
+            shelf.expected.sort_by(|a, b| b.sent_ms.total_cmp(&a.sent_ms));
+        }
+        self.gather_contenders();
+    }
+
+    fn blur(&mut self, write: &Write) {
+        if write.op.all {
+            self.blurred_ms = self.blurred_ms.min(write.sent_ms);
+        }
+        for pool in pools_of(write, self.ledger) {
+            let blurred_ms = &mut self.shelf(pool).blurred_ms;
+            *blurred_ms = Some(blurred_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
+        }
+    }
+
+    fn expect(&mut self, write: &Write) {
+        let Some(outcome) = write.committed() else { return };
+        let arrival = |units| Arrival { sent_ms: write.sent_ms, done_ms: write.done_ms, units };
+        match (write.op.op, &write.op.units) {
+            (Kind::Stock, Some(Units(units))) => {
+                write.op.pools.iter().for_each(|pool| self.shelf(*pool).expected.push(arrival(units.clone())));
+            }
+            _ => outcome.holds.iter().for_each(|hold| self.shelf(hold.pool).expected.push(arrival(hold.set()))),
+        }
+    }
+
+    fn run(mut self) -> Replay {
+        let events = std::mem::take(&mut self.events);
+        let writes = self.writes;
+        let times = |event: &Event| match *event {
+            Event::Write(number) => (writes[number].sent_ms, writes[number].known_ms),
+            Event::Read(read) if read.is_latest => (read.sent_ms, read.done_ms),
+            Event::Read(read) => (f64::NEG_INFINITY, read.done_ms),
+            Event::Release(_) => (f64::NEG_INFINITY, f64::INFINITY),
+        };
+        // A place was filled before any later place was known, and after any earlier one was asked for.
+        let mut latest: Vec<f64> = events.iter().map(|(_, event)| times(event).1).collect();
+        for later in (1..latest.len()).rev() {
+            latest[later - 1] = latest[later - 1].min(latest[later]);
+        }
+        for ((place, event), latest_ms) in events.into_iter().zip(latest) {
+            self.place = place;
+            self.window = Window { earliest_ms: self.window.earliest_ms.max(times(&event).0), latest_ms };
+            match event {
+                Event::Release(number) => self.release(number),
+                Event::Write(number) => self.write(number),
+                Event::Read(read) => self.read(read),
+            }
+        }
+        let settled = |shelf: &Shelf| shelf.is_ours && shelf.blurred_ms.is_none() && self.blurred_ms.is_infinite();
+        let found = self.shelves.into_iter().filter(|(_, shelf)| !shelf.found.is_empty() && settled(shelf));
+        self.replay.found = found.map(|(pool, shelf)| ((self.ledger, pool), self.partition, shelf)).collect();
+        self.replay
+    }
+
+    fn shelf(&mut self, pool: Name) -> &mut Shelf {
+        self.shelves.entry(pool).or_insert_with(|| self.origins.shelf(self.partition, (self.ledger, pool)))
+    }
+
+    /// Brings a pool up to the event that is being judged.
+    fn visit(&mut self, pool: Name) {
+        let window = self.window;
+        let doubled = self.shelf(pool).advance(window);
+        self.forbid(pool, Promise::UnitsConserved, &doubled, "arrived while they were here already");
+    }
+
+    /// Why the replay may not know the pool's free units now.
+    fn doubt(&self, pool: Name) -> Option<&'static str> {
+        let shelf = &self.shelves[&pool];
+        if !shelf.is_ours {
+            Some("answers that only other clients could explain, on pools that the history didn't stock")
+        } else if shelf.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
+            Some("answers that only an operation with no final answer could explain")
+        } else {
+            None
+        }
+    }
+
+    /// A check that is sound only if the history has everything that touched these pools.
+    fn infer(&mut self, pools: &[Name], promise: Promise, holds: bool, message: impl FnOnce() -> String) {
+        match pools.iter().find_map(|pool| self.doubt(*pool)) {
+            None => self.replay.report.require(promise, holds, self.line, message),
+            Some(why) if !holds => self.replay.report.cannot_judge(why),
+            Some(_) => {}
+        }
+    }
+
+    fn forbid(&mut self, pool: Name, promise: Promise, units: &RoaringBitmap, what: &str) {
+        if !units.is_empty() {
+            let (partition, place) = (self.partition, self.place);
+            let message = || format!("units {} of {pool} in {partition} {what} ({place})", list(units));
+            self.infer(&[pool], promise, false, message);
+        }
+    }
+
+    fn holds(&self, booking: usize) -> impl Iterator<Item = &'a Hold> + use<'a> {
+        let ledger = self.ledger;
+        self.writes[booking].outcome.iter().flat_map(|outcome| &outcome.holds).filter(move |hold| hold.ledger == ledger)
+    }
+
+    fn release(&mut self, booking: usize) {
+        let ended_by = self.fates[booking].ended.filter(|(place, _)| *place == self.place).and_then(|(_, write)| write);
+        for hold in self.holds(booking) {
+            let Some(shelf) = self.shelves.get_mut(&hold.pool) else { continue };
+            shelf.fragile.retain(|other| *other != booking);
+            shelf.changed_by = ended_by.or(shelf.changed_by);
+            shelf.released_ms = self.window.latest_ms;
+            for unit in hold.units.iter().map(|unit| u32::from(*unit)) {
+                if self.holders.get(&(hold.pool, unit)) == Some(&booking) {
+                    self.holders.remove(&(hold.pool, unit));
+                    shelf.held.remove(unit);
+                    shelf.free.insert(unit);
+                    shelf.released.insert(unit);
+                }
+            }
+        }
+    }
+
+    /// The held units whose bookings may have ended unseen by now.
+    fn loose(&self, pool: Name) -> RoaringBitmap {
+        let fragile = self.shelves[&pool].fragile.iter();
+        let ended = fragile.filter(|booking| self.fates[**booking].may_have_ended(self.place, self.window.latest_ms));
+        let holds = ended.flat_map(|booking| self.holds(*booking)).filter(|hold| hold.pool == pool);
+        holds.flat_map(|hold| &hold.units).map(|unit| u32::from(*unit)).collect()
+    }
+
+    /// The event shows that no booking holds `units`. It breaks `promise` if one certainly does.
+    fn see_unheld(&mut self, pool: Name, units: &RoaringBitmap, promise: Promise) {
+        let mut clash = None;
+        for unit in units & &self.shelves[&pool].held {
+            let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
+            if self.fates[holder].may_have_ended(self.place, self.window.latest_ms) {
+                self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));
+                self.release(holder);
+            } else {
+                clash = Some((unit, &self.writes[holder]));
+                // Report a clash once, and go on from what the answer says.
+                self.holders.remove(&(pool, unit));
+                self.shelf(pool).held.remove(unit);
+                self.shelf(pool).unknown.insert(unit);
+            }
+        }
+        self.replay.report.require(promise, clash.is_none(), self.line, || {
+            let describe = |(unit, holder): (u32, &Write)| {
+                format!(
+                    "at {} unit {unit} of {pool} is held by {:?} of line {}",
+                    self.place, holder.op.key, holder.line
+                )
+            };
+            clash.map(describe).unwrap_or_default()
+        });
+    }
+
+    /// The event shows that `units` are here and free.
+    fn see_free(&mut self, pool: Name, units: &RoaringBitmap, promise: Promise) {
+        self.see_unheld(pool, units, promise);
+        let (partition, place, line) = (self.partition, self.place, self.line);
+        let absent = self.shelf(pool).reveal(units, line);
+        self.infer(&[pool], Promise::UnitsConserved, absent.is_empty(), || {
+            format!("units {} of {pool} are not in {partition} at {place}", list(&absent))
+        });
+    }
+}
+
+/// The first few units.
+pub fn list(units: &RoaringBitmap) -> String {
+    const SHOWN: usize = 8;
+    let more = if units.len() > SHOWN as u64 { " and more" } else { "" };
+    format!("{:?}{more}", units.iter().take(SHOWN).collect::<Vec<_>>())
+}

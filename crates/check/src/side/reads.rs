@@ -1,0 +1,81 @@
+//! Judges a read of a pool against the replay at its height. Units that it calls pending may be in any state.
+
+use roaring::RoaringBitmap;
+
+use super::Side;
+use crate::history::{Read, View};
+use crate::json::Listing;
+use crate::name::Name;
+use crate::order::Sighting;
+use crate::report::Promise;
+
+impl Side<'_> {
+    pub(super) fn read(&mut self, read: &Read) {
+        let View::Pool { pool, free, booked, pending } = &read.view else { return };
+        self.line = read.line;
+        self.visit(*pool);
+        match (free, booked, pending) {
+            (Listing::Units(free), Listing::Units(booked), Listing::Units(pending)) => {
+                self.read_lists(*pool, free, booked, pending);
+            }
+            _ => self.read_counts(*pool, free.count(), booked.count(), pending.count()),
+        }
+        if pending.count() > 0 {
+            self.replay.report.cannot_judge("reads that called some units pending (the others are judged)");
+        } else if let Some(write) = self.shelves[pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms) {
+            self.replay.sightings.push(Sighting { write, line: read.line, done_ms: read.done_ms });
+        }
+    }
+
+    fn read_lists(&mut self, pool: Name, free: &RoaringBitmap, booked: &RoaringBitmap, pending: &RoaringBitmap) {
+        let listed = free | booked | pending;
+        let is_disjoint = listed.len() == free.len() + booked.len() + pending.len();
+        self.replay.report.require(Promise::SoundAnswers, is_disjoint, self.line, || "a unit is listed twice".into());
+
+        self.see_free(pool, free, Promise::TrueReads);
+        let vanished = &self.shelves[&pool].held - &listed;
+        if !vanished.is_empty() {
+            self.see_unheld(pool, &vanished, Promise::TrueReads);
+        }
+        let shelf = self.shelf(pool);
+        let (strange, missing) = (booked - &shelf.held, &shelf.free - &listed);
+        let unexplained = &strange - &shelf.unknown;
+        shelf.free -= &missing;
+        shelf.unknown &= &listed;
+        shelf.forget(&strange);
+        self.forbid(pool, Promise::TrueReads, &unexplained, "are read as booked, but no booking holds them");
+        self.forbid(pool, Promise::UnitsConserved, &missing, "are free, but missing from the read");
+
+        if self.doubt(pool).is_none() {
+            for unit in self.loose(pool) & booked {
+                let Some(holder) = self.holders.get(&(pool, unit)) else { continue };
+                self.replay.evidence.entry(*holder).or_default().live_until = Some((self.place, self.line));
+            }
+        }
+    }
+
+    fn read_counts(&mut self, pool: Name, free: u64, booked: u64, pending: u64) {
+        let loose = self.loose(pool).len();
+        let shelf = &self.shelves[&pool];
+        let (known_free, held) = (shelf.free.len(), shelf.held.len());
+        let (unknown, arriving) = (shelf.unknown.len(), shelf.arriving().len());
+        let total = free.saturating_add(booked).saturating_add(pending);
+        let place = self.place;
+        let message = || {
+            format!(
+                "{pool} is read as {free} free, {booked} booked and {pending} pending at {place}, \
+                 but the history has {known_free} free and {held} booked"
+            )
+        };
+        let shows_bookings = booked.saturating_add(pending) + loose >= held;
+        self.replay.report.require(Promise::TrueReads, shows_bookings, self.line, message);
+        let is_conserved = (known_free + held..=known_free + held + unknown + arriving).contains(&total);
+        self.infer(&[pool], Promise::UnitsConserved, is_conserved, message);
+        if is_conserved && shows_bookings {
+            self.infer(&[pool], Promise::TrueReads, booked <= held + unknown, message);
+        }
+        if total == known_free + held && self.doubt(pool).is_none() {
+            self.shelf(pool).unknown.clear();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What is known of each pool before the history's first operation.
+
+use std::io;
+
+use anyhow::{Context, Result};
+use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
+use serde::Deserialize;
+use serde::de::value::{Error, StrDeserializer};
+
+use crate::json::{Kind, Units};
+use crate::keys::Write;
+use crate::name::Name;
+use crate::report::{Promise, Report};
+use crate::shelf::Shelf;
+
+/// A ledger and one of its pools.
+pub type Pool = (Name, Name);
+
+/// The pools that only the history's clients have used. Refusals, for one, can be judged only in those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scope {
+    /// Those that the history or the inventory stocks
+    #[default]
+    Stocked,
+    /// All: there was no other client and no other stock
+    All,
+    /// None: other clients may have used any pool
+    None,
+}
+
+/// Unsold stock: each pool's units, by partition.
+#[derive(Default)]
+pub struct Inventory(HashMap<Pool, HashMap<Name, RoaringBitmap>>);
+
+impl Inventory {
+    /// Reads CSV with the header `ledger,pool,units,partition`.
+    pub fn read(source: impl io::Read) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Row {
+            ledger: Name,
+            pool: Name,
+            units: String,
+            partition: Name,
+        }
+        let mut inventory = Self::default();
+        for (number, row) in csv::Reader::from_reader(source).into_deserialize().enumerate() {
+            let row: Row = row?;
+            let units = Units::deserialize(StrDeserializer::<Error>::new(&row.units));
+            let Units(units) = units.with_context(|| format!("row {}", number + 2))?;
+            *inventory.0.entry((row.ledger, row.pool)).or_default().entry(row.partition).or_default() |= units;
+        }
+        Ok(inventory)
+    }
+}
+
+pub struct Origins<'a> {
+    inventory: &'a Inventory,
+    scope: Scope,
+    /// Units that the history created, and which were therefore nowhere at its start.
+    created: HashMap<Pool, RoaringBitmap>,
+}
+
+impl<'a> Origins<'a> {
+    pub fn new(writes: &[Write], inventory: &'a Inventory, scope: Scope, report: &mut Report) -> Self {
+        let withdrawals = writes.iter().filter(|write| write.op.op == Kind::Withdraw);
+        let withdrawn: HashSet<Pool> =
+            withdrawals.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))).collect();
+        let mut created = HashMap::<Pool, RoaringBitmap>::default();
+        let stocks = writes.iter().filter(|write| write.op.op == Kind::Stock && write.committed().is_some());
+        for (write, pool) in
+            stocks.flat_map(|write| write.op.pools.iter().map(move |pool| (write, (write.op.ledger, *pool))))
+        {
+            let Some(Units(units)) = &write.op.units else { continue };
+
+            let earlier = created.entry(pool).or_default();
+            // A unit that was withdrawn may have existed before, and may be stocked again.
+            if withdrawn.contains(&pool) {
+                continue;
+            }
+            let mut listed = inventory.0.get(&pool).into_iter().flat_map(HashMap::values);
+            let is_new = earlier.is_disjoint(units) && listed.all(|listed| listed.is_disjoint(units));
+            report.require(Promise::UnitsConserved, is_new, write.line, || {
+                format!("{:?} stocks units of {} that the ledger also got otherwise", write.op.key, pool.1)
+            });
+            *earlier |= units;
+        }
+        Self { inventory, scope, created }
+    }
+
+    pub fn shelf(&self, partition: Name, pool: Pool) -> Shelf {
+        let (listed, created) = (self.inventory.0.get(&pool), self.created.get(&pool));
+        let is_ours = match self.scope {
+            Scope::Stocked => listed.is_some() || created.is_some(),
+            Scope::All => true,
+            Scope::None => false,
+        };
+        let mut shelf = Shelf { is_ours, ..Shelf::default() };
+        if let Some(listed) = listed {
+            shelf.free = listed.get(&partition).cloned().unwrap_or_default();
+        } else if self.scope != Scope::All {
+            shelf.unknown.insert_range(0..=u32::from(u16::MAX));
+            if let Some(created) = created {
+                shelf.unknown -= created;
+            }
+        }
+        shelf
+    }
+}
