@@ -1,0 +1,47 @@
+//! Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+//!
+//! `cargo run -p chimera-client --example book -- DIR`
+
+use anyhow::{Context, ensure};
+use chimera_client::{Client, Config};
+use chimera_ops::{Amend, Book, Consistency, Leg, Operation, ReadBooking, Request, Status, Stock};
+use chimera_types::Network;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let localnet =
+        chimera_localnet::Manifest::read(std::env::args().nth(1).context("give a localnet's DIR")?.as_ref())?;
+    let network =
+        Network::new(serde_json::from_slice(&std::fs::read(&localnet.genesis)?)?).map_err(anyhow::Error::msg)?;
+    let gateways = localnet.gateways.iter().map(|gateway| gateway.url.clone()).collect();
+    let client = Client::new(Config::new(network, gateways, localnet.token))?;
+
+    let (key, partition) = (format!("order-{:08x}", fastrand::u32(..)), String::from("hotel+rail"));
+    let mut legs = Vec::new();
+    for (ledger, pool) in [("rail", format!("Wien-Graz/{key}")), ("hotel", format!("Graz/Double/{key}"))] {
+        let stock = Stock {
+            key: key.clone(),
+            ledger: ledger.into(),
+            pool: Some(pool.clone()),
+            pools: Vec::new(),
+            units: "0-9".into(),
+            partition: partition.clone(),
+        };
+        client.with_token(&localnet.operator_tokens[ledger])?.send(Operation::Stock(stock)).await?;
+        legs.push(Leg { ledger: ledger.into(), pools: vec![pool], count: Some(1), ..Leg::default() });
+    }
+
+    let booked = client.send(Operation::Book(Book { key: key.clone(), legs, ..Book::default() })).await?;
+    ensure!(booked.status == Status::Committed, "not booked: {booked:?}");
+    booked.holds.iter().for_each(|hold| println!("booked and verified: {} {:?}", hold.pool, hold.units));
+
+    // A local read is fast, and still includes the booking, because the client carries its token.
+    let read = Operation::ReadBooking(ReadBooking { partition: partition.clone(), booking: key.clone() });
+    let seen = client.send(Request { consistency: Some(Consistency::Local), ..read.into() }).await?;
+    println!("state: {:?}", seen.booking.context("the read failed")?.state);
+
+    let cancelled =
+        client.send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: key })).await?;
+    println!("cancelled: {:?}", cancelled.effect.context("the cancellation failed")?);
+    Ok(())
+}

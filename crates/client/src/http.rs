@@ -1,0 +1,144 @@
+//! HTTP and HTTPS requests to one gateway, with limits on size and time.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::{Method, Request, Response, StatusCode, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::{Config, Error};
+
+const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Leaves room for `/v1/sets` after years of validator changes.
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+
+pub(crate) type Body = UnsyncBoxBody<Bytes, Infallible>;
+
+/// The gateways of a client, by number, and its credentials for them.
+#[derive(Clone)]
+pub(crate) struct Http {
+    pool: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Body>,
+    urls: Arc<[String]>,
+    authorization: HeaderValue,
+}
+
+pub(crate) struct Reply {
+    pub status: StatusCode,
+    pub retry_after: Option<Duration>,
+    pub body: Bytes,
+}
+
+impl Http {
+    pub fn new(config: &Config) -> Result<Http, Error> {
+        let urls = config.gateways.iter().map(|url| base_url(url)).collect::<Result<Arc<[_]>, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Config("no gateway is given".into()));
+        }
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_WAIT_MAX));
+        let tls = tls_config(config.ca_pem.as_deref(), urls.iter().any(|url| url.starts_with("https:")))?;
+        let connector =
+            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp);
+        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        Ok(Http { pool, urls, authorization: bearer(&config.token)? })
+    }
+
+    pub fn with_token(&self, token: &str) -> Result<Http, Error> {
+        Ok(Http { authorization: bearer(token)?, ..self.clone() })
+    }
+
+    pub fn gateway_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    pub fn unreachable(&self, gateway: usize, cause: impl std::fmt::Display) -> Error {
+        Error::Unreachable { url: self.urls[gateway].clone(), cause: cause.to_string() }
+    }
+
+    /// A failure with all of its causes, since hyper's outermost says little.
+    pub fn broken(&self, gateway: usize, error: &dyn std::error::Error) -> Error {
+        let causes = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string);
+        self.unreachable(gateway, causes.collect::<Vec<_>>().join(": "))
+    }
+
+    /// Starts a request, and returns once the response's headers are in.
+    pub async fn open(
+        &self,
+        gateway: usize,
+        path: &str,
+        content: Option<(&'static str, Body)>,
+    ) -> Result<Response<Incoming>, Error> {
+        let request =
+            Request::builder().uri(format!("{}{path}", self.urls[gateway])).header(AUTHORIZATION, &self.authorization);
+        let request = match content {
+            Some((media_type, body)) => request.method(Method::POST).header(CONTENT_TYPE, media_type).body(body),
+            None => request.body(Body::default()),
+        };
+        let request = request.map_err(|error| Error::Config(format!("cannot request {path:?}: {error}")))?;
+        self.pool.request(request).await.map_err(|error| self.broken(gateway, &error))
+    }
+
+    pub async fn collect(&self, gateway: usize, response: Response<Incoming>) -> Result<Reply, Error> {
+        let (head, body) = response.into_parts();
+        let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
+        let seconds = head.headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
+        Ok(Reply {
+            status: head.status,
+            retry_after: seconds.map(|seconds| Duration::from_secs(seconds.into())),
+            body: body.map_err(|error| self.broken(gateway, &*error))?.to_bytes(),
+        })
+    }
+
+    /// A POST of `json`, or else a GET.
+    pub async fn call(&self, gateway: usize, path: &str, json: Option<Bytes>, wait: Duration) -> Result<Reply, Error> {
+        let content = json.map(|json| ("application/json", Full::new(json).boxed_unsync()));
+        let exchange = async { self.collect(gateway, self.open(gateway, path, content).await?).await };
+        let silent = |_| self.unreachable(gateway, format!("silent for {wait:?}"));
+        tokio::time::timeout(wait, exchange).await.map_err(silent)?
+    }
+}
+
+fn base_url(url: &str) -> Result<String, Error> {
+    let usable = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none();
+    match url.parse().is_ok_and(usable) {
+        true => Ok(url.trim_end_matches('/').into()),
+        false => Err(Error::Config(format!("{url:?} is not an http:// or https:// URL"))),
+    }
+}
+
+fn bearer(token: &str) -> Result<HeaderValue, Error> {
+    let mut value = HeaderValue::try_from(format!("Bearer {token}"))
+        .map_err(|_| Error::Config("the token holds a character that a header cannot".into()))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+fn tls_config(ca_pem: Option<&[u8]>, needed: bool) -> Result<rustls::ClientConfig, Error> {
+    let mut roots = rustls::RootCertStore::empty();
+    match ca_pem {
+        Some(pem) => roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten()),
+        None if needed => roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
+        None => (0, 0),
+    };
+    if needed && roots.is_empty() {
+        return Err(Error::Config("HTTPS needs a certificate authority, and none was found".into()));
+    }
+    let versions = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .map_err(|error| Error::Config(error.to_string()))?;
+    Ok(versions.with_root_certificates(roots).with_no_client_auth())
+}

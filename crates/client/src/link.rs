@@ -1,0 +1,111 @@
+//! One `/v1/stream` connection: lines out, and whole lines back.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use chimera_ops::Outcome;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use crate::http::Body;
+use crate::{Client, Error};
+
+const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The largest outcome, a move that lists four million units, takes about 25 MB.
+const LINE_BYTES_MAX: usize = 64 << 20;
+
+/// Tells a connection from the earlier ones to the same gateway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LinkId {
+    pub gateway: usize,
+    pub serial: u64,
+}
+
+pub(crate) enum Event {
+    Opened,
+    /// One or more complete lines.
+    Lines(Bytes),
+    /// The answer to all that is in flight: the error with which the stream was refused, or why it broke.
+    Closed(Box<Result<Outcome, Error>>),
+    /// A fetch of handovers for this connection's certificates has ended.
+    CaughtUp(Result<(), Error>),
+}
+
+pub(crate) type Events = mpsc::Sender<(LinkId, Event)>;
+
+/// Closes when dropped.
+pub(crate) struct Link {
+    pub id: LinkId,
+    /// Holds only operations in flight, which the stream bounds.
+    outgoing: mpsc::UnboundedSender<Bytes>,
+    unsent: BytesMut,
+    next_line: u64,
+    task: JoinHandle<()>,
+}
+
+impl Link {
+    pub fn open(client: Client, id: LinkId, events: Events) -> Link {
+        let (outgoing, mut chunks) = mpsc::unbounded_channel();
+        let frames =
+            futures_util::stream::poll_fn(move |cx| chunks.poll_recv(cx).map(|chunk| Some(Ok(Frame::data(chunk?)))));
+        let task = tokio::spawn(async move {
+            let end = receive(&client, id, StreamBody::new(frames).boxed_unsync(), &events).await;
+            let _ = events.send((id, Event::Closed(Box::new(end)))).await;
+        });
+        Link { id, outgoing, unsent: BytesMut::new(), next_line: 0, task }
+    }
+
+    /// Buffers an operation, and returns the `line` that its outcome will have.
+    pub fn write(&mut self, json: &[u8]) -> u64 {
+        self.unsent.extend_from_slice(json);
+        self.unsent.extend_from_slice(b"\n");
+        self.next_line += 1;
+        self.next_line - 1
+    }
+
+    pub fn flush(&mut self) {
+        if !self.unsent.is_empty() {
+            // If the connection has gone, `Event::Closed` is on its way.
+            let _ = self.outgoing.send(self.unsent.split().freeze());
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn receive(client: &Client, id: LinkId, body: Body, events: &Events) -> Result<Outcome, Error> {
+    let (http, gateway) = (&client.http, id.gateway);
+    let opening = http.open(gateway, "/v1/stream?share_proofs=true", Some(("application/jsonl", body)));
+    let silent = |_| http.unreachable(gateway, "the stream did not open");
+    let response = tokio::time::timeout(OPEN_WAIT_MAX, opening).await.map_err(silent)??;
+    if !response.status().is_success() {
+        let reply = tokio::time::timeout(OPEN_WAIT_MAX, http.collect(gateway, response)).await.map_err(silent)??;
+        return client.outcome_in(gateway, &reply);
+    }
+    let _ = events.send((id, Event::Opened)).await;
+
+    let (mut body, mut partial) = (response.into_body(), BytesMut::new());
+    while let Some(frame) = body.frame().await {
+        let Ok(mut data) = frame.map_err(|error| http.broken(gateway, &error))?.into_data() else { continue };
+        if let Some(end) = memchr::memrchr(b'\n', &data) {
+            let mut lines = data.split_to(end);
+            if !partial.is_empty() {
+                partial.extend_from_slice(&lines);
+                lines = partial.split().freeze();
+            }
+            data = data.slice(1..);
+            let _ = events.send((id, Event::Lines(lines))).await;
+        }
+        partial.extend_from_slice(&data);
+        if partial.len() > LINE_BYTES_MAX {
+            return Err(http.unreachable(gateway, "it sent an endless line"));
+        }
+    }
+    Err(http.unreachable(gateway, "it ended the stream"))
+}

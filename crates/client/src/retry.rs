@@ -1,0 +1,67 @@
+//! When an operation is tried again, and what its sender is told in the end.
+
+use std::time::{Duration, Instant};
+
+use chimera_ops::{Outcome, Request, Status};
+
+use crate::Error;
+
+const PAUSE_FIRST: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// How long past its `wait_ms` an attempt may go unanswered before the gateway counts as lost.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) fn attempt_time_max(request: &Request) -> Duration {
+    Duration::from_millis(request.wait_ms()).saturating_add(SILENCE_MAX)
+}
+
+fn is_turned_away(outcome: &Outcome) -> bool {
+    outcome.status == Status::Error && outcome.error.as_ref().is_some_and(|error| error.code.is_transient())
+}
+
+/// One operation's attempts so far.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Retry {
+    started: Instant,
+    pub attempts: u32,
+    /// Some attempt may have reached the ledgers.
+    in_doubt: bool,
+}
+
+impl Retry {
+    pub fn new(now: Instant) -> Retry {
+        Retry { started: now, attempts: 0, in_doubt: false }
+    }
+
+    /// Counts an attempt, and returns the pause before the next, if there is to be one.
+    pub fn after(&mut self, result: &Result<Outcome, Error>, patience: Duration, now: Instant) -> Option<Duration> {
+        self.attempts += 1;
+        match result {
+            Ok(outcome) if is_turned_away(outcome) => {}
+            Ok(outcome) if outcome.status != Status::Pending => return None,
+            Err(Error::Config(_)) => return None,
+            _ => self.in_doubt = true,
+        }
+        // The next gateway is tried at once when the first is gone. Jitter keeps clients from retrying in step.
+        let pause = match (result, self.attempts) {
+            (Err(_), 1) => Duration::ZERO,
+            (_, attempts) => (PAUSE_FIRST * (1 << (attempts - 1).min(8))).min(PAUSE_MAX),
+        };
+        let pause = pause.mul_f32(0.5 + fastrand::f32() / 2.0);
+        (pause < self.time_left(patience, now)).then_some(pause)
+    }
+
+    pub fn time_left(&self, patience: Duration, now: Instant) -> Duration {
+        patience.saturating_sub(now - self.started)
+    }
+
+    /// An error says that nothing changed, which is untrue if an earlier attempt may yet commit.
+    pub fn conclude(&self, request: &Request, last: Result<Outcome, Error>) -> Result<Outcome, Error> {
+        match (last, request.op.key()) {
+            (Ok(outcome), Some(key)) if self.in_doubt && is_turned_away(&outcome) => {
+                Ok(Outcome { key: Some(key.into()), partition: outcome.partition, ..Outcome::default() })
+            }
+            (last, _) => last,
+        }
+    }
+}
