@@ -1,0 +1,127 @@
+//! Numbered, hash-chained channels between two partitions of one ledger.
+//!
+//! Every header commits to the heads of its ledgers' channels. So the proof of any block that the ledger decided
+//! proves all that it sent before, and acknowledges all that it received.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::Lot;
+use chimera_ops::codec::append;
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets};
+
+use crate::side::Account;
+
+const TRANSFER_ITEMS_MAX: u32 = 1_024;
+/// A transfer takes no further item once it has this size.
+const TRANSFER_BYTES_FULL: usize = 128 << 10;
+/// An operator's batches wait while an outbox is beyond either of these.
+const OUTBOX_TRANSFERS_MAX: usize = 4_096;
+const OUTBOX_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    /// Units that were moved or stocked.
+    Units(Lot),
+    /// Tells the base chain that these units exist no more.
+    Withdrawn(Lot),
+    Retire(String),
+    Account(String, Account),
+    Operators(Vec<Identity>),
+}
+
+#[derive(Default)]
+pub struct OpenTransfer {
+    bytes: Vec<u8>,
+    items: u32,
+}
+
+impl OpenTransfer {
+    pub fn is_full(&self) -> bool {
+        self.items >= TRANSFER_ITEMS_MAX || self.bytes.len() >= TRANSFER_BYTES_FULL
+    }
+
+    pub fn push(&mut self, item: &Item) {
+        append(&mut self.bytes, item);
+        self.items += 1;
+    }
+}
+
+/// Encoded items that travel together.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    /// The chain's hash before this transfer.
+    pub prior: Hash,
+    pub digest: Hash,
+    pub items: u32,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelHead {
+    pub sent: u64,
+    pub chain: Hash,
+    pub received: u64,
+}
+
+/// The heads of every channel of a block's ledgers, by ledger and then by peer.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
+
+impl Heads {
+    /// What goes in [`chimera_types::Results::channels`].
+    pub fn digest(&self) -> Hash {
+        Hash::of("chimera/1/channels", self)
+    }
+
+    pub fn get(&self, ledger: LedgerId, peer: PartitionId) -> Option<ChannelHead> {
+        self.0.iter().find(|head| (head.0, head.1) == (ledger, peer)).map(|head| head.2)
+    }
+}
+
+pub fn extend_chain(prior: Hash, transfer: Hash) -> Hash {
+    Hash::of("chimera/1/transfer", &(prior, transfer))
+}
+
+/// One end of a channel.
+#[derive(Clone)]
+pub struct Channel {
+    pub head: ChannelHead,
+    /// The transfers that the peer hasn't acknowledged. The last is number `sent - 1`.
+    pub outbox: Arc<VecDeque<Transfer>>,
+    /// The peer's validator sets, as far as its proofs have needed them.
+    pub peer_sets: Arc<Sets>,
+}
+
+impl Channel {
+    pub fn new(network: &Arc<Network>, peer: PartitionId) -> Channel {
+        let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0 };
+        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(Sets::new(network.clone(), peer)) }
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.head.sent - self.outbox.len() as u64
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.outbox.len() > OUTBOX_TRANSFERS_MAX
+            || self.outbox.iter().map(|transfer| transfer.bytes.len()).sum::<usize>() > OUTBOX_BYTES_MAX
+    }
+
+    pub fn send(&mut self, OpenTransfer { bytes, items }: OpenTransfer) {
+        let (prior, digest) = (self.head.chain, Hash::of_bulk(&bytes));
+        Arc::make_mut(&mut self.outbox).push_back(Transfer { prior, digest, items, bytes: bytes.into() });
+        self.head.chain = extend_chain(prior, digest);
+        self.head.sent += 1;
+    }
+
+    /// Drops the transfers among the first `received`.
+    pub fn acknowledge(&mut self, received: u64) {
+        let count = received.min(self.head.sent).saturating_sub(self.acknowledged());
+        if count > 0 {
+            Arc::make_mut(&mut self.outbox).drain(..count as usize);
+        }
+    }
+}

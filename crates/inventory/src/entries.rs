@@ -1,0 +1,183 @@
+//! What an entry means, and whether a leader should queue it.
+
+use std::sync::Arc;
+
+use chimera_ops::limits::PAIRING_WORK;
+use chimera_ops::{Author, BATCH_TAG, Batch};
+use chimera_types::{
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, LedgerId, Network, PartitionId, Rejection, SetId,
+};
+
+use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
+use crate::market::numbers_exist;
+use crate::side::SideSummary;
+use crate::{Inventory, validators};
+
+/// A replica offers the entries that it carries again and again, and checking one costs a pairing.
+const SCREENED_MAX: usize = 1_024;
+
+pub enum Opened<'a> {
+    Batch(Batch<'a>),
+    Import(Box<Import>),
+    PeerHandover(PeerHandover),
+    Handover(&'a Arc<Handover>),
+    Evidence(LedgerId, &'a Evidence),
+    Marker,
+}
+
+impl<'a> Opened<'a> {
+    /// Fails on an entry that is malformed or doesn't belong in the partition.
+    pub fn new(network: &Network, partition: PartitionId, entry: &'a Entry) -> Option<Opened<'a>> {
+        let ledgers = network.ledgers_of(partition);
+        let opened = match (entry, ledgers) {
+            (Entry::Application(bytes), _) => match bytes.split_first()? {
+                (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
+                (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
+                (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
+                _ => return None,
+            },
+            (Entry::Handover(handover), [_, _, ..]) => {
+                let ledger = Some(handover.set.id.ledger).filter(|ledger| ledgers.contains(ledger))?;
+                (handover.header.draft.partition == network.base_chain(ledger)).then_some(Opened::Handover(handover))?
+            }
+            (Entry::Evidence(evidence), &[ledger]) => Opened::Evidence(ledger, evidence),
+            (Entry::Marker { .. }, _) => Opened::Marker,
+            _ => return None,
+        };
+        opened.owner().is_none_or(|ledger| ledgers.contains(&ledger)).then_some(opened)
+    }
+
+    /// The ledger whose own business this is.
+    pub fn owner(&self) -> Option<LedgerId> {
+        match self {
+            Opened::Batch(batch) => batch.head.author.operator(),
+            Opened::Import(import) => Some(import.ledger),
+            Opened::PeerHandover(PeerHandover { ledger, .. }) | Opened::Evidence(ledger, _) => Some(*ledger),
+            Opened::Handover(handover) => Some(handover.set.id.ledger),
+            Opened::Marker => None,
+        }
+    }
+
+    /// The work of anything but a batch.
+    pub fn work(&self) -> u64 {
+        match self {
+            Opened::Batch(_) | Opened::Marker => 0,
+            Opened::Import(import) => import.work(),
+            Opened::PeerHandover(_) | Opened::Handover(_) | Opened::Evidence(..) => 2 * PAIRING_WORK,
+        }
+    }
+
+    /// For a carried entry: whether it has something that this state lacks.
+    fn is_news(&self, side: &SideSummary) -> bool {
+        match self {
+            Opened::Import(import) => {
+                side.channels.get(&import.source()).is_some_and(|channel| import.is_news(channel))
+            }
+            Opened::PeerHandover(PeerHandover { handover, .. }) => {
+                let channel = side.channels.get(&handover.header.draft.partition);
+                channel.is_some_and(|channel| channel.peer_sets.get(handover.set.id).is_none())
+            }
+            Opened::Handover(handover) => handover.set.id.epoch > side.set.id.epoch,
+            Opened::Evidence(_, evidence) => validators::can_drop(&side.set, &evidence.offender),
+            Opened::Batch(_) | Opened::Marker => true,
+        }
+    }
+
+    /// For a carried entry: whether this state has all that must come before it.
+    fn is_ready(&self, side: &SideSummary) -> bool {
+        match self {
+            Opened::Import(import) => {
+                side.channels.get(&import.source()).is_some_and(|channel| import.is_ready(channel))
+            }
+            Opened::PeerHandover(PeerHandover { handover, .. }) => {
+                let channel = side.channels.get(&handover.header.draft.partition);
+                let known = |&set: &SetId| channel.is_some_and(|channel| channel.peer_sets.get(set).is_some());
+                handover.decision.statement.ballot.sets.iter().all(known)
+            }
+            Opened::Handover(handover) => handover.set.id.epoch == side.set.id.epoch + 1,
+            _ => true,
+        }
+    }
+
+    fn is_proven(&self, network: &Network, side: &SideSummary) -> bool {
+        let adoptable = |handover: &Arc<Handover>| {
+            side.channels.get(&handover.header.draft.partition).is_some_and(|channel| channel.after(handover).is_some())
+        };
+        match self {
+            Opened::Import(import) => {
+                side.channels.get(&import.source()).is_some_and(|channel| import.is_proven(channel))
+            }
+            Opened::PeerHandover(carried) => adoptable(&carried.handover),
+            Opened::Handover(handover) => adoptable(handover),
+            Opened::Evidence(_, evidence) => evidence.verify(network),
+            Opened::Batch(_) | Opened::Marker => true,
+        }
+    }
+}
+
+impl Inventory {
+    pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
+        let owner = opened.owner();
+        if let Opened::Batch(batch) = &opened {
+            return self.screen_batch(batch).map(|work| Admission { owner, work });
+        }
+        let side = owner.and_then(|ledger| self.side(ledger)).ok_or(Rejection::Invalid)?;
+        // Only decided state makes an entry stale: the block that has it may still be dropped.
+        if !opened.is_news(&side.decided().summary) {
+            return Err(Rejection::Stale);
+        }
+        let latest = &side.state.summary;
+        if !(opened.is_news(latest) && opened.is_ready(latest)) {
+            return Err(Rejection::Early);
+        }
+        let hash = entry.hash();
+        if opened.work() > BLOCK_WORK_MAX || !(self.screened.contains(&hash) || opened.is_proven(&self.network, latest))
+        {
+            return Err(Rejection::Invalid);
+        }
+        if self.screened.len() >= SCREENED_MAX {
+            self.screened.clear();
+        }
+        self.screened.insert(hash);
+        Ok(Admission { owner, work: opened.work() })
+    }
+
+    fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
+        let head = &batch.head;
+        if !self.is_authorized(batch) {
+            return Err(Rejection::Invalid);
+        }
+        match head.author {
+            Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
+            Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
+            Author::Account(_) => {}
+            Author::Operator(ledger) => {
+                let mut channels = self.side(ledger).into_iter().flat_map(|side| side.state.summary.channels.values());
+                if channels.any(|channel| channel.is_congested()) {
+                    return Err(Rejection::Early);
+                }
+            }
+        }
+        let work = batch.decode(&self.network, self.partition, &mut self.commands);
+        let work = work.filter(|_| batch.is_signed()).ok_or(Rejection::Invalid)?;
+        if self.has_numbered_pools() { Ok(work) } else { Err(Rejection::Early) }
+    }
+
+    /// Whether the batch's signer speaks for its author, on every side that the batch can touch.
+    pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
+        let signer = &batch.head.signer;
+        match &batch.head.author {
+            Author::Account(name) => self.sides.iter().all(|side| side.state.summary.admits(name, signer).is_some()),
+            Author::Operator(ledger) => {
+                self.side(*ledger).is_some_and(|side| side.state.summary.authority.operators.contains(signer))
+            }
+        }
+    }
+
+    /// Whether the sides have every pool that the batch just decoded gives by number.
+    pub(crate) fn has_numbered_pools(&mut self) -> bool {
+        let side = |ledger| self.sides.iter().find(|side| side.state.ledger == ledger);
+        numbers_exist(&mut self.commands, |ledger| side(ledger).map_or(0, |side| side.state.pools.mark().count))
+    }
+}

@@ -1,0 +1,272 @@
+//! Executing one block: find its parents' state, run its entries, and keep the result under its hash.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chimera_ops::{Author, Batch, Reason};
+use chimera_types::merkle::Tree;
+use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Hash, Header, Results, ValidatorSet};
+
+use crate::business::Office;
+use crate::channel::Heads;
+use crate::entries::Opened;
+use crate::market::{Market, Standing};
+use crate::receipts::{Leaves, Receipts};
+use crate::side::Unsettled;
+use crate::{Executed, Inventory, validators};
+
+/// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
+const BLOCK_WORK: u64 = 200;
+
+/// A block in the course of its execution.
+struct Run<'a> {
+    draft: &'a Draft,
+    /// Whether it is joint and no merge, and so belongs to the book.
+    trades: bool,
+    parts: Vec<Part>,
+    lacks_overlap: bool,
+    leaves: Leaves,
+    work: u64,
+}
+
+/// One side that the block is on.
+struct Part {
+    slot: usize,
+    /// Where the block's own effects start in the side's journal.
+    journal: u64,
+    next_set: Option<ValidatorSet>,
+}
+
+impl Run<'_> {
+    fn spend(&mut self, work: u64) -> Result<(), String> {
+        self.work += work;
+        if self.work > BLOCK_WORK_MAX { Err("the block has too much work".into()) } else { Ok(()) }
+    }
+}
+
+impl Inventory {
+    pub(crate) fn execute_block(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
+        let opened = entries.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+        let result = check_signatures(&opened).and_then(|()| {
+            let mut run = self.begin(draft, entries.is_empty())?;
+            for entry in opened {
+                self.run_entry(&mut run, entry)?;
+                run.leaves.end_entry();
+            }
+            Ok(self.finish(run))
+        });
+        if result.is_err() {
+            self.sides.iter_mut().for_each(|side| side.abandon());
+            self.book.abandon();
+        }
+        self.sides.iter_mut().for_each(|side| side.rest());
+        self.book.rest();
+        result
+    }
+
+    /// Moves the tracks to the block's parents, and does what comes before its entries.
+    fn begin<'a>(&mut self, draft: &'a Draft, is_empty: bool) -> Result<Run<'a>, String> {
+        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.sides.iter().map(|side| side.state.ledger));
+        if draft.partition != self.partition || !(joint || draft.links.len() == 1) || (draft.is_merge() && !is_empty) {
+            return Err("the block is neither joint nor solo in this partition, or is a merge with entries".into());
+        }
+        let mut parts = Vec::new();
+        for link in &draft.links {
+            let slot = self.slot(link.set.ledger).ok_or("the block is on another partition's ledger")?;
+            let side = &mut self.sides[slot];
+            if !(side.height(&link.parent).is_some_and(|height| height < draft.height) && side.seek(link.parent)) {
+                return Err("a parent of the block is unknown, or not below it".into());
+            }
+            side.state.pools.time_ms = draft.time_ms;
+            parts.push(Part { slot, journal: 0, next_set: None });
+        }
+        let trades = joint && !draft.is_merge();
+        if trades {
+            self.open_book(draft)?;
+        } else if joint {
+            self.shared_prefix()?;
+        }
+        for part in &mut parts {
+            let side = &mut self.sides[part.slot].state;
+            if !draft.is_merge() {
+                side.settle(draft.settled);
+            }
+            part.journal = side.pools.mark().journal;
+        }
+        if trades {
+            let mut market = self.market(draft);
+            market.sweep();
+            market.expire();
+        }
+        let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
+        Ok(Run { draft, trades, parts, lacks_overlap, leaves: Leaves::new(self.config.keep_receipts), work: 0 })
+    }
+
+    /// The last joint block that every side has and none has voided.
+    fn shared_prefix(&self) -> Result<Hash, String> {
+        let mut tips = self.sides.iter().map(|side| side.state.summary.book);
+        let shared =
+            tips.next().and_then(|first| tips.try_fold(first, |one, other| self.book.common_ancestor(one, other)));
+        let keeps_settled = |block: &Hash| {
+            self.sides
+                .iter()
+                .all(|side| self.book.height(block).is_some_and(|height| height >= side.state.summary.settled))
+        };
+        shared.filter(keeps_settled).ok_or_else(|| "a side of the merge lacks a block that another has settled".into())
+    }
+
+    /// Moves the book to a joint block's start. After a merge that voids what the sides don't share.
+    fn open_book(&mut self, draft: &Draft) -> Result<(), String> {
+        let (shared, parent) = (self.shared_prefix()?, draft.links[0].parent);
+        self.book.seek(shared);
+        if shared != parent {
+            let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
+            self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
+            let height = self.book.height(&shared).unwrap_or_default();
+            self.sides.iter_mut().for_each(|side| side.state.void_above(height));
+        }
+        self.book.state.summary.time_ms = draft.time_ms;
+        Ok(())
+    }
+
+    fn market(&mut self, draft: &Draft) -> Market<'_> {
+        let ledgers = self.network.ledgers_of(self.partition);
+        Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height: draft.height }
+    }
+
+    fn run_entry(&mut self, run: &mut Run, entry: Opened) -> Result<(), String> {
+        run.spend(entry.work())?;
+        let Some(owner) = entry.owner() else {
+            return match entry {
+                Opened::Batch(batch) if run.trades => self.run_batch(run, &batch, 0),
+                Opened::Batch(_) => Err("a solo block has an account's batch".into()),
+                _ => Ok(()),
+            };
+        };
+        let link = run.draft.links.iter().position(|link| link.set.ledger == owner);
+        let link = link.ok_or("a solo block has another ledger's business")?;
+        let Part { slot, next_set, .. } = &mut run.parts[link];
+        let side = &mut self.sides[*slot].state;
+        match entry {
+            Opened::Batch(batch) => return self.run_batch(run, &batch, link),
+            Opened::Import(import) => side.import(*import),
+            Opened::PeerHandover(carried) => drop(side.learn(&carried.handover)),
+            Opened::Handover(handover) => {
+                if next_set.is_none() && handover.set.id.epoch == side.summary.set.id.epoch + 1 && side.learn(handover)
+                {
+                    *next_set = Some(ValidatorSet::clone(&handover.set));
+                }
+            }
+            Opened::Evidence(_, evidence) => {
+                let mut next = validators::successor(&side.summary.set, next_set);
+                if validators::can_drop(&next, &evidence.offender) && evidence.verify(&self.network) {
+                    next.validators.retain(|validator| validator.card.vote_key != evidence.offender);
+                    *next_set = Some(next);
+                }
+            }
+            Opened::Marker => {}
+        }
+        Ok(())
+    }
+
+    /// `link` is the position of an operator's ledger among the block's.
+    fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
+        run.spend(batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?)?;
+        let Some(first) = self.commands.first().filter(|_| self.is_authorized(batch)) else { return Ok(()) };
+        run.leaves.begin_batch(&batch.head.author, &first.key);
+        let height = run.draft.height;
+        if let Author::Account(name) = &batch.head.author {
+            if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
+                let standing = self.standing(name, run.lacks_overlap);
+                let ledgers = self.network.ledgers_of(self.partition);
+                let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };
+                market.run(&standing, &mut self.commands, &mut self.scratch, &mut run.leaves);
+            }
+            return Ok(());
+        }
+        let can_be_voided = self.sides.len() > 1;
+        let Part { slot, journal, next_set } = &mut run.parts[link];
+        let side = &mut self.sides[*slot].state;
+        let unsettled = if can_be_voided { side.summary.unsettled_above(0).unwrap_or(*journal) } else { u64::MAX };
+        let mut office =
+            Office { network: &self.network, partition: self.partition, height, side, unsettled, next_set };
+        office.run(&self.commands, &mut self.scratch.bytes, &mut run.leaves);
+        Ok(())
+    }
+
+    fn standing(&mut self, name: &str, lacks_overlap: bool) -> Standing {
+        let account = self.book.state.account_number(name, self.sides.len());
+        let barred = lacks_overlap.then_some(Reason::InsufficientOverlap);
+        let mut standing = Standing { account, barred, max_units: Default::default() };
+        for (slot, side) in self.sides.iter().enumerate() {
+            let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
+            standing.max_units[slot] = account.max_units;
+            if account.suspended {
+                standing.barred = Some(Reason::AccountSuspended);
+            }
+        }
+        standing
+    }
+
+    fn finish(&mut self, run: Run) -> Execution {
+        let Run { draft, trades, mut parts, mut leaves, work, .. } = run;
+        let mut next_sets = Vec::new();
+        for part in &mut parts {
+            let side = &mut self.sides[part.slot].state;
+            side.flush();
+            if let Some(set) = part.next_set.take() {
+                side.summary.set = Arc::new(set);
+                next_sets.push(side.summary.set.clone());
+            }
+        }
+        let heads = self.heads(parts.iter().map(|part| part.slot));
+        let outcome_count = leaves.hashes.len() as u32;
+        let tree = Tree::new(std::mem::take(&mut leaves.hashes));
+        let handovers = next_sets.iter().map(|set| set.hash()).collect();
+        let results = Results { outcomes: tree.root(), outcome_count, channels: heads.digest(), handovers };
+        let block = Header { draft: draft.clone(), results: results.clone() }.hash();
+
+        let can_be_voided = self.sides.len() > 1;
+        for part in parts.iter().filter(|_| trades) {
+            let side = &mut self.sides[part.slot].state;
+            side.summary.book = block;
+            if can_be_voided {
+                let effects = part.journal..side.pools.mark().journal;
+                side.summary.unsettled.push(Unsettled { height: draft.height, effects });
+            }
+        }
+        let mut frozen = None;
+        if trades {
+            self.book.state.summary.work_since_snapshot += BLOCK_WORK + work;
+            frozen = (next_sets.is_empty() && self.is_snapshot_due()).then(|| self.freeze());
+            self.book.commit(block, draft.height);
+        }
+        parts.iter().for_each(|part| self.sides[part.slot].commit(block, draft.height));
+        let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
+        self.blocks.entry(block).or_insert(Executed { heads, deciders: 0, receipts });
+        self.after_merge = draft.is_merge();
+        Execution { results, next_sets, frozen }
+    }
+
+    /// The channel heads of the sides at `slots`, as they are now.
+    pub(crate) fn heads(&self, slots: impl Iterator<Item = usize>) -> Heads {
+        let sides = slots.map(|slot| &self.sides[slot].state);
+        let heads =
+            sides.flat_map(|side| side.summary.channels.iter().map(|(&peer, end)| (side.ledger, peer, end.head)));
+        Heads(heads.collect())
+    }
+}
+
+/// Checks the signature of each batch that no later batch of its signer vouches for.
+fn check_signatures(entries: &[Opened]) -> Result<(), String> {
+    let mut vouched = BTreeSet::new();
+    for entry in entries.iter().rev() {
+        let Opened::Batch(batch) = entry else { continue };
+        if !(vouched.contains(&(batch.digest, batch.head.signer)) || batch.is_signed()) {
+            return Err("a batch has a bad signature".into());
+        }
+        vouched.insert((batch.head.previous, batch.head.signer));
+    }
+    Ok(())
+}

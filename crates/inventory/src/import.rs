@@ -1,0 +1,237 @@
+//! How transfers cross: the source exports them with a proof, and the destination orders them as imports.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::limits::PAIRING_WORK;
+use chimera_ops::wire::PoolDigest;
+use chimera_types::{Entry, Handover, Hash, LedgerId, PartitionId, Proof, Sets, encode};
+
+use crate::Inventory;
+use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
+use crate::pools::Change;
+use crate::side::Side;
+
+pub const IMPORT_TAG: u8 = 2;
+pub const PEER_HANDOVER_TAG: u8 = 3;
+const IMPORT_ITEMS_MAX: u32 = 8_192;
+const IMPORT_TRANSFER_BYTES_MAX: usize = 1 << 20;
+const ITEM_WORK: u64 = 12;
+
+/// What one partition can prove to another. [`Inventory::imports`] turns it into entries there.
+#[derive(Debug, Clone)]
+pub struct Export {
+    pub ledger: LedgerId,
+    pub from: PartitionId,
+    pub to: PartitionId,
+    proof: Proof,
+    heads: Heads,
+    outbox: Arc<VecDeque<Transfer>>,
+    handovers: Vec<Arc<Handover>>,
+}
+
+/// A handover of another partition, which this one needs to check that partition's proofs.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PeerHandover {
+    pub ledger: LedgerId,
+    pub handover: Arc<Handover>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ImportBytes {
+    ledger: LedgerId,
+    proof: Proof,
+    heads: Heads,
+    /// The chain's hash before the first of `transfers`.
+    prior: Hash,
+    transfers: Vec<Bytes>,
+    /// The digests of the transfers between those and the head.
+    later: Vec<Hash>,
+}
+
+/// Transfers that lead to a header's commitment. Whether that header was decided is still to be checked.
+pub struct Import {
+    pub ledger: LedgerId,
+    proof: Proof,
+    head: ChannelHead,
+    first: u64,
+    transfers: Vec<Vec<Item>>,
+}
+
+impl Import {
+    pub fn open(bytes: &[u8], partition: PartitionId) -> Option<Import> {
+        let ImportBytes { ledger, proof, heads, prior, transfers, later } = borsh::from_slice(bytes).ok()?;
+        let head = heads.get(ledger, partition).filter(|_| heads.digest() == proof.header.results.channels)?;
+        let first = head.sent.checked_sub((transfers.len() + later.len()) as u64)?;
+        let digests = transfers.iter().map(|bytes| Hash::of_bulk(bytes)).chain(later);
+        if digests.fold(prior, extend_chain) != head.chain {
+            return None;
+        }
+        let items = |mut rest: &[u8]| {
+            std::iter::from_fn(|| (!rest.is_empty()).then(|| Item::deserialize(&mut rest).ok())).collect::<Option<_>>()
+        };
+        let transfers = transfers.iter().map(|bytes| items(bytes)).collect::<Option<_>>()?;
+        Some(Import { ledger, proof, head, first, transfers })
+    }
+
+    pub fn source(&self) -> PartitionId {
+        self.proof.header.draft.partition
+    }
+
+    pub fn work(&self) -> u64 {
+        let items: usize = self.transfers.iter().map(Vec::len).sum();
+        PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64
+    }
+
+    /// Whether it has a transfer or an acknowledgement that the channel lacks.
+    pub fn is_news(&self, channel: &Channel) -> bool {
+        self.head.received.min(channel.head.sent) > channel.acknowledged()
+            || (!self.transfers.is_empty() && self.first + self.transfers.len() as u64 > channel.head.received)
+    }
+
+    /// Whether the channel has the transfers before these, and the sets that signed the proof.
+    pub fn is_ready(&self, channel: &Channel) -> bool {
+        let mut voters = self.proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
+        (self.transfers.is_empty() || self.first <= channel.head.received)
+            && voters.all(|&set| channel.peer_sets.get(set).is_some())
+    }
+
+    pub fn is_proven(&self, channel: &Channel) -> bool {
+        self.proof.verify(&channel.peer_sets).is_ok_and(|proven| proven.decided_by.contains(&self.ledger))
+    }
+}
+
+impl Side {
+    pub fn import(&mut self, import: Import) {
+        let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
+        if !(import.is_news(channel) && import.is_ready(channel) && import.is_proven(channel)) {
+            return;
+        }
+        channel.acknowledge(import.head.received);
+        let known = channel.head.received.saturating_sub(import.first) as usize;
+        channel.head.received += import.transfers.len().saturating_sub(known) as u64;
+        import.transfers.into_iter().skip(known).flatten().for_each(|item| self.receive(item));
+    }
+
+    /// Applies an item, whether it came through a channel or is for this very partition.
+    pub fn receive(&mut self, item: Item) {
+        let pools = &mut self.pools;
+        match item {
+            Item::Units(lot) => {
+                let pool = pools.find_or_create(&lot.pool);
+                pools.change(pool, Change::Arrive, &lot.units.without(pools.present(pool)));
+            }
+            Item::Withdrawn(lot) => {
+                if let Some(pool) = pools.find(&PoolDigest::of(&lot.pool))
+                    && let Some(issued) = pools.issued(pool)
+                {
+                    pools.change(pool, Change::Revoke, &issued.intersection(&lot.units));
+                }
+            }
+            Item::Retire(name) => {
+                // Created if need be, since units of it may still be on their way from a third partition.
+                let pool = pools.find_or_create(&name);
+                pools.retire(pool);
+            }
+            Item::Account(name, account) => {
+                Arc::make_mut(&mut self.summary.authority).accounts.insert(name, account);
+            }
+            Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
+        }
+    }
+
+    /// Learns a handover of another partition, and says whether it is that partition's.
+    pub fn learn(&mut self, handover: &Arc<Handover>) -> bool {
+        let Some(channel) = self.summary.channels.get_mut(&handover.header.draft.partition) else { return false };
+        channel.after(handover).map(|sets| channel.peer_sets = sets).is_some()
+    }
+}
+
+impl Channel {
+    /// The peer's sets with this handover among them, if it is valid.
+    pub fn after(&self, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
+        if let Some(known) = self.peer_sets.get(handover.set.id) {
+            return (*known == handover.set).then(|| self.peer_sets.clone());
+        }
+        let mut sets = Sets::clone(&self.peer_sets);
+        sets.adopt(handover).ok().map(|_| Arc::new(sets))
+    }
+}
+
+fn entry(tag: u8, value: &impl BorshSerialize) -> Entry {
+    Entry::Application(encode(&(tag, value)).into())
+}
+
+impl Inventory {
+    /// Grows whenever the ledger's decided state has more to tell other partitions. It is 0 while there is nothing.
+    pub fn channel_version(&self, ledger: LedgerId) -> u64 {
+        let channels = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.values());
+        channels.map(|channel| channel.head.sent + channel.head.received).sum()
+    }
+
+    /// What `proof` shows to each of the ledger's other partitions. `sets` are this partition's.
+    ///
+    /// The ledger must have decided the block, which must not have been pruned yet.
+    pub fn exports(&self, ledger: LedgerId, proof: &Proof, sets: &Sets) -> Vec<Export> {
+        let block = proof.header.hash();
+        let (Some(executed), Some(mark)) = (self.blocks.get(&block), self.side(ledger).and_then(|s| s.mark(&block)))
+        else {
+            return Vec::new();
+        };
+        let used = mark.summary.channels.iter().filter(|(_, channel)| channel.head.sent + channel.head.received > 0);
+        let export = |(&to, channel): (&PartitionId, &Channel)| Export {
+            ledger,
+            from: self.partition,
+            to,
+            proof: proof.clone(),
+            heads: executed.heads.clone(),
+            outbox: channel.outbox.clone(),
+            handovers: sets.history(),
+        };
+        used.map(export).collect()
+    }
+
+    /// The entries, in order, that bring this partition up to date with an export. Often there are none.
+    pub fn imports(&self, export: &Export) -> Vec<Entry> {
+        let Export { ledger, proof, heads, outbox, .. } = export;
+        let channel = self.side(*ledger).and_then(|side| side.decided().summary.channels.get(&export.from));
+        let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
+        let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
+        if missing == 0 && head.received <= channel.acknowledged() {
+            return Vec::new();
+        }
+        let unknown = export.handovers.iter().filter(|handover| channel.peer_sets.get(handover.set.id).is_none());
+        let carried = |handover: &Arc<Handover>| PeerHandover { ledger: *ledger, handover: handover.clone() };
+        let mut entries: Vec<_> = unknown.map(|handover| entry(PEER_HANDOVER_TAG, &carried(handover))).collect();
+
+        let mut start = outbox.len() - missing;
+        loop {
+            let end = start + fitting(outbox.range(start..));
+            let import = ImportBytes {
+                ledger: *ledger,
+                proof: proof.clone(),
+                heads: heads.clone(),
+                prior: outbox.get(start).map_or(head.chain, |transfer| transfer.prior),
+                transfers: outbox.range(start..end).map(|transfer| transfer.bytes.clone()).collect(),
+                later: outbox.range(end..).map(|transfer| transfer.digest).collect(),
+            };
+            entries.push(entry(IMPORT_TAG, &import));
+            if end == outbox.len() {
+                return entries;
+            }
+            start = end;
+        }
+    }
+}
+
+/// How many of the first transfers one import takes. That is at least one, if there is one.
+fn fitting<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> usize {
+    let (mut items, mut bytes) = (0, 0);
+    let fits = |&(index, transfer): &(usize, &Transfer)| {
+        (items, bytes) = (items + transfer.items, bytes + transfer.bytes.len());
+        index == 0 || (items <= IMPORT_ITEMS_MAX && bytes <= IMPORT_TRANSFER_BYTES_MAX)
+    };
+    transfers.enumerate().take_while(fits).count()
+}

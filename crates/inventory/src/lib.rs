@@ -1,0 +1,188 @@
+//! The state machine of one partition: pools of units, bookings, and what operators and accounts may do to them.
+//!
+//! The state is a *side* for each ledger and one *book* of bookings. Each is on a `Track`, which holds a single copy
+//! and moves it between executed blocks by undoing and redoing their effects. Start reading at `execute.rs`.
+
+mod book;
+mod business;
+mod catalog;
+mod channel;
+mod entries;
+mod execute;
+mod import;
+mod market;
+mod pools;
+mod reads;
+mod receipts;
+mod records;
+mod side;
+mod snapshot;
+mod storage;
+mod sweep;
+mod taking;
+mod track;
+mod validators;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_ops::wire::Command;
+use chimera_types::{
+    Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
+    Rejection,
+};
+
+use crate::book::Book;
+use crate::catalog::Catalog;
+use crate::channel::Heads;
+pub use crate::import::Export;
+use crate::market::Scratch;
+pub use crate::pools::PoolView;
+pub use crate::reads::{Audience, Counts, FeedPage, SearchPage};
+pub use crate::receipts::Receipts;
+use crate::side::Side;
+pub use crate::sweep::RETENTION_MS;
+use crate::track::Track;
+
+/// About 300,000 ordinary bookings.
+pub const SNAPSHOT_WORK_DEFAULT: u64 = 4_000_000;
+
+#[derive(Clone)]
+pub struct Config {
+    /// Keys this process's hash tables. It should be random and secret, and has no effect on the state.
+    pub seed: [u8; 16],
+    /// Whether to keep each block's outcomes for [`Inventory::receipts`].
+    pub keep_receipts: bool,
+    /// The least work between two snapshots. It must be the same on all of a partition's replicas.
+    pub snapshot_work: u64,
+}
+
+struct Executed {
+    heads: Heads,
+    /// The sides, as bits, whose ledgers have decided the block.
+    deciders: u8,
+    receipts: Option<Arc<Receipts>>,
+}
+
+pub struct Inventory {
+    network: Arc<Network>,
+    partition: PartitionId,
+    config: Config,
+    /// In the order of the partition's ledgers, like `catalogs`.
+    sides: Vec<Track<Side>>,
+    catalogs: Vec<Catalog>,
+    /// Its decided block is the last committed one.
+    book: Track<Book>,
+    blocks: BTreeMap<Hash, Executed>,
+    /// Whether the block executed last is a merge, which takes effect only in a child.
+    after_merge: bool,
+    /// Carried entries whose proofs `admit` has checked.
+    screened: BTreeSet<Hash>,
+    /// The batch decoded last.
+    commands: Vec<Command>,
+    scratch: Scratch,
+}
+
+impl Inventory {
+    /// The state at the partition's origin.
+    pub fn new(network: Arc<Network>, partition: PartitionId, config: Config) -> Inventory {
+        let (book, sides) = Inventory::empty_state(&network, partition, &config);
+        let origin = (network.origin(partition), 0);
+        Inventory::rooted(network, partition, config, origin, book, sides)
+    }
+
+    fn empty_state(network: &Arc<Network>, partition: PartitionId, config: &Config) -> (Book, Vec<Side>) {
+        let side = |&ledger| Side::new(network, partition, ledger, &config.seed);
+        (Book::new(&config.seed), network.ledgers_of(partition).iter().map(side).collect())
+    }
+
+    fn rooted(
+        network: Arc<Network>,
+        partition: PartitionId,
+        config: Config,
+        (root, height): (Hash, Height),
+        book: Book,
+        sides: Vec<Side>,
+    ) -> Inventory {
+        let mut inventory = Inventory {
+            network,
+            partition,
+            config,
+            catalogs: sides.iter().map(|_| Catalog::default()).collect(),
+            sides: sides.into_iter().map(|side| Track::new(side, root, height)).collect(),
+            book: Track::new(book, root, height),
+            blocks: BTreeMap::new(),
+            after_merge: false,
+            screened: BTreeSet::new(),
+            commands: Vec::new(),
+            scratch: Scratch::default(),
+        };
+        let slots = 0..inventory.sides.len();
+        let heads = inventory.heads(slots.clone());
+        inventory.blocks.insert(root, Executed { heads, deciders: 0, receipts: None });
+        slots.for_each(|slot| inventory.update_catalog(slot));
+        inventory
+    }
+
+    fn slot(&self, ledger: LedgerId) -> Option<usize> {
+        self.sides.iter().position(|side| side.state.ledger == ledger)
+    }
+
+    fn side(&self, ledger: LedgerId) -> Option<&Track<Side>> {
+        self.slot(ledger).map(|slot| &self.sides[slot])
+    }
+
+    fn update_catalog(&mut self, slot: usize) {
+        let side = &self.sides[slot];
+        self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
+    }
+}
+
+impl Application for Inventory {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        self.screen(entry)
+    }
+
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        self.execute_block(draft, entries)
+    }
+
+    fn discard(&mut self, block: &Hash) {
+        self.sides.iter_mut().for_each(|side| side.discard(block));
+        self.book.discard(block);
+        self.blocks.remove(block);
+    }
+
+    fn decide(&mut self, ledger: LedgerId, block: &Hash) {
+        let Some((slot, executed)) = self.slot(ledger).zip(self.blocks.get_mut(block)) else { return };
+        executed.deciders |= 1 << slot;
+        if executed.deciders.count_ones() as usize == self.sides.len() {
+            self.book.decide(*block);
+        }
+        self.sides[slot].decide(*block);
+        self.update_catalog(slot);
+    }
+
+    fn prune(&mut self, root: &Hash) {
+        self.book.prune(*root);
+        self.sides.iter_mut().for_each(|side| side.prune(*root));
+        self.blocks.retain(|block, _| self.sides.iter().any(|side| side.mark(block).is_some()));
+    }
+
+    fn due_ms(&self) -> Option<u64> {
+        let book = &self.book.state;
+        let expiry = book.holds.first().map(|&(deadline, _)| deadline);
+        [self.after_merge.then_some(0), expiry, book.sweep_due_ms()].into_iter().flatten().min()
+    }
+
+    fn may_follow(&self, identity: &Identity) -> bool {
+        self.sides.iter().any(|side| self.is_operator(side.state.ledger, identity))
+            || self.account_of(identity).is_some()
+    }
+
+    fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        *self = self.thaw(root, pieces)?;
+        Ok(())
+    }
+}

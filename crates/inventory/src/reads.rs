@@ -1,0 +1,230 @@
+//! Reads of decided state: a side as its ledger has decided it, and bookings as all ledgers have.
+//!
+//! The tracks are usually some blocks ahead of that. A read steps back over the later effects on its own pool only.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chimera_ops::codec::Var;
+use chimera_ops::limits::PAGE_DEFAULT;
+use chimera_ops::wire::{Key, PoolDigest};
+use chimera_ops::{Booking, BookingState, Change, Held, Hold, Place, PoolCounts, Search};
+use chimera_types::{Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
+
+use crate::records::{Head, Name, Ordinal, Role, first_state, head_of};
+use crate::side::Side;
+use crate::track::Track;
+use crate::{Inventory, PoolView, Receipts, validators};
+
+/// One page of a search or a feed looks at no more pools or records than this, and so may be short.
+const PAGE_SCAN_MAX: usize = 16_384;
+
+/// One end of a channel, in transfers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub sent: u64,
+    pub received: u64,
+    /// Sent, and not yet known here to have arrived.
+    pub unacknowledged: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SearchPage {
+    pub pools: Vec<PoolCounts>,
+    pub next: Option<String>,
+}
+
+/// Whose changes a feed shows.
+#[derive(Debug, Clone, Copy)]
+pub enum Audience<'a> {
+    Account(&'a str),
+    /// Every account's, with only this ledger's holds.
+    Ledger(LedgerId),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FeedPage {
+    pub changes: Vec<Change>,
+    /// The next page's `start`, on any replica.
+    pub next: u64,
+    pub more: bool,
+}
+
+impl Inventory {
+    /// The era for which an account signs its batches.
+    pub fn era(&self) -> Height {
+        self.book.decided().summary.era
+    }
+
+    /// The height that a ledger has decided, or for `None` that of the last committed block.
+    pub fn height(&self, ledger: Option<LedgerId>) -> Height {
+        match ledger {
+            Some(ledger) => self.side(ledger).map_or(0, Track::decided_height),
+            None => self.book.decided_height(),
+        }
+    }
+
+    /// Whether reads include that block, or know that it is void. A place in another partition doesn't matter.
+    pub fn has_reached(&self, place: &Place) -> bool {
+        place.partition != self.partition || self.height(place.ledger) >= place.height
+    }
+
+    /// Kept only if [`crate::Config::keep_receipts`] is set, and until the block is pruned or discarded.
+    pub fn receipts(&self, block: &Hash) -> Option<Arc<Receipts>> {
+        self.blocks.get(block)?.receipts.clone()
+    }
+
+    pub fn pool_number(&self, ledger: LedgerId, digest: &PoolDigest) -> Option<u32> {
+        let side = self.side(ledger)?;
+        side.state.pools.find(digest).filter(|&number| number < side.decided().pools.count)
+    }
+
+    /// The account for which every ledger of the partition accepts this key.
+    pub fn account_of(&self, identity: &Identity) -> Option<&str> {
+        let admitted =
+            |name: &&String| self.sides.iter().all(|side| side.decided().summary.admits(name, identity).is_some());
+        self.sides[0].decided().summary.authority.accounts.keys().find(admitted).map(String::as_str)
+    }
+
+    pub fn is_operator(&self, ledger: LedgerId, identity: &Identity) -> bool {
+        self.side(ledger).is_some_and(|side| side.decided().summary.authority.operators.contains(identity))
+    }
+
+    pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
+        self.side(ledger).map(|side| &side.decided().summary.set)
+    }
+
+    /// Whether bookings are refused because a ledger requires overlap.
+    pub fn lacks_overlap(&self) -> bool {
+        validators::lacks_overlap(self.sides.iter().map(|side| &*side.decided().summary.set))
+    }
+
+    /// Counts of two partitions show no unit twice as long as neither has received more than the other has sent.
+    pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
+        let channel = self.side(ledger).and_then(|side| side.decided().summary.channels.get(&peer));
+        channel.map_or_else(Counts::default, |channel| Counts {
+            sent: channel.head.sent,
+            received: channel.head.received,
+            unacknowledged: channel.outbox.len() as u64,
+        })
+    }
+
+    /// An unknown pool has no units. The name must be in NFC.
+    pub fn read_pool(&self, ledger: LedgerId, name: &str) -> PoolView {
+        let pool = self.side(ledger).zip(self.pool_number(ledger, &PoolDigest::of(name)));
+        pool.map_or_else(PoolView::default, |(side, number)| self.view(side, number))
+    }
+
+    fn view(&self, side: &Track<Side>, number: u32) -> PoolView {
+        let decided = side.decided();
+        let uncommitted = decided.summary.unsettled_above(self.book.decided_height());
+        side.state.pools.view(number, uncommitted.unwrap_or(decided.pools.journal)..decided.pools.journal)
+    }
+
+    /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.
+    pub fn search(&self, ledger: LedgerId, search: &Search) -> SearchPage {
+        let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
+        let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
+        let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
+        let Some(prefix) = &search.prefix else {
+            let names: BTreeSet<&String> = search.pools.iter().filter(|name| name.as_str() > cursor).collect();
+            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(ledger, name)))), limit);
+        };
+        let pools = &side.state.pools;
+        let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
+        let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
+        let found = |number| (pools.name_text(number), Some(self.view(side, number)).filter(|view| !view.retired));
+        page(matching.filter(|&number| pools.name(number) != cursor.as_bytes()).map(found), limit)
+    }
+
+    pub fn read_booking(&self, account: &str, key: &str) -> Booking {
+        let only = |state| Booking { state, holds: Vec::new(), expires_ms: None };
+        let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
+        if self.sides.iter().any(|side| self.awaits_verdict(side.decided().summary.book, account, &key)) {
+            return only(BookingState::Pending);
+        }
+        let (committed, records) = (self.book.decided(), &self.book.state.records);
+        let Some(&number) = committed.summary.accounts.get(account) else { return only(BookingState::Unknown) };
+        match records.find(&Name { account: Var(number.into()), key }, committed.records).booking(records) {
+            Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
+                state,
+                holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
+                expires_ms: answer.verdict.expires_ms.filter(|_| state == BookingState::Held),
+            },
+            Some((.., state)) => only(state),
+            None => only(BookingState::Unknown),
+        }
+    }
+
+    /// Whether a block up to `tip` that isn't committed has a record under this key.
+    fn awaits_verdict(&self, tip: Hash, account: &str, key: &Key) -> bool {
+        let committed = self.book.decided().records;
+        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(self.book.decided_height()));
+        let Some(&number) = mark.and_then(|mark| mark.summary.accounts.get(account)) else { return false };
+        let Some((stashes, applied)) = self.book.branch(tip) else { return false };
+        let name = Name { account: Var(number.into()), key: key.clone() };
+        let mut stashed = stashes.iter().flat_map(|stash| &stash.records).filter_map(|record| head_of(record));
+        self.book.state.records.find(&name, applied.records).newest.is_some_and(|newest| newest >= committed)
+            || stashed.any(|head| head.name == name)
+    }
+
+    fn hold(&self, held: &Held<Var>) -> Hold {
+        let pool = self.side(held.ledger).map(|side| side.state.pools.name_text(held.pool.0 as u32));
+        let ledger = self.network.ledger(held.ledger).name.clone();
+        Hold { leg: held.leg, ledger, pool: pool.unwrap_or_default(), units: held.units.iter().collect() }
+    }
+
+    /// Up to `limit` committed changes, from position `start` on. Refusals change nothing, and aren't among them.
+    pub fn feed(&self, audience: Audience, start: u64, limit: usize) -> FeedPage {
+        let committed = self.book.decided();
+        let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
+        let accounts: BTreeMap<Var, &str> =
+            numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
+        let end = committed.records.min(start.saturating_add(PAGE_SCAN_MAX as u64));
+        let mut page = FeedPage { next: start, ..FeedPage::default() };
+        while page.next < end && page.changes.len() < limit {
+            if let Some(head) = self.book.state.records.head(page.next)
+                && let Some(account) = accounts.get(&head.name.account)
+            {
+                page.changes.extend(self.change(page.next, &head, account, audience));
+            }
+            page.next += 1;
+        }
+        page.more = page.next < committed.records;
+        page
+    }
+
+    fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
+        let (state, booking) = match head.role {
+            Role::Booking => (None, ordinal),
+            Role::Status(state, booking) => (Some(state), booking.0),
+            _ => return None,
+        };
+        let answer = self.book.state.records.answer(booking).filter(|answer| !answer.holds.is_empty())?;
+        let shown = answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
+        Some(Change {
+            height: head.height.0,
+            account: account.into(),
+            booking: head.name.key.to_string(),
+            state: state.unwrap_or_else(|| first_state(&answer)),
+            holds: shown.map(|held| self.hold(held)).collect(),
+        })
+    }
+}
+
+/// Fills a page from pools in order of name, skipping those without a view.
+fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -> SearchPage {
+    let (mut page, mut last) = (SearchPage::default(), None);
+    for (scanned, (name, view)) in pools.enumerate() {
+        if page.pools.len() == limit || scanned == PAGE_SCAN_MAX {
+            page.next = last;
+            break;
+        }
+        if let Some(view) = view {
+            let [free, booked, pending] = [view.free, view.booked, view.pending].map(|units| units.len() as u32);
+            page.pools.push(PoolCounts { pool: name.clone(), free, booked, pending, elsewhere: BTreeMap::new() });
+        }
+        last = Some(name);
+    }
+    page
+}

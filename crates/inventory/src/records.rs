@@ -1,0 +1,226 @@
+//! The record of keys: what each was answered, and what became of each booking.
+//!
+//! Records are only appended. A booking changes state through a later record under the same key, so an older state
+//! is read by ignoring later records, and a block is undone by dropping them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::codec::{List, Var, append};
+use chimera_ops::wire::Key;
+use chimera_ops::{BookingState, Held, Verdict};
+use chimera_types::LedgerId;
+
+use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunk, Chunks, Index, POSITION_BITS, Probe};
+
+/// A record's position among all that the partition's book, or one side, ever had.
+pub type Ordinal = u64;
+
+/// An account's number, which is 0 for an operator, and a key.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Name {
+    pub account: Var,
+    pub key: Key,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// A booking, taken or refused. An [`Answer`] follows, as for the next two.
+    Booking,
+    /// A cancellation or a confirmation, and the booking that it found.
+    Amendment(Option<Var>),
+    /// An operator's operation.
+    Business,
+    /// The booking at this ordinal has a new state.
+    Status(BookingState, Var),
+    /// The key was cancelled before it arrived.
+    Preempted,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub name: Name,
+    pub height: Var,
+    /// The deadline of the hold that a booking starts or a status ends, or 0.
+    pub hold_until: Var,
+    pub role: Role,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// The first half of the operation's digest.
+    pub operation: [u8; 16],
+    pub index: Var,
+    pub verdict: Verdict,
+    pub holds: List<Held<Var>, 12>,
+    /// The pools that a booking named and didn't take. Its key is kept until these are retired too.
+    pub others: List<(LedgerId, Var), 12>,
+}
+
+/// What the records say about one name.
+#[derive(Default)]
+pub struct Found {
+    /// The record that has its answer.
+    pub first: Option<(Ordinal, Head)>,
+    status: Option<(Ordinal, BookingState, Ordinal)>,
+    pub preempted: bool,
+    pub newest: Option<Ordinal>,
+}
+
+impl Found {
+    /// The booking that the name belongs to, and its state.
+    pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Answer, BookingState)> {
+        let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
+        let answer = records.answer(*ordinal)?;
+        let state = match self.status {
+            Some((_, state, booking)) if booking == *ordinal => state,
+            _ => first_state(&answer),
+        };
+        Some((*ordinal, head, answer, state))
+    }
+}
+
+pub fn first_state(booking: &Answer) -> BookingState {
+    match (booking.verdict.reason, booking.verdict.expires_ms) {
+        (Some(_), _) => BookingState::Refused,
+        (None, Some(_)) => BookingState::Held,
+        (None, None) => BookingState::Booked,
+    }
+}
+
+pub fn head_of(mut record: &[u8]) -> Option<Head> {
+    if record.is_empty() { None } else { Head::deserialize(&mut record).ok() }
+}
+
+pub struct Records {
+    chunks: Chunks,
+    index: Index,
+}
+
+impl Records {
+    pub fn new(seed: &[u8; 16]) -> Records {
+        Records { chunks: Chunks::default(), index: Index::new(seed) }
+    }
+
+    pub fn len(&self) -> Ordinal {
+        self.chunks.len()
+    }
+
+    pub fn probe(&self, account: Var, key: &Key) -> Probe {
+        let (mut name, key) = ([0; 4 + size_of::<Key>()], key.encoded());
+        name[..4].copy_from_slice(&(account.0 as u32).to_le_bytes());
+        name[4..4 + key.len()].copy_from_slice(key);
+        self.index.probe(&name[..4 + key.len()])
+    }
+
+    fn probe_of(&self, head: &Head) -> Probe {
+        self.probe(head.name.account, &head.name.key)
+    }
+
+    pub fn prefetch(&self, probes: &[Probe]) {
+        std::hint::black_box(probes.iter().fold(0, |sum, &probe| sum ^ self.index.touch(probe)));
+    }
+
+    /// Nothing for a record that was pruned.
+    pub fn head(&self, ordinal: Ordinal) -> Option<Head> {
+        head_of(self.chunks.get(ordinal))
+    }
+
+    pub fn answer(&self, ordinal: Ordinal) -> Option<Answer> {
+        let mut record = self.chunks.get(ordinal);
+        Head::deserialize(&mut record).and_then(|_| Answer::deserialize(&mut record)).ok()
+    }
+
+    /// Looks a name up in the records before `end`.
+    pub fn find(&self, name: &Name, end: Ordinal) -> Found {
+        self.find_at(self.probe(name.account, &name.key), name, end)
+    }
+
+    pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
+        let mut found = Found::default();
+        for position in self.index.candidates(probe) {
+            // The index keeps only the low bits of an ordinal.
+            let ordinal = self.len() - self.len().wrapping_sub(position) % (1 << POSITION_BITS);
+            let Some(head) = self.head(ordinal).filter(|head| ordinal < end && head.name == *name) else { continue };
+            found.newest = found.newest.max(Some(ordinal));
+            match head.role {
+                Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
+                Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
+                Role::Preempted => found.preempted = true,
+                _ => found.first = Some((ordinal, head)),
+            }
+        }
+        found
+    }
+
+    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>, time_ms: u64) {
+        self.index.insert(probe, self.len());
+        self.chunks.push(time_ms, |bytes| {
+            append(bytes, head);
+            answer.into_iter().for_each(|answer| append(bytes, answer));
+        });
+    }
+
+    /// Removes the records from `end` on, and returns them, oldest first.
+    pub fn rewind(&mut self, end: Ordinal) -> Vec<Vec<u8>> {
+        let mut records = Vec::new();
+        while self.len() > end {
+            self.unindex(self.len() - 1);
+            records.push(self.chunks.pop());
+        }
+        records.reverse();
+        records
+    }
+
+    pub fn replay(&mut self, records: &[Vec<u8>], time_ms: u64) {
+        for record in records {
+            self.chunks.push(time_ms, |bytes| bytes.extend_from_slice(record));
+            self.reindex(self.len() - 1);
+        }
+    }
+
+    fn unindex(&mut self, ordinal: Ordinal) {
+        if let Some(head) = self.head(ordinal) {
+            self.index.remove(self.probe_of(&head), ordinal);
+        }
+    }
+
+    fn reindex(&mut self, ordinal: Ordinal) {
+        if let Some(head) = self.head(ordinal) {
+            self.index.insert(self.probe_of(&head), ordinal);
+        }
+    }
+
+    pub fn full_chunks(&self) -> &[Chunk] {
+        self.chunks.full()
+    }
+
+    /// Exchanges a full chunk for one with more or fewer of its records. Doing it again undoes it.
+    pub fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
+        let ordinal = |slot: usize| number as u64 * CHUNK_ITEMS + slot as u64;
+        let slots = 0..CHUNK_ITEMS as usize;
+        let own = self.chunks.full()[number].clone();
+        slots.clone().filter(|&slot| other.get(slot).is_empty()).for_each(|slot| self.unindex(ordinal(slot)));
+        self.chunks.swap(number, other);
+        slots.filter(|&slot| own.get(slot).is_empty()).for_each(|slot| self.reindex(ordinal(slot)));
+    }
+
+    pub fn freeze(&self) -> Vec<Blob> {
+        self.chunks.freeze()
+    }
+
+    /// Fills records that are still empty, and shows each to `visit`.
+    pub fn restore(&mut self, reader: &mut BlobReader, mut visit: impl FnMut(Ordinal, &Head)) -> Result<(), String> {
+        const GROUP: u64 = 64;
+        self.chunks = Chunks::restore(reader)?;
+        let (mut probes, mut ordinals) = (Vec::new(), Vec::new());
+        for start in (0..self.len()).step_by(GROUP as usize) {
+            for (ordinal, head) in (start..start + GROUP).filter_map(|ordinal| Some((ordinal, self.head(ordinal)?))) {
+                visit(ordinal, &head);
+                probes.push(self.probe_of(&head));
+                ordinals.push(ordinal);
+            }
+            self.prefetch(&probes);
+            probes.drain(..).zip(ordinals.drain(..)).for_each(|(probe, ordinal)| self.index.insert(probe, ordinal));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! One ledger's part of a partition: its pools, its operator's keys, its rules and its channels.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, ValidatorSet};
+
+use crate::channel::{Channel, Item, OpenTransfer};
+use crate::pools::{Pools, PoolsMark, PoolsStash};
+use crate::records::{Ordinal, Records};
+use crate::track::Rewind;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub identities: Vec<Identity>,
+    pub max_units: Option<u32>,
+    pub suspended: bool,
+}
+
+/// Who may act on the ledger's items. The base chain decides this, and tells the other partitions.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Authority {
+    pub operators: Vec<Identity>,
+    pub accounts: BTreeMap<String, Account>,
+}
+
+/// A joint block that may yet be voided, and its span of the pools' journal.
+#[derive(Clone)]
+pub struct Unsettled {
+    pub height: Height,
+    pub effects: Range<u64>,
+}
+
+/// The small part of a side, which every block copies.
+#[derive(Clone)]
+pub struct SideSummary {
+    /// The last joint block on this chain that isn't a merge, and so this side's place in the book's tree.
+    pub book: Hash,
+    /// The height of the last such block that is settled.
+    pub settled: Height,
+    /// Those after it, oldest first.
+    pub unsettled: Vec<Unsettled>,
+    pub authority: Arc<Authority>,
+    /// The validators of the next block.
+    pub set: Arc<ValidatorSet>,
+    /// One for each of the ledger's other partitions.
+    pub channels: BTreeMap<PartitionId, Channel>,
+}
+
+pub struct SideMark {
+    pub summary: SideSummary,
+    pub pools: PoolsMark,
+    keys: Ordinal,
+    time_ms: u64,
+}
+
+pub struct Side {
+    pub ledger: LedgerId,
+    pub summary: SideSummary,
+    pub pools: Pools,
+    pub keys: Records,
+    /// What the block being executed has yet to put in the outboxes.
+    sending: BTreeMap<PartitionId, OpenTransfer>,
+}
+
+impl SideSummary {
+    pub fn admits(&self, account: &str, signer: &Identity) -> Option<&Account> {
+        self.authority.accounts.get(account).filter(|account| account.identities.contains(signer))
+    }
+
+    /// Where in the journal the unsettled blocks above `height` start, if there are any.
+    pub fn unsettled_above(&self, height: Height) -> Option<u64> {
+        let first = self.unsettled.partition_point(|block| block.height <= height);
+        self.unsettled.get(first).map(|block| block.effects.start)
+    }
+}
+
+impl Side {
+    pub fn new(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId, seed: &[u8; 16]) -> Side {
+        let genesis = network.ledger(ledger);
+        let account = |&identity| Account { identities: vec![identity], ..Account::default() };
+        let accounts = genesis.accounts.iter().map(|(name, identity)| (name.clone(), account(identity))).collect();
+        let peers =
+            network.partitions().filter(|&peer| peer != partition && network.ledgers_of(peer).contains(&ledger));
+        let summary = SideSummary {
+            book: network.origin(partition),
+            settled: 0,
+            unsettled: Vec::new(),
+            authority: Arc::new(Authority { operators: vec![genesis.operator], accounts }),
+            set: genesis.set.clone(),
+            channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
+        };
+        let pools = Pools::new(seed, network.base_chain(ledger) == partition);
+        Side { ledger, summary, pools, keys: Records::new(seed), sending: BTreeMap::new() }
+    }
+
+    /// Reverses what marketplaces did in the joint blocks above `height`.
+    pub fn void_above(&mut self, height: Height) {
+        while let Some(block) = self.summary.unsettled.pop_if(|block| block.height > height) {
+            self.pools.void(block.effects);
+        }
+    }
+
+    pub fn settle(&mut self, height: Height) {
+        let count = self.summary.unsettled.partition_point(|block| block.height <= height);
+        if let Some(last) = self.summary.unsettled.drain(..count).next_back() {
+            self.summary.settled = last.height;
+        }
+    }
+
+    /// Queues an item for another partition, and returns how many transfers that must receive to have it.
+    pub fn send(&mut self, to: PartitionId, item: &Item) -> u64 {
+        let Some(channel) = self.summary.channels.get_mut(&to) else { return 0 };
+        let open = self.sending.entry(to).or_default();
+        if open.is_full() {
+            channel.send(std::mem::take(open));
+        }
+        open.push(item);
+        channel.head.sent + 1
+    }
+
+    /// Ends a block's sending.
+    pub fn flush(&mut self) {
+        for (to, open) in std::mem::take(&mut self.sending) {
+            self.summary.channels.entry(to).and_modify(|channel| channel.send(open));
+        }
+    }
+}
+
+impl Rewind for Side {
+    type Mark = SideMark;
+    type Stash = (PoolsStash, Vec<Vec<u8>>);
+
+    fn mark(&self) -> SideMark {
+        let summary = self.summary.clone();
+        SideMark { summary, pools: self.pools.mark(), keys: self.keys.len(), time_ms: self.pools.time_ms }
+    }
+
+    fn rewind(&mut self, to: &SideMark) -> Self::Stash {
+        self.summary = to.summary.clone();
+        self.sending.clear();
+        (self.pools.rewind(to.pools), self.keys.rewind(to.keys))
+    }
+
+    fn replay(&mut self, (pools, keys): Self::Stash, to: &SideMark) {
+        self.summary = to.summary.clone();
+        self.pools.time_ms = to.time_ms;
+        self.pools.replay(pools);
+        self.keys.replay(&keys, to.time_ms);
+    }
+
+    fn forget(&mut self, root: &SideMark) {
+        self.pools.forget(root.summary.unsettled_above(0).unwrap_or(root.pools.journal));
+    }
+}

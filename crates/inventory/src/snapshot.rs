@@ -1,0 +1,128 @@
+//! Freezing the whole state into a snapshot, and restoring it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::Run;
+use chimera_ops::codec::Var;
+use chimera_types::{Frozen, Handover, Hash, Header, Height, ValidatorSet};
+
+use crate::Inventory;
+use crate::book::Book;
+use crate::channel::{ChannelHead, Transfer};
+use crate::pools::Change;
+use crate::side::{Authority, Side, Unsettled};
+use crate::storage::{Blob, BlobReader};
+
+const SNAPSHOT_FORMAT: u32 = 1;
+
+type Blobs = Box<dyn Iterator<Item = Blob> + Send>;
+
+struct FrozenState(Vec<Blobs>);
+
+impl Frozen for FrozenState {
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>> {
+        Box::new(self.0.into_iter().flatten().flat_map(Blob::pieces))
+    }
+}
+
+/// A blob that the snapshot's thread will encode.
+fn later(value: impl BorshSerialize + Send + 'static) -> Blobs {
+    Box::new(std::iter::once_with(move || Blob::of(&value)))
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SavedSide {
+    settled: Height,
+    /// Each unsettled block's height, and the units that it freed. A snapshot's block is committed, so these will
+    /// never be voided, but they can't be moved until a later block says so.
+    unsettled: Vec<(Height, Vec<(Var, Run)>)>,
+    authority: Arc<Authority>,
+    set: Arc<ValidatorSet>,
+    channels: Vec<(ChannelHead, Arc<VecDeque<Transfer>>)>,
+}
+
+impl Inventory {
+    /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
+    pub(crate) fn is_snapshot_due(&self) -> bool {
+        let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
+        let chunks = self.book.state.records.full_chunks();
+        let work = self.book.state.summary.work_since_snapshot;
+        work >= self.config.snapshot_work.max(2 * pools)
+            && work >= chunks.len() as u64 * crate::storage::CHUNK_ITEMS / 2
+    }
+
+    pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {
+        let book = &mut self.book.state;
+        book.summary.work_since_snapshot = 0;
+        let mut blobs = vec![later(SNAPSHOT_FORMAT), later(book.summary.clone())];
+        blobs.push(Box::new(book.records.freeze().into_iter()));
+        self.sides.iter_mut().for_each(|side| side.state.freeze(&mut blobs));
+        Box::new(FrozenState(blobs))
+    }
+
+    pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
+        let mut reader = BlobReader(pieces);
+        let format: u32 = reader.value()?;
+        if format != SNAPSHOT_FORMAT {
+            return Err(format!("the snapshot has format {format}, and this program reads {SNAPSHOT_FORMAT}"));
+        }
+        let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
+        Book::restore(&mut book, &mut reader)?;
+        sides.iter_mut().try_for_each(|side| side.restore(root.hash(), &mut reader))?;
+        let (network, config) = (self.network.clone(), self.config.clone());
+        let restored =
+            Inventory::rooted(network, self.partition, config, (root.hash(), root.draft.height), book, sides);
+        if reader.0.next().is_some() || restored.heads(0..self.sides.len()).digest() != root.results.channels {
+            return Err("the snapshot is not that of this block".into());
+        }
+        Ok(restored)
+    }
+}
+
+impl Side {
+    fn freeze(&mut self, blobs: &mut Vec<Blobs>) {
+        let summary = &self.summary;
+        let freed = |block: &Unsettled| {
+            let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
+            (block.height, effects.map(|effect| (Var(effect.pool.into()), effect.run)).collect())
+        };
+        let saved = SavedSide {
+            settled: summary.settled,
+            unsettled: summary.unsettled.iter().map(freed).collect(),
+            authority: summary.authority.clone(),
+            set: summary.set.clone(),
+            channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
+        };
+        blobs.push(Box::new(self.pools.freeze()));
+        blobs.push(Box::new(self.keys.freeze().into_iter()));
+        blobs.push(later(saved));
+        blobs.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
+    }
+
+    /// Fills a side that is still as the genesis made it.
+    fn restore(&mut self, root: Hash, reader: &mut BlobReader) -> Result<(), String> {
+        self.pools.restore(reader)?;
+        self.keys.restore(reader, |_, _| {})?;
+        let SavedSide { settled, unsettled, authority, set, channels } = reader.value()?;
+        let summary = &mut self.summary;
+        (summary.book, summary.settled, summary.authority, summary.set) = (root, settled, authority, set);
+        for (height, freed) in unsettled {
+            let start = self.pools.mark();
+            for (pool, run) in freed {
+                let pool = u32::try_from(pool.0).ok().filter(|&pool| pool < start.count);
+                self.pools.note(pool.ok_or("the snapshot frees units of no pool")?, Change::Free, run);
+            }
+            summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
+        }
+        for (channel, (head, outbox)) in summary.channels.values_mut().zip(channels) {
+            (channel.head, channel.outbox) = (head, outbox);
+            for handover in reader.value::<Vec<Arc<Handover>>>()? {
+                channel.peer_sets = channel.after(&handover).ok_or("the snapshot has a bad handover")?;
+            }
+        }
+        Ok(())
+    }
+}

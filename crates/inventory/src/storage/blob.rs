@@ -1,0 +1,58 @@
+//! A snapshot is a series of blobs. Each starts a new piece, so that an unchanged blob gives the same pieces again.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::codec::append;
+use chimera_types::PIECE_BYTES_MAX;
+
+const PREFIX_BYTES: usize = 8;
+
+/// Bytes behind their total length, as a `u64`.
+#[derive(Clone)]
+pub struct Blob(Bytes);
+
+impl Blob {
+    pub fn build(capacity: usize, fill: impl FnOnce(&mut Vec<u8>)) -> Blob {
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + capacity);
+        bytes.resize(PREFIX_BYTES, 0);
+        fill(&mut bytes);
+        let length = bytes.len() as u64;
+        bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+        Blob(bytes.into())
+    }
+
+    pub fn of(value: &impl BorshSerialize) -> Blob {
+        Blob::build(0, |bytes| append(bytes, value))
+    }
+
+    pub fn contents(&self) -> &[u8] {
+        &self.0[PREFIX_BYTES..]
+    }
+
+    pub fn pieces(self) -> impl Iterator<Item = Bytes> {
+        let length = self.0.len();
+        (0..length).step_by(PIECE_BYTES_MAX).map(move |start| self.0.slice(start..length.min(start + PIECE_BYTES_MAX)))
+    }
+}
+
+pub struct BlobReader<'a>(pub &'a mut dyn Iterator<Item = Bytes>);
+
+impl BlobReader<'_> {
+    pub fn blob(&mut self) -> Result<Blob, String> {
+        let mut piece = || self.0.next().ok_or("the snapshot ends early");
+        let mut bytes = piece()?;
+        let length = u64::from_le_bytes(*bytes.first_chunk().ok_or("a piece of the snapshot is too short")?);
+        if (bytes.len() as u64) < length {
+            let mut joined = bytes.to_vec();
+            while (joined.len() as u64) < length {
+                joined.extend_from_slice(&piece()?);
+            }
+            bytes = joined.into();
+        }
+        if bytes.len() as u64 == length { Ok(Blob(bytes)) } else { Err("a piece of the snapshot is too long".into()) }
+    }
+
+    pub fn value<T: BorshDeserialize>(&mut self) -> Result<T, String> {
+        borsh::from_slice(self.blob()?.contents()).map_err(|error| format!("the snapshot is malformed: {error}"))
+    }
+}

@@ -1,0 +1,74 @@
+//! Taking a bundle's units: every leg, or none.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Bundle, Choice, Want};
+use chimera_ops::{Held, Reason, Units};
+
+use crate::market::Market;
+use crate::pools::{Change, Pools};
+use crate::records::Answer;
+
+/// In place of the number of a pool that the side doesn't have.
+pub const UNKNOWN_POOL: u32 = u32::MAX;
+
+impl Market<'_> {
+    /// Takes the first available option of each leg. `numbers` are those of the bundle's pools.
+    ///
+    /// After a refusal, which names its leg, the caller undoes the earlier legs.
+    pub fn take_legs(&mut self, bundle: &Bundle, mut numbers: &[u32], answer: &mut Answer) -> Result<(), (Reason, u8)> {
+        for options in bundle.legs() {
+            let pools = self.pools_mut(options[0].ledger);
+            let mut refusal = Some(Reason::UnknownPool);
+            for choice in options {
+                let own = numbers.split_off(..usize::from(choice.pools)).unwrap_or_default();
+                if let Some(earlier) = refusal {
+                    // An option whose pools exist has the more telling reason.
+                    let telling = |reason| if earlier == Reason::UnknownPool { reason } else { earlier };
+                    refusal = take_option(pools, choice, own, answer).err().map(telling);
+                    if refusal.is_none() {
+                        continue;
+                    }
+                }
+                answer.others.extend(known(choice.ledger, own));
+            }
+            if let Some(reason) = refusal {
+                return Err((reason, options[0].leg));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn known(ledger: u8, numbers: &[u32]) -> impl Iterator<Item = (u8, Var)> {
+    numbers.iter().filter(|&&number| number != UNKNOWN_POOL).map(move |&number| (ledger, Var(number.into())))
+}
+
+fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut Answer) -> Result<(), Reason> {
+    if numbers.iter().any(|&number| number == UNKNOWN_POOL || pools.get(number).retired_ms != 0) {
+        return Err(Reason::UnknownPool);
+    }
+    let count = choice.want.count();
+    let common;
+    let (fixed, reason): (Option<&Units>, _) = match &choice.want {
+        Want::Lowest(_) => (None, Reason::SoldOut),
+        Want::Units(units) => (Some(units), Reason::UnitUnavailable),
+        Want::Same(_) => {
+            let free = numbers.iter().map(|&number| &pools.get(number).free);
+            common = free.fold(pools.get(numbers[0]).free.clone(), |all, free| all.intersection(free)).lowest(count);
+            (Some(&common), Reason::SoldOut)
+        }
+    };
+    let (journal, holds) = (pools.mark().journal, answer.holds.len());
+    for &number in numbers {
+        let free = &pools.get(number).free;
+        let units = fixed.map_or_else(|| free.lowest(count), |units| free.intersection(units));
+        if units.len() < count {
+            pools.undo_to(journal);
+            answer.holds.truncate(holds);
+            return Err(reason);
+        }
+        pools.change(number, Change::Take, &units);
+        answer.holds.push(Held { leg: choice.leg, ledger: choice.ledger, pool: Var(number.into()), units });
+    }
+    Ok(())
+}

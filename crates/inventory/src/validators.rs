@@ -1,0 +1,46 @@
+//! How a base chain makes its ledger's next validator set.
+
+use chimera_ops::ValidatorChange;
+use chimera_types::{Scheme, SetId, Validator, ValidatorSet, VoteKey};
+
+/// The set after `current`, with the changes that this block has made so far.
+pub fn successor(current: &ValidatorSet, next: &Option<ValidatorSet>) -> ValidatorSet {
+    let id = SetId { epoch: current.id.epoch + 1, ..current.id };
+    next.clone().unwrap_or_else(|| ValidatorSet { id, ..current.clone() })
+}
+
+/// Fails if a card is missing or bad, or the result is no valid set.
+pub fn changed(
+    mut set: ValidatorSet,
+    changes: &[ValidatorChange],
+    min_margin: Option<u32>,
+    require_overlap: Option<bool>,
+    scheme: Scheme,
+) -> Option<ValidatorSet> {
+    for ValidatorChange { name, weight, card } in changes {
+        if card.as_ref().is_some_and(|card| card.name != *name || card.check(scheme).is_err()) {
+            return None;
+        }
+        let (weight, position) = (*weight, set.validators.iter().position(|v| v.card.name == *name));
+        match (position, card.clone()) {
+            (Some(position), _) if weight == 0 => drop(set.validators.remove(position)),
+            (Some(position), Some(card)) => set.validators[position] = Validator { card, weight },
+            (Some(position), None) => set.validators[position].weight = weight,
+            (None, card) => set.validators.push(Validator { card: card?, weight }),
+        }
+    }
+    set.min_margin = min_margin.unwrap_or(set.min_margin);
+    set.require_overlap = require_overlap.unwrap_or(set.require_overlap);
+    set.check_shape().is_ok().then_some(set)
+}
+
+/// Whether evidence against this key would change the set. A ledger keeps its last validator, whatever that did.
+pub fn can_drop(set: &ValidatorSet, offender: &VoteKey) -> bool {
+    set.validators.len() > 1 && set.validators.iter().any(|validator| validator.card.vote_key == *offender)
+}
+
+/// Whether one of these ledgers requires overlap, and isn't connected to all the others.
+pub fn lacks_overlap<'a>(sets: impl Iterator<Item = &'a ValidatorSet> + Clone) -> bool {
+    let apart = |set: &ValidatorSet| sets.clone().any(|other| other.id != set.id && !set.connected_to(other));
+    sets.clone().any(|set| set.require_overlap && apart(set))
+}
