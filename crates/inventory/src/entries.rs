@@ -5,12 +5,13 @@ use std::sync::Arc;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
-    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, LedgerId, Network, PartitionId, Rejection, SetId,
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, SetId,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
 use crate::market::numbers_exist;
-use crate::side::SideSummary;
+use crate::side::{Side, SideSummary};
+use crate::track::Track;
 use crate::{Inventory, validators};
 
 /// A replica offers the entries that it carries again and again, and checking one costs a pairing.
@@ -164,13 +165,21 @@ impl Inventory {
         if self.has_numbered_pools() { Ok(work) } else { Err(Rejection::Early) }
     }
 
-    /// Whether the batch's signer speaks for its author, on every side that the batch can touch.
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
-        let signer = &batch.head.signer;
-        match &batch.head.author {
-            Author::Account(name) => self.sides.iter().all(|side| side.state.summary.admits(name, signer).is_some()),
+        self.sides_allow(|side| &side.state.summary, &batch.head.author, &batch.head.signer)
+    }
+
+    /// Whether `signer` speaks for `author` on every side that the author can touch, in the chosen state of each.
+    pub(crate) fn sides_allow(
+        &self,
+        state: fn(&Track<Side>) -> &SideSummary,
+        author: &Author,
+        signer: &Identity,
+    ) -> bool {
+        match author {
+            Author::Account(name) => self.sides.iter().all(|side| state(side).admits(name, signer)),
             Author::Operator(ledger) => {
-                self.side(*ledger).is_some_and(|side| side.state.summary.authority.operators.contains(signer))
+                self.side(*ledger).is_some_and(|side| state(side).authority.operators.contains(signer))
             }
         }
     }

@@ -27,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use chimera_ops::Author;
 use chimera_ops::wire::Command;
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
@@ -39,7 +40,7 @@ use crate::channel::Heads;
 pub use crate::import::Export;
 use crate::market::Scratch;
 pub use crate::pools::PoolView;
-pub use crate::reads::{Audience, Counts, FeedPage, SearchPage};
+pub use crate::reads::{Audience, Counts, FeedPage, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
 pub use crate::sweep::RETENTION_MS;
@@ -177,7 +178,7 @@ impl Application for Inventory {
     }
 
     fn may_follow(&self, identity: &Identity) -> bool {
-        self.sides.iter().any(|side| self.is_operator(side.state.ledger, identity))
+        self.sides.iter().any(|side| self.may_sign(&Author::Operator(side.state.ledger), identity))
             || self.account_of(identity).is_some()
     }
 

@@ -3,21 +3,32 @@
 //! The tracks are usually some blocks ahead of that. A read steps back over the later effects on its own pool only.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Booking, BookingState, Change, Held, Hold, Place, PoolCounts, Search};
+use chimera_ops::{Author, Booking, BookingState, Change, Held, Hold, Place, PoolCounts, Search};
 use chimera_types::{Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
 use crate::records::{Head, Name, Ordinal, Role, first_state, head_of};
-use crate::side::Side;
+use crate::side::{Side, SideMark};
 use crate::track::Track;
 use crate::{Inventory, PoolView, Receipts, validators};
 
 /// One page of a search or a feed looks at no more pools or records than this, and so may be short.
 const PAGE_SCAN_MAX: usize = 16_384;
+
+/// The block as of which a side is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum View {
+    /// The last that its own ledger decided.
+    Decided,
+    /// The last that every ledger decided, where nothing is pending. It serves when a busy pool always has pending
+    /// units, because one ledger keeps deciding a little before another.
+    Committed,
+}
 
 /// One end of a channel, in transfers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -81,13 +92,17 @@ impl Inventory {
 
     /// The account for which every ledger of the partition accepts this key.
     pub fn account_of(&self, identity: &Identity) -> Option<&str> {
-        let admitted =
-            |name: &&String| self.sides.iter().all(|side| side.decided().summary.admits(name, identity).is_some());
+        let admitted = |name: &&String| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
         self.sides[0].decided().summary.authority.accounts.keys().find(admitted).map(String::as_str)
     }
 
-    pub fn is_operator(&self, ledger: LedgerId, identity: &Identity) -> bool {
-        self.side(ledger).is_some_and(|side| side.decided().summary.authority.operators.contains(identity))
+    pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {
+        self.sides_allow(|side| &side.decided().summary, author, identity)
+    }
+
+    fn mark<'a>(&self, view: View, side: &'a Track<Side>) -> &'a SideMark {
+        let committed = (view == View::Committed).then(|| side.mark(&self.book.decided_block()));
+        committed.flatten().unwrap_or_else(|| side.decided())
     }
 
     pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
@@ -99,9 +114,13 @@ impl Inventory {
         validators::lacks_overlap(self.sides.iter().map(|side| &*side.decided().summary.set))
     }
 
-    /// Counts of two partitions show no unit twice as long as neither has received more than the other has sent.
     pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
-        let channel = self.side(ledger).and_then(|side| side.decided().summary.channels.get(&peer));
+        self.channel_in(View::Decided, ledger, peer)
+    }
+
+    /// Reads of two partitions show no unit twice as long as neither has received more than the other has sent.
+    pub fn channel_in(&self, view: View, ledger: LedgerId, peer: PartitionId) -> Counts {
+        let channel = self.side(ledger).and_then(|side| self.mark(view, side).summary.channels.get(&peer));
         channel.map_or_else(Counts::default, |channel| Counts {
             sent: channel.head.sent,
             received: channel.head.received,
@@ -110,30 +129,34 @@ impl Inventory {
     }
 
     /// An unknown pool has no units. The name must be in NFC.
-    pub fn read_pool(&self, ledger: LedgerId, name: &str) -> PoolView {
-        let pool = self.side(ledger).zip(self.pool_number(ledger, &PoolDigest::of(name)));
-        pool.map_or_else(PoolView::default, |(side, number)| self.view(side, number))
+    pub fn read_pool(&self, view: View, ledger: LedgerId, name: &str) -> PoolView {
+        let Some(side) = self.side(ledger) else { return PoolView::default() };
+        let mark = self.mark(view, side);
+        let number = side.state.pools.find(&PoolDigest::of(name)).filter(|&number| number < mark.pools.count);
+        number.map_or_else(PoolView::default, |number| side.state.pools.view(number, self.pending(mark)))
     }
 
-    fn view(&self, side: &Track<Side>, number: u32) -> PoolView {
-        let decided = side.decided();
-        let uncommitted = decided.summary.unsettled_above(self.book.decided_height());
-        side.state.pools.view(number, uncommitted.unwrap_or(decided.pools.journal)..decided.pools.journal)
+    /// The span of a side's journal that awaits a verdict. It ends at `mark`.
+    fn pending(&self, mark: &SideMark) -> Range<u64> {
+        mark.summary.unsettled_above(self.book.decided_height()).unwrap_or(mark.pools.journal)..mark.pools.journal
     }
 
     /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.
-    pub fn search(&self, ledger: LedgerId, search: &Search) -> SearchPage {
+    pub fn search(&self, view: View, ledger: LedgerId, search: &Search) -> SearchPage {
         let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
         let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
         let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
         let Some(prefix) = &search.prefix else {
             let names: BTreeSet<&String> = search.pools.iter().filter(|name| name.as_str() > cursor).collect();
-            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(ledger, name)))), limit);
+            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(view, ledger, name)))), limit);
         };
-        let pools = &side.state.pools;
+        let (pools, mark) = (&side.state.pools, self.mark(view, side));
         let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
         let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
-        let found = |number| (pools.name_text(number), Some(self.view(side, number)).filter(|view| !view.retired));
+        let found = |number| {
+            let units = (number < mark.pools.count).then(|| pools.view(number, self.pending(mark)));
+            (pools.name_text(number), units.filter(|units| !units.retired))
+        };
         page(matching.filter(|&number| pools.name(number) != cursor.as_bytes()).map(found), limit)
     }
 

@@ -66,8 +66,8 @@ pub struct Side {
 }
 
 impl SideSummary {
-    pub fn admits(&self, account: &str, signer: &Identity) -> Option<&Account> {
-        self.authority.accounts.get(account).filter(|account| account.identities.contains(signer))
+    pub fn admits(&self, account: &str, signer: &Identity) -> bool {
+        self.authority.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
     }
 
     /// Where in the journal the unsettled blocks above `height` start, if there are any.

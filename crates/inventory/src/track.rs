@@ -52,6 +52,10 @@ impl<S: Rewind> Track<S> {
         &self.nodes[&self.decided].mark
     }
 
+    pub fn decided_block(&self) -> Hash {
+        self.decided
+    }
+
     pub fn decided_height(&self) -> Height {
         self.nodes[&self.decided].height
     }
