@@ -1,0 +1,237 @@
+//! `chimera faults`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use chimera_check::{History, Inventory, Scope};
+use chimera_types::Network;
+use clap::ValueEnum;
+use fastrand::Rng;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::{Cluster, Supervisor};
+use crate::faults::{Kind, Striker};
+use crate::session::Session;
+use crate::summary::{Round, Summary};
+use crate::target::{Endpoint, Target};
+use crate::{audit, load, rounds};
+
+const HISTORY_FILE: &str = "history.jsonl";
+
+/// Hurts a network under load, and checks what its clients saw. Exits with 0 only if every promise held.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Start a localnet: small, tessera, tessera-flat or a CSV file [default: small]
+    #[arg(long, value_name = "NAME|FILE", conflicts_with_all = ["dir", "urls"])]
+    network: Option<String>,
+    /// Delay traffic between the new localnet's regions
+    #[arg(long, conflicts_with_all = ["dir", "urls"])]
+    wan: bool,
+    /// Use this running localnet instead. Its disks get wiped, and its validators replaced
+    #[arg(long, conflicts_with = "urls")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    remote: Remote,
+    /// Keep the history, the summary and the new localnet in this new directory [default: only after a failure]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Start no round after this long [default: after one round of each fault, or 60 with --url]
+    #[arg(long)]
+    seconds: Option<u64>,
+    /// Client stories to start each second, of about three operations each
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rate: u32,
+    /// Bring about only these faults, one at a time and in this order [default: all, shuffled, some two at a time]
+    #[arg(long, value_delimiter = ',', conflicts_with = "urls")]
+    faults: Vec<Kind>,
+    /// How long each fault lasts [default: 500 to 5000, at random]
+    #[arg(long, value_name = "MS")]
+    fault_ms: Option<u64>,
+    /// The ledger to darken or churn [default: any]
+    #[arg(long)]
+    ledger: Option<String>,
+    /// The partition whose leader is hit [default: any]
+    #[arg(long)]
+    partition: Option<String>,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Only load, record and check, while you bring about the faults")]
+struct Remote {
+    /// A gateway that holds the account's key and every operator's. Repeat for more
+    #[arg(long = "url", value_name = "URL", requires_all = ["genesis", "token", "operator_tokens"])]
+    urls: Vec<String>,
+    /// A validator to read from. Repeat for more
+    #[arg(long = "validator-url", value_name = "URL", requires = "urls")]
+    validator_urls: Vec<String>,
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The account's token, which all of these processes must accept
+    #[arg(long, env = "CHIMERA_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// One for each ledger
+    #[arg(long = "operator-token", value_name = "LEDGER=TOKEN", env = "CHIMERA_OPERATOR_TOKENS")]
+    #[arg(value_delimiter = ',', hide_env_values = true)]
+    operator_tokens: Vec<String>,
+    /// The certificates to trust for https, as PEM
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl Remote {
+    fn connect(&self, history: &Path) -> Result<Arc<Session>> {
+        let read = |path: &PathBuf| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+        let genesis = serde_json::from_slice(&read(self.genesis.as_ref().context("--url needs --genesis")?)?)?;
+        let split = |pair: &String| pair.split_once('=').map(|(ledger, token)| (ledger.into(), token.into()));
+        let target = Target {
+            token: self.token.clone().unwrap_or_default(),
+            operator_tokens: self
+                .operator_tokens
+                .iter()
+                .map(split)
+                .collect::<Option<_>>()
+                .context("expected LEDGER=TOKEN")?,
+            gateways: self.urls.iter().map(|url| Endpoint::at(url)).collect(),
+            validators: self.validator_urls.iter().map(|url| Endpoint::at(url)).collect(),
+            victims: Vec::new(),
+        };
+        let ca_pem = self.ca.as_ref().map(read).transpose()?.unwrap_or_default();
+        let session =
+            Session::new(Network::new(genesis).map_err(|problem| anyhow!(problem))?, target, &ca_pem, history)?;
+        if let Some(ledger) = session.ledgers().find(|ledger| !session.target().operator_tokens.contains_key(*ledger)) {
+            bail!("--operator-token has no token for {ledger}");
+        }
+        Ok(session)
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut scratch = tempfile::Builder::new().prefix("chimera-faults-").tempdir()?;
+    let out = args.out.clone().unwrap_or_else(|| scratch.path().into());
+    fs::create_dir_all(&out)?;
+    ensure!(fs::read_dir(&out)?.next().is_none(), "{} is not empty", out.display());
+    let recorded = tokio::runtime::Runtime::new()?.block_on(record(&args, &out));
+    let has_passed = recorded.and_then(|summary| judge(summary, &out));
+    if !matches!(has_passed, Ok(true)) || args.out.is_some() {
+        scratch.disable_cleanup(args.out.is_none());
+        println!("The history, the summary and any logs are in {}", out.display());
+    }
+    Ok(if has_passed? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn judge(mut summary: Summary, out: &Path) -> Result<bool> {
+    let history = History::read(File::open(out.join(HISTORY_FILE))?)?;
+    // The run's pools are its own.
+    summary.check = chimera_check::check(&history, &Inventory::default(), Scope::All);
+    fs::write(out.join("summary.json"), serde_json::to_vec_pretty(&summary)?)?;
+    println!("{}", summary.check);
+    summary.failures.iter().for_each(|failure| println!("FAILED {failure}"));
+    let has_passed = summary.failures.is_empty() && summary.check.violations() == 0;
+    println!("Seed {} {}.", summary.seed, if has_passed { "passed" } else { "failed" });
+    Ok(has_passed)
+}
+
+async fn record(args: &Args, out: &Path) -> Result<Summary> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut supervisor, mut cluster) = (None, None);
+    let work = async {
+        let history = out.join(HISTORY_FILE);
+        if !args.remote.urls.is_empty() {
+            return drive(args, args.remote.connect(&history)?, None).await;
+        }
+        let dir = args.dir.clone().unwrap_or_else(|| out.join("localnet"));
+        if args.dir.is_none() {
+            let network = args.network.as_deref().unwrap_or("small");
+            println!("Starting {network}");
+            supervisor = Some(Supervisor::start(&dir, network, args.wan, &out.join("localnet.log")).await?);
+        }
+        let cluster = cluster.insert(Cluster::open(&dir)?);
+        let target = Target::from(&cluster.localnet.manifest()?);
+        drive(args, Session::new(cluster.localnet.network()?, target, &[], &history)?, Some(cluster)).await
+    };
+    let summary = tokio::select! {
+        summary = work => return summary,
+        _ = interrupt.recv() => Err(anyhow!("interrupted")),
+        _ = terminate.recv() => Err(anyhow!("terminated")),
+    };
+    if let Some(borrowed) = cluster.filter(|_| supervisor.is_none()) {
+        borrowed.mend().await?;
+    }
+    summary
+}
+
+async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) -> Result<Summary> {
+    let is_known = |name: &Option<String>| name.as_ref().is_none_or(|name| session.partitions.contains(name));
+    ensure!(
+        is_known(&args.ledger) && is_known(&args.partition),
+        "the partitions are {}",
+        session.partitions.join(", ")
+    );
+    let mut rng = Rng::with_seed(args.seed);
+    let mut summary = Summary { seed: args.seed, ..Summary::default() };
+    load::stock(&session, &mut rng.fork()).await?;
+    println!("Stocked. Clients start {} stories a second.", args.rate);
+    let (stop, stopped) = tokio::sync::watch::channel(());
+    let clients = tokio::spawn(load::run(session.clone(), args.rate, rng.fork(), stopped));
+    if let Some(cluster) = cluster {
+        let (ledger, partition) = (args.ledger.clone(), args.partition.clone());
+        let striker = Striker { cluster, session: &session, ledger, partition, copied: Vec::new() };
+        if let Err(failure) = hurt(args, striker, &mut summary.rounds, rng.fork()).await {
+            println!("FAILED {failure:#}");
+            summary.failures.push(format!("{failure:#}"));
+        }
+        summary.failures.extend(
+            cluster
+                .dead()?
+                .iter()
+                .filter(|_| summary.rounds.iter().all(|r| r.undone_ms > 0.0))
+                .map(|name| format!("crash: {name} died unprovoked")),
+        );
+        cluster.mend().await?;
+    } else {
+        tokio::time::sleep(Duration::from_secs(args.seconds.unwrap_or(60))).await;
+    }
+    drop(stop);
+    println!("Resolving open operations, and reading everything back");
+    summary.skipped_stories = clients.await?;
+    summary.failures.extend(audit::run(&session, &mut rng).await);
+    session.close_history()?;
+    Ok(summary)
+}
+
+/// Goes through the rounds, up to the first that fails.
+async fn hurt(args: &Args, mut striker: Striker<'_>, rounds: &mut Vec<Round>, mut rng: Rng) -> Result<()> {
+    let is_random = args.faults.is_empty();
+    let mut kinds = if is_random { Kind::value_variants().to_vec() } else { args.faults.clone() };
+    if kinds.contains(&Kind::Rollback) {
+        striker.prepare_rollback(&mut rng.fork()).await?;
+    }
+    let started = Instant::now();
+    for turn in 0.. {
+        if args.seconds.map_or(turn == kinds.len(), |seconds| started.elapsed().as_secs() >= seconds) {
+            break;
+        }
+        if is_random && turn % kinds.len() == 0 {
+            rng.shuffle(&mut kinds);
+        }
+        let extra = rng.choice(Kind::EXTRAS).filter(|_| is_random && rng.u8(..3) == 0);
+        let together: Vec<_> = [kinds[turn % kinds.len()]].into_iter().chain(extra).collect();
+        let lasts = Duration::from_millis(args.fault_ms.unwrap_or(rng.u64(500..=5_000)));
+        let mut round = Round::default();
+        let result = rounds::run(&mut striker, &together, lasts, &mut round, &mut rng.fork()).await;
+        if round.recovered_ms.is_none() {
+            round.end_ms = striker.session.now_ms();
+        }
+        round.measure(&striker.session.partitions, &striker.session.samples());
+        println!("{round}");
+        rounds.push(round);
+        result?;
+    }
+    Ok(())
+}

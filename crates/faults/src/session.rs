@@ -1,0 +1,231 @@
+//! Sends attempts, verifies their certificates, and records each in the history.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use chimera_ops::{Outcome, Request, SetHistory};
+use chimera_types::{Network, Sets};
+use fastrand::Rng;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::target::{Endpoint, Target, ledgers_of};
+
+/// How long a server may keep an attempt before it answers `pending`.
+const WAIT_MS: u64 = 2_000;
+/// How long a client waits for any answer.
+const PATIENCE: Duration = Duration::from_millis(WAIT_MS + 1_500);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// An attempt at a booking, for the figures.
+pub struct Sample {
+    pub partition: String,
+    pub sent_ms: f64,
+    pub done_ms: f64,
+    /// The status, the error's code, or `overlap`.
+    pub answer: String,
+    pub height: u64,
+}
+
+pub struct Session {
+    pub partitions: Vec<String>,
+    /// Keeps this run's pools and keys apart from any other's.
+    pub run_id: String,
+    http: reqwest::Client,
+    network: Arc<Network>,
+    started: Instant,
+    keys: AtomicU64,
+    target: Mutex<Arc<Target>>,
+    sets: Mutex<BTreeMap<String, Arc<Sets>>>,
+    history: Mutex<io::Result<BufWriter<File>>>,
+    samples: Mutex<Vec<Sample>>,
+    /// By key: every write that may have taken effect, and whether its final, full answer is known.
+    writes: Mutex<BTreeMap<String, (Value, bool)>>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn is_final(outcome: &Value) -> bool {
+    matches!(outcome["status"].as_str(), Some("committed" | "refused" | "ok"))
+}
+
+/// The partition that orders a booking.
+pub fn partition_of(book: &Value) -> String {
+    let mut ledgers: Vec<_> =
+        book["legs"].as_array().into_iter().flatten().flat_map(|leg| leg["ledger"].as_str()).collect();
+    ledgers.sort_unstable();
+    ledgers.dedup();
+    ledgers.join("+")
+}
+
+impl Session {
+    pub fn new(network: Arc<Network>, target: Target, ca_pem: &[u8], history: &Path) -> Result<Arc<Self>> {
+        let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
+        let roots = reqwest::Certificate::from_pem_bundle(ca_pem)?;
+        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        Ok(Arc::new(Self {
+            partitions: network.partitions().map(|partition| network.partition_name(partition).into()).collect(),
+            run_id: format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()),
+            http: http.tls_certs_only(roots).timeout(PATIENCE).build()?,
+            network,
+            started: Instant::now(),
+            keys: AtomicU64::new(0),
+            target: Mutex::new(Arc::new(target)),
+            sets: Mutex::default(),
+            history: Mutex::new(Ok(BufWriter::new(file))),
+            samples: Mutex::default(),
+            writes: Mutex::default(),
+        }))
+    }
+
+    pub fn now_ms(&self) -> f64 {
+        self.started.elapsed().as_micros() as f64 / 1e3
+    }
+
+    pub fn target(&self) -> Arc<Target> {
+        lock(&self.target).clone()
+    }
+
+    pub fn retarget(&self, target: Target) {
+        *lock(&self.target) = Arc::new(target);
+    }
+
+    pub fn samples(&self) -> MutexGuard<'_, Vec<Sample>> {
+        lock(&self.samples)
+    }
+
+    pub fn writes(&self) -> Vec<(Value, bool)> {
+        lock(&self.writes).values().cloned().collect()
+    }
+
+    pub fn fresh_key(&self) -> String {
+        format!("{}-{}", self.run_id, self.keys.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn pool(&self, name: impl std::fmt::Display) -> String {
+        format!("faults-{}/{name}", self.run_id)
+    }
+
+    pub fn partitions_of<'a>(&'a self, ledger: &'a str) -> impl Iterator<Item = &'a String> {
+        self.partitions.iter().filter(move |partition| ledgers_of(partition).any(|own| own == ledger))
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = &String> {
+        self.partitions.iter().filter(|partition| !partition.contains('+'))
+    }
+
+    pub async fn get(&self, at: &Endpoint, path: &str) -> Result<Vec<u8>> {
+        let request = self.http.get(format!("{}{path}", at.url)).bearer_auth(&self.target().token);
+        Ok(request.send().await?.error_for_status()?.bytes().await?.into())
+    }
+
+    /// Repeats `op` through one gateway after another until it has a final answer or `limit` has passed.
+    pub async fn insist(&self, op: &Value, tag: &str, limit: Duration, rng: &mut Rng) -> Value {
+        let deadline = Instant::now() + limit;
+        for tries in 1.. {
+            let outcome = self.attempt(&self.target().any_gateway(rng), op, tag).await;
+            if is_final(&outcome) || outcome["error"]["code"] == "key_reused" || Instant::now() >= deadline {
+                return outcome;
+            }
+            tokio::time::sleep(RETRY_PAUSE * tries.min(5)).await;
+        }
+        Value::Null
+    }
+
+    /// One attempt and one line of the history. With no believable answer, the outcome is `pending`.
+    pub async fn attempt(&self, at: &Endpoint, op: &Value, tag: &str) -> Value {
+        let mut op = op.clone();
+        op["wait_ms"] = WAIT_MS.into();
+        let sent_ms = self.now_ms();
+        let answer = self.post(at, &op).await;
+        let done_ms = self.now_ms();
+        let mut outcome =
+            answer.unwrap_or_else(|error| json!({"status": "pending", "lost": error.root_cause().to_string()}));
+        if op["key"].is_string()
+            && is_final(&outcome)
+            && let Err(error) = self.verify(at, &op, &outcome).await
+        {
+            // A verifier that could fetch no validator sets has shown nothing against the certificate.
+            let unverified = !error.is::<reqwest::Error>();
+            outcome =
+                json!({"status": "pending", "lost": format!("{error:#}"), "unverified": unverified, "got": outcome});
+        }
+        if let Some(fields) = outcome.as_object_mut() {
+            fields.remove("certificate");
+        }
+        self.remember(&op, &outcome, sent_ms, done_ms);
+        self.record(&json!({"op": op, "tag": tag, "region": at.name, "due_ms": sent_ms, "sent_ms": sent_ms,
+                            "done_ms": done_ms, "outcome": outcome}));
+        outcome
+    }
+
+    async fn post(&self, at: &Endpoint, op: &Value) -> Result<Value> {
+        let target = self.target();
+        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string());
+        let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
+        let request = self.http.post(format!("{}/v1/ops", at.url)).header("content-type", "application/json");
+        let body = request.bearer_auth(token).body(op.to_string()).send().await?.bytes().await?;
+        let outcome: Value = serde_json::from_slice(&body)?;
+        anyhow::ensure!(outcome["status"].is_string(), "the answer is no outcome");
+        Ok(outcome)
+    }
+
+    async fn verify(&self, at: &Endpoint, op: &Value, outcome: &Value) -> Result<()> {
+        let (request, outcome) = (Request::from_value(op.clone())?, Outcome::deserialize(outcome)?);
+        let name = outcome.partition.clone().unwrap_or_default();
+        let partition = self.network.partition_named(&name).context("the partition is unknown")?;
+        let genesis = || Arc::new(Sets::new(self.network.clone(), partition));
+        let known = lock(&self.sets).entry(name.clone()).or_insert_with(genesis).clone();
+        if chimera_ops::verify(&outcome, Some(&request.op), &known).is_ok() {
+            return Ok(());
+        }
+        let history: SetHistory = serde_json::from_slice(&self.get(at, "/v1/sets").await?)?;
+        let mut sets = Sets::clone(&known);
+        for handover in history.partitions.get(&name).into_iter().flatten() {
+            sets.adopt(handover)?;
+        }
+        chimera_ops::verify(&outcome, Some(&request.op), &sets)?;
+        lock(&self.sets).insert(name, Arc::new(sets));
+        Ok(())
+    }
+
+    fn remember(&self, op: &Value, outcome: &Value, sent_ms: f64, done_ms: f64) {
+        let Some(key) = op["key"].as_str() else { return };
+        let is_overlap = outcome["assurance"] == "overlap";
+        if outcome["status"] != "error" {
+            let mut writes = lock(&self.writes);
+            let (_, is_resolved) = writes.entry(key.into()).or_insert_with(|| (op.clone(), false));
+            *is_resolved |= is_final(outcome) && !is_overlap;
+        }
+        if op["op"] == "book" {
+            let answer =
+                outcome["error"]["code"].as_str().or(is_overlap.then_some("overlap")).or(outcome["status"].as_str());
+            let (answer, height) = (answer.unwrap_or_default().into(), outcome["height"].as_u64().unwrap_or_default());
+            self.samples().push(Sample { partition: partition_of(op), sent_ms, done_ms, answer, height });
+        }
+    }
+
+    fn record(&self, line: &Value) {
+        let text = line.to_string();
+        let mut history = lock(&self.history);
+        if let Ok(file) = &mut *history
+            && let Err(error) = writeln!(file, "{text}")
+        {
+            *history = Err(error);
+        }
+    }
+
+    /// Fails if any line could not be written.
+    pub fn close_history(&self) -> Result<()> {
+        let history = std::mem::replace(&mut *lock(&self.history), Err(io::Error::other("it is closed")));
+        history.and_then(|mut file| file.flush()).context("cannot write the history")
+    }
+}
