@@ -72,14 +72,16 @@ impl Cluster {
         Ok(validators.into_iter().map(|v| v.name).chain(gateways.into_iter().map(|gateway| gateway.name)).collect())
     }
 
-    /// The members and gateways whose process has ended.
-    pub fn dead(&self) -> Result<Vec<String>> {
+    /// Fails if a member or a gateway other than the `victims` has died.
+    pub fn ensure_alive(&self, victims: &[String]) -> Result<()> {
         let Manifest { gateways, validators, .. } = self.localnet.manifest()?;
         let members = validators.into_iter().filter(|v| !v.weights.is_empty()).map(|v| (v.name, v.pid));
         let is_dead =
             |pid: u32| Pid::from_raw(pid as i32).is_none_or(|pid| rustix::process::test_kill_process(pid).is_err());
         let processes = members.chain(gateways.into_iter().map(|gateway| (gateway.name, gateway.pid)));
-        Ok(processes.filter(|(_, pid)| is_dead(*pid)).map(|(name, _)| name).collect())
+        let dead: Vec<_> = processes.filter(|(name, pid)| is_dead(*pid) && !victims.contains(name)).collect();
+        ensure!(dead.is_empty(), "crash: these died unprovoked: {dead:?}");
+        Ok(())
     }
 
     /// Leaves every process running and connected.

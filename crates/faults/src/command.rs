@@ -186,13 +186,6 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
             println!("FAILED {failure:#}");
             summary.failures.push(format!("{failure:#}"));
         }
-        summary.failures.extend(
-            cluster
-                .dead()?
-                .iter()
-                .filter(|_| summary.rounds.iter().all(|r| r.undone_ms > 0.0))
-                .map(|name| format!("crash: {name} died unprovoked")),
-        );
         cluster.mend().await?;
     } else {
         tokio::time::sleep(Duration::from_secs(args.seconds.unwrap_or(60))).await;
@@ -233,5 +226,5 @@ async fn hurt(args: &Args, mut striker: Striker<'_>, rounds: &mut Vec<Round>, mu
         rounds.push(round);
         result?;
     }
-    Ok(())
+    striker.cluster.ensure_alive(&[])
 }

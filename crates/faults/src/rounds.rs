@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use chimera_localnet::Request;
 use fastrand::Rng;
 use futures_util::future::try_join_all;
@@ -43,9 +43,7 @@ pub async fn run(
     let (during, ()) = tokio::join!(endure(striker, kinds, &victims, round, rng), sleep(lasts));
     during?;
 
-    let mut dead = striker.cluster.dead()?;
-    dead.retain(|name| !victims.contains(name));
-    ensure!(dead.is_empty(), "crash: {} died unprovoked", dead.join(", "));
+    striker.cluster.ensure_alive(&victims)?;
     round.undone_ms = session.now_ms();
     striker.cluster.mend().await?;
     let restarted: Vec<_> =

@@ -9,8 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use chimera_ops::{Outcome, Request, SetHistory};
-use chimera_types::{Network, Sets};
+use chimera_client::Verifier;
+use chimera_ops::{Outcome, Request};
+use chimera_types::Network;
 use fastrand::Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -38,11 +39,11 @@ pub struct Session {
     /// Keeps this run's pools and keys apart from any other's.
     pub run_id: String,
     http: reqwest::Client,
-    network: Arc<Network>,
+    verifier: Verifier,
     started: Instant,
     keys: AtomicU64,
     target: Mutex<Arc<Target>>,
-    sets: Mutex<BTreeMap<String, Arc<Sets>>>,
+
     history: Mutex<io::Result<BufWriter<File>>>,
     samples: Mutex<Vec<Sample>>,
     /// By key: every write that may have taken effect, and whether its final, full answer is known.
@@ -75,11 +76,11 @@ impl Session {
             partitions: network.partitions().map(|partition| network.partition_name(partition).into()).collect(),
             run_id: format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()),
             http: http.tls_certs_only(roots).timeout(PATIENCE).build()?,
-            network,
+            verifier: Verifier::new(network),
             started: Instant::now(),
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
-            sets: Mutex::default(),
+
             history: Mutex::new(Ok(BufWriter::new(file))),
             samples: Mutex::default(),
             writes: Mutex::default(),
@@ -180,20 +181,13 @@ impl Session {
 
     async fn verify(&self, at: &Endpoint, op: &Value, outcome: &Value) -> Result<()> {
         let (request, outcome) = (Request::from_value(op.clone())?, Outcome::deserialize(outcome)?);
-        let name = outcome.partition.clone().unwrap_or_default();
-        let partition = self.network.partition_named(&name).context("the partition is unknown")?;
-        let genesis = || Arc::new(Sets::new(self.network.clone(), partition));
-        let known = lock(&self.sets).entry(name.clone()).or_insert_with(genesis).clone();
-        if chimera_ops::verify(&outcome, Some(&request.op), &known).is_ok() {
-            return Ok(());
+        let partition = request.op.partition(self.verifier.network())?;
+        // Unlike a client, this verifies every certificate's own proof, even of a block that is proven already.
+        let verify = || chimera_ops::verify(&outcome, Some(&request.op), &self.verifier.sets(partition));
+        if verify().is_err() {
+            self.verifier.adopt(&serde_json::from_slice(&self.get(at, "/v1/sets").await?)?)?;
+            verify()?;
         }
-        let history: SetHistory = serde_json::from_slice(&self.get(at, "/v1/sets").await?)?;
-        let mut sets = Sets::clone(&known);
-        for handover in history.partitions.get(&name).into_iter().flatten() {
-            sets.adopt(handover)?;
-        }
-        chimera_ops::verify(&outcome, Some(&request.op), &sets)?;
-        lock(&self.sets).insert(name, Arc::new(sets));
         Ok(())
     }
 
