@@ -80,6 +80,7 @@ pub struct Stream<T> {
     retries: BTreeMap<(Instant, u64), (usize, Flight<T>)>,
     ended: VecDeque<Attempt<T>>,
     in_flight: usize,
+    patience: Duration,
     serial: u64,
     tick: Interval,
     swept: Instant,
@@ -92,6 +93,7 @@ impl<T> Stream<T> {
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stream = Stream {
             gateways: (0..client.http.gateway_count()).map(gateway).collect(),
+            patience: client.config.patience,
             client,
             events: mpsc::channel(EVENTS_QUEUED_MAX),
             retries: BTreeMap::new(),
@@ -120,6 +122,18 @@ impl<T> Stream<T> {
         let (call, now) = (Arc::new(Call { request, json, context }), Instant::now());
         self.launch(0, Flight { call, retry: Retry::new(now), sent: now });
         Ok(())
+    }
+
+    /// Ends every operation in flight with a last, lost attempt. Writes among them may still take effect.
+    pub fn give_up(&mut self) {
+        let patience = std::mem::take(&mut self.patience);
+        for (gateway, flight) in std::mem::take(&mut self.retries).into_values() {
+            self.launch(gateway, Flight { sent: Instant::now(), ..flight });
+        }
+        for gateway in 0..self.gateways.len() {
+            self.close(gateway, Err(self.client.http.unreachable(gateway, "the client gave up")));
+        }
+        self.patience = patience;
     }
 
     /// An attempt that has already ended.
@@ -261,7 +275,7 @@ impl<T> Stream<T> {
 
     fn end(&mut self, gateway: usize, flight: Flight<T>, result: Result<Outcome, Error>) {
         let (Flight { call, mut retry, sent }, done) = (flight, Instant::now());
-        let pause = retry.after(&result, self.client.config.patience, done);
+        let pause = retry.after(&result, self.patience, done);
         if let Some(pause) = pause {
             self.serial += 1;
             self.retries.insert((done + pause, self.serial), (gateway + 1, Flight { call: call.clone(), retry, sent }));

@@ -1,0 +1,203 @@
+//! One thread of load: it sends each operation when it is due, whatever has become of the earlier ones.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use chimera_client::{Attempt, Client, Error, Stream};
+use chimera_ops::{Consistency, Operation, Outcome, Request, Status};
+use chimera_types::PartitionId;
+
+use crate::report::{Class, Tally, Waits, bump};
+use crate::session::{Recorder, STOP_CHECK_EVERY, Session, runtime};
+use crate::target::Route;
+
+/// A lane that has fallen behind still takes in answers after this many operations.
+const BURST_MAX: usize = 512;
+
+pub type Tag = Cow<'static, str>;
+
+/// A sequence of operations. Times count from the start of the load.
+pub trait Source: Send {
+    /// When the next operation is due, if one is planned.
+    fn due(&self) -> Option<Duration>;
+
+    /// Takes the operation that `due` spoke of.
+    fn take(&mut self) -> (Request, Tag);
+
+    /// Hears that one of its operations has committed.
+    fn committed(&mut self, _op: &Operation, _at: Duration) {}
+}
+
+/// Reads have lanes of their own, so that they never wait behind a pairing.
+pub struct Lane {
+    pub region: usize,
+    pub route: Route,
+    pub sources: Vec<Box<dyn Source>>,
+}
+
+pub struct Group {
+    pub class: Class,
+    pub tag: Tag,
+    pub tally: Tally,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub groups: Vec<Group>,
+    pub lag: Waits,
+    pub last_answer: Duration,
+    pub unverified: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Ticket {
+    due: Instant,
+    source: usize,
+    group: usize,
+    partition: Option<PartitionId>,
+}
+
+struct Running<'a> {
+    session: &'a Session,
+    start: Instant,
+    sources: Vec<Box<dyn Source>>,
+    stream: Stream<Ticket>,
+    recorder: Recorder<'a>,
+    groups: HashMap<(Class, Tag), usize>,
+    findings: Findings,
+}
+
+impl Lane {
+    pub fn run(self, session: &Session, start: Instant) -> Result<Findings> {
+        runtime()?.block_on(async {
+            let running = Running {
+                session,
+                start,
+                sources: self.sources,
+                stream: Client::new(session.target.config(self.region, &self.route)?)?.stream(),
+                recorder: session.recorder(self.region),
+                groups: HashMap::new(),
+                findings: Findings::default(),
+            };
+            Ok(running.run().await)
+        })
+    }
+}
+
+impl Running<'_> {
+    async fn run(mut self) -> Findings {
+        let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            if self.session.is_interrupted() {
+                self.sources.clear();
+                self.stream.give_up();
+            }
+            while let Some(attempt) = self.stream.try_next() {
+                self.record(attempt);
+            }
+            let wake = match self.submit_due() {
+                None if self.stream.in_flight() == 0 => return self.findings,
+                Some(due) if due < Instant::now() + STOP_CHECK_EVERY => due,
+                _ => Instant::now() + STOP_CHECK_EVERY,
+            };
+            alarm.as_mut().reset(wake.into());
+            tokio::select! {
+                biased;
+                Some(attempt) = self.stream.next() => self.record(attempt),
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    /// Returns when the next operation is due.
+    fn submit_due(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        for _ in 0..BURST_MAX {
+            let dues = self.sources.iter().enumerate().filter_map(|(index, source)| Some((source.due()?, index)));
+            let (due, source) = dues.min().map(|(due, index)| (self.start + due, index))?;
+            if due > now {
+                return Some(due);
+            }
+            let (request, tag) = self.sources[source].take();
+            let partition = request.op.partition(self.session.target.network()).ok();
+            let ticket = Ticket { due, source, group: self.group(class_of(&request), tag), partition };
+            if self.stream.submit(request, ticket).is_err() {
+                bump(&mut self.findings.groups[ticket.group].tally.missed, "too_many_in_flight", 1);
+            }
+        }
+        Some(now)
+    }
+
+    fn group(&mut self, class: Class, tag: Tag) -> usize {
+        *self.groups.entry((class, tag)).or_insert_with_key(|(_, tag)| {
+            self.findings.groups.push(Group { class, tag: tag.clone(), tally: Tally::default() });
+            self.findings.groups.len() - 1
+        })
+    }
+
+    fn record(&mut self, mut attempt: Attempt<Ticket>) {
+        let Ticket { due, source, group, partition } = attempt.call.context;
+        let Group { tag, tally, .. } = &mut self.findings.groups[group];
+        self.recorder.write(&mut attempt, tag, due);
+        tally.attempts += 1;
+        self.findings.unverified += u64::from(matches!(attempt.result, Err(Error::Unverified(_))));
+        if attempt.is_first() {
+            self.findings.lag.record(attempt.sent - due);
+        }
+        if !attempt.last {
+            return;
+        }
+        let (answered, done) = (count(tally, &attempt.result, attempt.done - due), attempt.done - self.start);
+        if let Some(partition) = partition {
+            let [due_ms, done_ms] = [due - self.start, done].map(|time| time.as_millis() as u32);
+            tally.timelines.entry(partition).or_default().record(due_ms, done_ms, answered);
+        }
+        if answered {
+            self.findings.last_answer = done;
+        }
+        if let (Ok(Outcome { status: Status::Committed, .. }), Some(source)) =
+            (&attempt.result, self.sources.get_mut(source))
+        {
+            source.committed(&attempt.call.request.op, done);
+        }
+    }
+}
+
+fn class_of(request: &Request) -> Class {
+    match (&request.op, request.consistency) {
+        (Operation::Book(_), _) => Class::Booking,
+        (_, Some(Consistency::Local)) => Class::LocalRead,
+        (op, _) if op.is_read() => Class::LinearizableRead,
+        _ => Class::Other,
+    }
+}
+
+/// Counts how an operation ended, and returns whether that was a final answer.
+fn count(tally: &mut Tally, result: &Result<Outcome, Error>, wait: Duration) -> bool {
+    match result {
+        Ok(Outcome { status: Status::Committed, .. }) => tally.committed.record(wait),
+        Ok(Outcome { status: Status::Ok, .. }) => tally.ok.record(wait),
+        Ok(Outcome { status: Status::Refused, reason, .. }) => {
+            tally.refused.record(wait);
+            bump(&mut tally.reasons, &word(reason), 1);
+        }
+        missed => {
+            let cause = match missed {
+                Ok(Outcome { error: Some(error), .. }) => word(&error.code),
+                Ok(_) => "pending".into(),
+                Err(Error::Unverified(_)) => "unverified".into(),
+                Err(_) => "no_answer".into(),
+            };
+            bump(&mut tally.missed, &cause, 1);
+            return false;
+        }
+    }
+    true
+}
+
+/// How JSON spells a reason or an error code.
+fn word(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).unwrap_or_default().replace('"', "")
+}

@@ -1,0 +1,81 @@
+//! `chimera bench`: open-loop load through the public HTTP API.
+//!
+//! A [`workload`] or a trace gives [`lane`]s, each a thread with its own stream to a region's gateway. Lanes write
+//! every attempt to the history and tally their waits, and the tallies add up to the [`report`].
+
+pub mod args;
+mod cpu;
+mod history;
+pub mod lane;
+mod load;
+pub mod report;
+mod session;
+pub mod target;
+mod trace;
+pub mod workload;
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+pub use args::Args;
+use history::History;
+use report::Report;
+use session::{Clock, Session};
+use target::Target;
+
+/// Blocks until the run is over. An interrupt ends it early, with its history and report, and a second at once.
+pub fn run(args: Args) -> Result<ExitCode> {
+    if !args.merge.is_empty() {
+        let report = Report::merge(&args.merge)?;
+        publish(&report, args.report.as_deref().map(create_report).transpose()?)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let target = Target::new(&args.target, Duration::from_millis(args.patience_ms))?;
+    let load = load::Load::prepare(&args, &target)?;
+    let report_file = args.report.as_deref().map(create_report).transpose()?;
+    let mut session = Session {
+        target,
+        clock: Clock::new(args.start_at.is_some()),
+        history: args.history.as_deref().map(History::create).transpose()?,
+        keeps_certificates: args.certificates,
+        interrupted: watch_signals()?,
+    };
+    let outcome = load.run(&mut session).and_then(|(measurements, aftermath)| {
+        let report = Report::new(measurements);
+        publish(&report, report_file)?;
+        ensure!(report.unverified == 0, "{} answers had a certificate that did not verify", report.unverified);
+        aftermath
+    });
+    session.history.take().map_or(Ok(()), History::finish)?;
+    outcome.map(|()| ExitCode::SUCCESS)
+}
+
+fn create_report(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot write the report to {}", path.display()))
+}
+
+fn publish(report: &Report, file: Option<File>) -> Result<()> {
+    if let Some(mut file) = file {
+        writeln!(file, "{}", serde_json::to_string_pretty(report)?).context("cannot write the report")?;
+    }
+    // A closed pipe must not cost the history.
+    let _ = write!(std::io::stdout(), "{report}");
+    Ok(())
+}
+
+fn watch_signals() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    Ok(interrupted)
+}

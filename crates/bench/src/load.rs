@@ -1,0 +1,183 @@
+//! The course of a run: stock, offer the load while watching the processors, and audit.
+
+use std::thread::ScopedJoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::args::{Args, Workload};
+use crate::cpu::{self, Meter};
+use crate::lane::{Findings, Lane};
+use crate::report::{Effort, Measurements};
+use crate::session::{STOP_CHECK_EVERY, Session};
+use crate::target::{Route, Target};
+use crate::trace;
+use crate::workload::churn::Churn;
+use crate::workload::{LEDGERS, PARTITIONS, Plan, Pools};
+
+/// Time for the lanes to connect before anything is due.
+const LEAD_IN: Duration = Duration::from_millis(300);
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+const STOCKINGS_IN_FLIGHT: usize = 32;
+const AUDITS_IN_FLIGHT: usize = 16_384;
+
+pub struct Load<'a> {
+    args: &'a Args,
+    lanes: Vec<Lane>,
+    length: Duration,
+    /// A trace has none of its own.
+    pools: Option<Pools>,
+}
+
+impl<'a> Load<'a> {
+    /// Checks all that can be checked before anything is sent or written.
+    pub fn prepare(args: &'a Args, target: &Target) -> Result<Load<'a>> {
+        let Some(workload) = args.workload else {
+            let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, target)?;
+            return Ok(Load { args, lanes, length, pools: None });
+        };
+        for name in PARTITIONS {
+            ensure!(target.network().partition_named(name).is_some(), "workloads need a network with {name}");
+        }
+        ensure!(workload != Workload::Churn || target.localnet.is_some(), "churn starts validators, so it needs --dir");
+        let Plan { lanes, pools } = Plan::new(workload, &args.shape, target.regions.len(), fastrand::u32(..));
+        let operators = LEDGERS.map(|ledger| Route::Operator(ledger.into()));
+        for route in lanes.iter().map(|lane| &lane.route).chain(&operators) {
+            target.config(0, route)?;
+        }
+        Ok(Load { args, lanes, length: Duration::from_secs_f64(args.shape.seconds), pools: Some(pools) })
+    }
+
+    /// Returns the measurements, and apart from them whatever went wrong once the load had begun.
+    pub fn run(self, session: &mut Session) -> Result<(Measurements, Result<()>)> {
+        let Load { args, lanes, length, pools } = self;
+        pools.as_ref().map_or(Ok(()), |pools| stock(session, pools))?;
+        let start = start_time(session, args.start_at)?;
+        if pools.is_none() {
+            // So that the history's `due_ms` is the trace's `at_ms`.
+            session.clock.restart_at(start);
+        }
+        let session = &*session;
+        let churns = args.workload == Some(Workload::Churn) && args.shape.generator.0 == 1;
+        let churn = pools.as_ref().filter(|_| churns).map(|pools| Churn::new(session, pools.run(), args.shape.seed));
+        let churn = churn.transpose()?;
+
+        let mut changes = Vec::new();
+        let (measured, churned) = std::thread::scope(|scope| {
+            let churning = churn.map(|churn| scope.spawn(|| churn.run(start, length, &mut changes)));
+            (offer(session, lanes, start, length), churning.map_or(Ok(()), joined))
+        });
+        let name = args.workload.and_then(|workload| workload.to_possible_value());
+        let measurements = Measurements {
+            workload: name.as_ref().map_or("trace", |name| name.get_name()).into(),
+            seed: name.map(|_| args.shape.seed),
+            origin_unix_ms: session.clock.zero_unix().as_millis() as u64,
+            start_unix_ms: session.clock.unix(start).as_millis() as u64,
+            changes,
+            ..measured?
+        };
+        let aftermath = churned.and_then(|()| {
+            ensure!(!session.is_interrupted(), "interrupted");
+            pools.filter(|_| session.history.is_some()).map_or(Ok(()), |pools| audit(session, &pools))
+        });
+        Ok((measurements, aftermath))
+    }
+}
+
+fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// A line for logs, and below it a bar for terminals.
+fn progress(announcement: String, steps: u64) -> ProgressBar {
+    eprintln!("{announcement}");
+    let style = ProgressStyle::with_template("{wide_bar} {percent}% {elapsed}").expect("the template is valid");
+    ProgressBar::new(steps).with_style(style).with_finish(indicatif::ProgressFinish::AndClear)
+}
+
+fn stock(session: &Session, pools: &Pools) -> Result<()> {
+    let stockings = LEDGERS.map(|ledger| (ledger, pools.stocking(ledger)));
+    let steps = stockings.iter().map(|(_, requests)| requests.len() as u64).sum();
+    let bar = progress(format!("Stocking {} shares of pools named {}/...", pools.audit_length(), pools.run()), steps);
+    let stock_ledger = |ledger: &str, requests: Vec<_>| {
+        let stocked = session.run_errands(
+            &Route::Operator(ledger.into()),
+            "setup",
+            requests.into_iter(),
+            STOCKINGS_IN_FLIGHT,
+            &bar,
+        );
+        stocked.with_context(|| format!("cannot stock {ledger}"))
+    };
+    std::thread::scope(|scope| {
+        let threads = stockings.map(|(ledger, requests)| scope.spawn(move || stock_ledger(ledger, requests)));
+        threads.into_iter().try_for_each(joined)
+    })
+}
+
+fn audit(session: &Session, pools: &Pools) -> Result<()> {
+    let bar = progress("Reading every pool again, for the history".into(), pools.audit_length() as u64);
+    let audited = session.run_errands(&Route::Gateways, "audit", pools.audit(), AUDITS_IN_FLIGHT, &bar);
+    audited.context("the history lacks the closing reads of some pools")
+}
+
+fn start_time(session: &Session, start_at: Option<u32>) -> Result<Instant> {
+    let now = Instant::now();
+    let Some(start_at) = start_at else { return Ok(now + LEAD_IN) };
+    let wait = Duration::from_secs(start_at.into()).checked_sub(session.clock.unix(now));
+    Ok(now + wait.context("--start-at had passed by the time the generator was ready: choose a later time")?)
+}
+
+fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) -> Result<Measurements> {
+    let bar = progress(format!("Offering load for {length:.0?}"), length.as_millis() as u64);
+    session.sleep_until(start - LEAD_IN);
+    let (mut meter, used_before) = (Meter::default(), cpu::seconds_used(std::process::id()));
+    let mut effort = Effort { hardware: cpu::hardware(), threads: lanes.len(), ..Effort::default() };
+    let findings = std::thread::scope(|scope| {
+        let spawn = |lane: Lane| (lane.region, scope.spawn(move || lane.run(session, start)));
+        let threads: Vec<_> = lanes.into_iter().map(spawn).collect();
+        let mut next_sample = start;
+        loop {
+            let finished = threads.iter().all(|(_, thread)| thread.is_finished());
+            if finished || Instant::now() >= next_sample {
+                session
+                    .target
+                    .localnet
+                    .iter()
+                    .flat_map(|localnet| localnet.manifest())
+                    .for_each(|now| meter.sample(&now));
+                next_sample += SAMPLE_EVERY;
+            }
+            if finished {
+                break threads
+                    .into_iter()
+                    .map(|(region, thread)| Ok((region, joined(thread)?)))
+                    .collect::<Result<Vec<_>>>();
+            }
+            bar.set_position(start.elapsed().as_millis() as u64);
+            std::thread::sleep(STOP_CHECK_EVERY);
+        }
+    })?;
+    effort.cpu_s = cpu::seconds_used(std::process::id()).zip(used_before).map(|(after, before)| after - before);
+
+    let offered_for = if session.is_interrupted() { start.elapsed().max(STOP_CHECK_EVERY).min(length) } else { length };
+    let mut run = Measurements {
+        seconds: offered_for.as_secs_f64(),
+        validator_cpu_s: meter.validators_by_region(),
+        gateway_cpu_s: meter.gateways(),
+        ..Measurements::default()
+    };
+    for (region, Findings { groups, lag, last_answer, unverified }) in findings {
+        groups
+            .iter()
+            .for_each(|group| run.record(group.class, &group.tag, &session.target.regions[region], &group.tally));
+        effort.lag.add(&lag);
+        run.last_answer_s = run.last_answer_s.max(last_answer.as_secs_f64());
+        run.unverified += unverified;
+    }
+    run.generators.push(effort);
+    run.close();
+    Ok(run)
+}

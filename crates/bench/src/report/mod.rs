@@ -1,0 +1,223 @@
+//! The report: figures computed from [`Measurements`], as JSON and as a table.
+
+mod gaps;
+mod tally;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use gaps::Timeline;
+pub use tally::*;
+pub use waits::Waits;
+
+const REPORT_FORMAT: u32 = 1;
+/// Answers that come later than this after the load ends stretch the time that rates are taken over.
+const SUSTAINED_WAIT_MAX_S: f64 = 1.0;
+
+#[derive(Debug, Serialize)]
+pub struct Quantiles {
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+}
+
+impl Quantiles {
+    fn of(waits: &Waits, missed: u64) -> Quantiles {
+        let [p50_ms, p99_ms, p999_ms] = [500, 990, 999].map(|per_mille| waits.quantile_ms(per_mille, missed));
+        Quantiles { p50_ms, p99_ms, p999_ms }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub offered_per_s: f64,
+    pub committed_per_s: f64,
+    pub refused_per_s: f64,
+    pub ok_per_s: f64,
+    #[serde(flatten)]
+    pub waits: Quantiles,
+    pub missed: u64,
+    pub longest_gap_ms: u32,
+    pub validator_cpu_s: Option<f64>,
+    pub offered: u64,
+    pub attempts: u64,
+    pub commit_waits: Quantiles,
+    pub refusal_waits: Quantiles,
+    pub refused_by_reason: BTreeMap<String, u64>,
+    pub missed_by_cause: BTreeMap<String, u64>,
+}
+
+impl Figures {
+    /// Validators' time is that of `region`, or of all: it cannot be told apart by tag.
+    fn of(tally: &Tally, run: &Measurements, region: Option<&str>) -> Figures {
+        let mut answered = tally.committed.clone();
+        answered.add(&tally.refused);
+        answered.add(&tally.ok);
+        let missed = tally.missed.values().sum();
+        let offered = answered.count() + missed;
+        let answering_s = run.seconds.max(run.last_answer_s - SUSTAINED_WAIT_MAX_S);
+        let cpu = run.validator_cpu_s.iter().filter(|(name, _)| region.is_none_or(|region| region == *name));
+        Figures {
+            offered_per_s: rounded(offered as f64 / run.seconds),
+            committed_per_s: rounded(tally.committed.count() as f64 / answering_s),
+            refused_per_s: rounded(tally.refused.count() as f64 / answering_s),
+            ok_per_s: rounded(tally.ok.count() as f64 / answering_s),
+            waits: Quantiles::of(&answered, missed),
+            missed,
+            longest_gap_ms: tally.longest_gap_ms,
+            validator_cpu_s: cpu.map(|(_, &seconds)| seconds).reduce(|a, b| a + b).map(rounded),
+            offered,
+            attempts: tally.attempts,
+            commit_waits: Quantiles::of(&tally.committed, 0),
+            refusal_waits: Quantiles::of(&tally.refused, 0),
+            refused_by_reason: tally.reasons.clone(),
+            missed_by_cause: tally.missed.clone(),
+        }
+    }
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
+#[derive(Debug, Serialize)]
+pub struct RegionalFigures {
+    #[serde(flatten)]
+    pub all: Figures,
+    pub by_region: BTreeMap<String, Figures>,
+}
+
+impl RegionalFigures {
+    fn of(tallies: &Regional, run: &Measurements) -> RegionalFigures {
+        let regions = tallies.by_region.iter().map(|(name, tally)| (name.clone(), Figures::of(tally, run, Some(name))));
+        RegionalFigures { all: Figures::of(&tallies.all, run, None), by_region: regions.collect() }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct Generator {
+    pub hardware: String,
+    pub threads: usize,
+    pub cpu_s: Option<f64>,
+    pub cores_used: Option<f64>,
+    pub lag: Quantiles,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub format: u32,
+    pub workload: String,
+    pub seconds: f64,
+    #[serde(flatten)]
+    pub bookings: RegionalFigures,
+    pub by_tag: BTreeMap<String, Figures>,
+    pub linearizable_reads: RegionalFigures,
+    pub local_reads: RegionalFigures,
+    pub unverified: u64,
+    pub gateway_cpu_s: Option<f64>,
+    pub generators: Vec<Generator>,
+    pub validator_changes: Vec<Change>,
+    pub measurements: Measurements,
+}
+
+impl Report {
+    pub fn new(run: Measurements) -> Report {
+        let generator = |effort: &Effort| Generator {
+            hardware: effort.hardware.clone(),
+            threads: effort.threads,
+            cpu_s: effort.cpu_s.map(rounded),
+            cores_used: effort.cpu_s.map(|seconds| rounded(seconds / run.seconds.max(run.last_answer_s))),
+            lag: Quantiles::of(&effort.lag, 0),
+        };
+        Report {
+            format: REPORT_FORMAT,
+            workload: run.workload.clone(),
+            seconds: run.seconds,
+            bookings: RegionalFigures::of(&run.bookings, &run),
+            by_tag: run.by_tag.iter().map(|(tag, tally)| (tag.clone(), Figures::of(tally, &run, None))).collect(),
+            linearizable_reads: RegionalFigures::of(&run.linearizable_reads, &run),
+            local_reads: RegionalFigures::of(&run.local_reads, &run),
+            unverified: run.unverified,
+            gateway_cpu_s: run.gateway_cpu_s.map(rounded),
+            generators: run.generators.iter().map(generator).collect(),
+            validator_changes: run.changes.clone(),
+            measurements: run,
+        }
+    }
+
+    /// One report for generators that ran side by side.
+    pub fn merge(paths: &[impl AsRef<Path>]) -> anyhow::Result<Report> {
+        let mut runs = paths.iter().map(|path| {
+            read_measurements(path.as_ref()).with_context(|| format!("cannot merge {}", path.as_ref().display()))
+        });
+        let mut merged = runs.next().context("no reports to merge")??;
+        for (run, path) in runs.zip(&paths[1..]) {
+            let run = run?;
+            let together = run.start_unix_ms.abs_diff(merged.start_unix_ms) as f64 <= 1e3 * SUSTAINED_WAIT_MAX_S;
+            ensure!(together, "{} did not start with the first report's run: use --start-at", path.as_ref().display());
+            merged.add(&run);
+        }
+        Ok(Report::new(merged))
+    }
+}
+
+fn read_measurements(path: &Path) -> anyhow::Result<Measurements> {
+    #[derive(Deserialize)]
+    struct Stored {
+        format: u32,
+        measurements: Measurements,
+    }
+    let Stored { format, measurements } = serde_json::from_slice(&std::fs::read(path)?)?;
+    ensure!(format == REPORT_FORMAT, "it has format {format}, and this program reads {REPORT_FORMAT}");
+    Ok(measurements)
+}
+
+fn shown(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.1}"))
+}
+
+fn row(f: &mut fmt::Formatter<'_>, name: &str, figures: &Figures) -> fmt::Result {
+    if figures.offered == 0 {
+        return Ok(());
+    }
+    let Figures { offered_per_s, committed_per_s, refused_per_s, ok_per_s, waits, missed, .. } = figures;
+    write!(
+        f,
+        "{:<22}{offered_per_s:>10.1}{committed_per_s:>12.1}{refused_per_s:>10.1}",
+        name.escape_debug().to_string()
+    )?;
+    let [p50, p99, p999] = [waits.p50_ms, waits.p99_ms, waits.p999_ms].map(shown);
+    writeln!(f, "{ok_per_s:>10.1}{p50:>9}{p99:>9}{p999:>9}{missed:>8}{:>8}", figures.longest_gap_ms)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let title = format!("{}, {:.0} s", self.workload, self.seconds);
+        writeln!(
+            f,
+            "{title:<22} offered/s committed/s refused/s    read/s   p50 ms   p99 ms p99.9 ms  missed  gap ms"
+        )?;
+        row(f, "bookings", &self.bookings.all)?;
+        self.bookings.by_region.iter().try_for_each(|(name, figures)| row(f, &format!("  from {name}"), figures))?;
+        self.by_tag.iter().try_for_each(|(name, figures)| row(f, &format!("tag {name}"), figures))?;
+        for (tag, figures) in self.by_tag.iter().filter(|(_, figures)| figures.missed > 0) {
+            writeln!(f, "Missed under {tag:?}: {:?}", figures.missed_by_cause)?;
+        }
+        for Change { at_s, ledger, what, margin_percent, .. } in &self.validator_changes {
+            writeln!(f, "At {at_s:.1} s, {ledger}: {what}. The hotel's margin toward rail is {margin_percent:.1}%.")?;
+        }
+        if let Some(validators) = self.bookings.all.validator_cpu_s {
+            writeln!(f, "Validators used {validators:.1} CPU-s, and gateways {}.", shown(self.gateway_cpu_s))?;
+        }
+        for Generator { hardware, cores_used, lag, .. } in &self.generators {
+            let [cores, p50, p99] = [*cores_used, lag.p50_ms, lag.p99_ms].map(shown);
+            writeln!(f, "The generator used {cores} of {hardware}, and sent {p50} ms late at p50, {p99} at p99.")?;
+        }
+        Ok(())
+    }
+}

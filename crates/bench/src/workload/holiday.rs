@@ -1,0 +1,121 @@
+//! The traffic that every workload has: bookings, what follows them, and availability reads.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_ops::{Amend, Assurance, Book, Consistency, Leg, Operation, ReadBooking, ReadPool, Request};
+use fastrand::Rng;
+
+use super::arrivals::Arrivals;
+use super::catalogue::{self, Pool, Product, Travelers};
+use super::stock::Stock;
+use crate::lane::{Source, Tag};
+
+const CANCELLED_SHARE: f64 = 0.12;
+/// Looked up again, which lets a checker compare bookings with their outcomes.
+const LOOKED_UP_SHARE: f64 = 0.02;
+const FOLLOW_UP_AFTER: Duration = Duration::from_secs(1);
+
+/// Random UUIDs. Unlike the traffic they differ from run to run, or a second run would only repeat the first's keys.
+pub fn fresh_key(keys: &mut Rng) -> String {
+    uuid::Builder::from_random_bytes(keys.u128(..).to_le_bytes()).into_uuid().to_string()
+}
+
+pub fn cancel(keys: &mut Rng, partition: &str, booking: String) -> Request {
+    Operation::Cancel(Amend { key: fresh_key(keys), partition: partition.into(), booking }).into()
+}
+
+pub struct Bookings {
+    pub arrivals: Arrivals,
+    pub length: Duration,
+    pub travelers: Travelers,
+    pub rng: Rng,
+    pub keys: Rng,
+    pub stock: Arc<Stock>,
+    /// By pool: whether the hotel is moving its rooms.
+    pub moving: Arc<[bool]>,
+    pub overlap_share: f64,
+    pub follow_ups: VecDeque<(Duration, Request, Tag)>,
+}
+
+impl Bookings {
+    fn book(&mut self, due: Duration) -> (Request, Tag) {
+        let trip = self.travelers.next_trip();
+        let leg = |leg: catalogue::Leg| Leg {
+            ledger: leg.ledger().name().into(),
+            pools: leg.pools().map(|pool| self.stock.name(pool, trip.lot).clone()).collect(),
+            count: Some(leg.count.into()),
+            ..Leg::default()
+        };
+        let (legs, key) = (trip.legs().map(leg).collect(), fresh_key(&mut self.keys));
+        self.plan_follow_up(due + FOLLOW_UP_AFTER, trip.partition(), &key);
+
+        let traveler = Some(format!("t-{}", self.rng.u32(..10_000_000)));
+        let book = Operation::Book(Book { key, traveler, legs, ..Book::default() });
+        let assurance = (self.rng.f64() < self.overlap_share).then_some(Assurance::Overlap);
+        let moving = trip.product != Product::Single
+            && trip.stay.is_some_and(|stay| stay.pools().any(|pool| self.moving[pool.0]));
+        (Request { assurance, ..book.into() }, if moving { "moving" } else { trip.product.tag() }.into())
+    }
+
+    fn plan_follow_up(&mut self, due: Duration, partition: &str, booking: &str) {
+        let (request, tag) = match self.rng.f64() {
+            _ if due > self.length => return,
+            lot if lot < CANCELLED_SHARE => (cancel(&mut self.keys, partition, booking.into()), "cancel"),
+            lot if lot < CANCELLED_SHARE + LOOKED_UP_SHARE => {
+                let read = ReadBooking { partition: partition.into(), booking: booking.into() };
+                (Operation::ReadBooking(read).into(), "read-booking")
+            }
+            _ => return,
+        };
+        self.follow_ups.push_back((due, request, tag.into()));
+    }
+}
+
+impl Source for Bookings {
+    fn due(&self) -> Option<Duration> {
+        self.follow_ups.front().map(|(due, ..)| *due).into_iter().chain(self.arrivals.peek()).min()
+    }
+
+    fn take(&mut self) -> (Request, Tag) {
+        let arrival = self.arrivals.peek().unwrap_or(Duration::MAX);
+        if let Some((_, request, tag)) = self.follow_ups.pop_front_if(|(due, ..)| *due <= arrival) {
+            return (request, tag);
+        }
+        self.arrivals.advance();
+        self.book(arrival)
+    }
+}
+
+pub struct Reads {
+    pub arrivals: Arrivals,
+    pub rng: Rng,
+    pub stock: Arc<Stock>,
+    pub choices: Arc<[(Pool, Product)]>,
+    pub local_share: f64,
+    /// For linearizable reads, and for local ones.
+    pub tags: [&'static str; 2],
+}
+
+impl Source for Reads {
+    fn due(&self) -> Option<Duration> {
+        self.arrivals.peek().filter(|_| !self.choices.is_empty())
+    }
+
+    fn take(&mut self) -> (Request, Tag) {
+        self.arrivals.advance();
+        let (pool, product) = self.choices[self.rng.usize(..self.choices.len())];
+        let read = Operation::ReadPool(ReadPool {
+            partition: product.partition(pool.ledger()).into(),
+            ledger: pool.ledger().name().into(),
+            pool: self.stock.name(pool, self.rng.u32(..)).clone(),
+            counts: true,
+        });
+        let local = self.rng.f64() < self.local_share;
+        (
+            Request { consistency: local.then_some(Consistency::Local), ..read.into() },
+            self.tags[usize::from(local)].into(),
+        )
+    }
+}

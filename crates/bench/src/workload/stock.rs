@@ -1,0 +1,120 @@
+//! Works out from a rehearsal of the run which pools it needs, and how many units are ample for each.
+
+use std::collections::BTreeMap;
+
+use super::catalogue::{Ledger, POOL_COUNT, Pool, Product, Travelers};
+
+/// The first unit and the room that each product has in a pool, so that pools of like size are stocked together.
+const SPANS: [(u32, u32); 3] = [(0, 28_672), (28_672, 28_672), (57_344, 8_192)];
+/// No partition gets fewer units of a pool, which also leaves room for moves.
+const UNITS_MIN: u32 = 32;
+const SAMPLES_MAX: usize = 1 << 16;
+
+/// The units that a run will want of each pool, by product.
+pub struct Demand {
+    units: Vec<[u64; 3]>,
+    /// Pools as bookings meet them, for reads to choose from.
+    samples: Vec<(Pool, Product)>,
+}
+
+impl Demand {
+    /// Rehearses that many trips of each sequence, in parallel.
+    pub fn of(sequences: &[(Travelers, u64)]) -> Demand {
+        let samples_max = SAMPLES_MAX.div_ceil(sequences.len());
+        std::thread::scope(|scope| {
+            let spawn =
+                |(travelers, trips): (Travelers, u64)| scope.spawn(move || rehearse(travelers, trips, samples_max));
+            let threads: Vec<_> = sequences.iter().cloned().map(spawn).collect();
+            let mut total = Demand { units: vec![[0; 3]; POOL_COUNT], samples: Vec::new() };
+            for part in threads.into_iter().map(|thread| thread.join().expect("a rehearsal does not panic")) {
+                total
+                    .units
+                    .iter_mut()
+                    .flatten()
+                    .zip(part.units.iter().flatten())
+                    .for_each(|(sum, units)| *sum += units);
+                total.samples.extend(part.samples);
+            }
+            total
+        })
+    }
+}
+
+fn rehearse(mut travelers: Travelers, trips: u64, samples_max: usize) -> Demand {
+    let mut demand = Demand { units: vec![[0; 3]; POOL_COUNT], samples: Vec::new() };
+    for trip in (0..trips).map(|_| travelers.next_trip()) {
+        for (pool, count) in trip.legs().flat_map(|leg| leg.pools().map(move |pool| (pool, leg.count))) {
+            demand.units[pool.0][trip.product as usize] += u64::from(count);
+            if demand.samples.len() < samples_max {
+                demand.samples.push((pool, trip.product));
+            }
+        }
+    }
+    demand
+}
+
+/// Pools that get the same units in the same partition.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Shelf {
+    pub ledger: &'static str,
+    pub partition: &'static str,
+    pub first: u32,
+    pub size: u32,
+    pub pools: Vec<String>,
+}
+
+/// One run's pools.
+pub struct Stock {
+    demand: Demand,
+    /// For each pool, the names of its wings: as many pools as it takes to hold its demand, and usually one.
+    names: Vec<Vec<String>>,
+}
+
+impl Stock {
+    pub fn new(demand: Demand, run: &str) -> Stock {
+        let wings = |(index, units): (usize, &[u64; 3])| {
+            let count = units.iter().zip(SPANS).map(|(units, (_, room))| units.div_ceil(u64::from(room) * 3 / 4)).max();
+            let name = |wing| Pool(index).name(run) + &if wing == 0 { String::new() } else { format!("#{wing}") };
+            (0..count.unwrap_or(0)).map(name).collect()
+        };
+        Stock { names: demand.units.iter().enumerate().map(wings).collect(), demand }
+    }
+
+    /// Panics on a pool that the rehearsal did not meet.
+    pub fn name(&self, pool: Pool, lot: u32) -> &String {
+        let wings = &self.names[pool.0];
+        &wings[lot as usize % wings.len()]
+    }
+
+    pub fn samples(&self) -> &[(Pool, Product)] {
+        &self.demand.samples
+    }
+
+    /// The hotel pools that the fewer of trains and flights want most, if both do.
+    pub fn busiest_rooms(&self, count: usize) -> Vec<Pool> {
+        let wanted = |pool: &Pool| self.demand.units[pool.0][0].min(self.demand.units[pool.0][1]);
+        let mut rooms: Vec<_> =
+            (0..POOL_COUNT).map(Pool).filter(|pool| pool.ledger() == Ledger::Hotel && wanted(pool) > 0).collect();
+        rooms.sort_by_key(|pool| std::cmp::Reverse(wanted(pool)));
+        rooms.truncate(count);
+        rooms
+    }
+
+    pub fn shelves(&self) -> Vec<Shelf> {
+        let mut shelves: BTreeMap<_, Vec<String>> = BTreeMap::new();
+        for ((index, wings), units) in self.names.iter().enumerate().zip(&self.demand.units) {
+            let ledger = Pool(index).ledger();
+            for product in Product::ALL.into_iter().filter(|&product| units[product as usize] > 0) {
+                let (first, room) = SPANS[product as usize];
+                let each = (units[product as usize] / wings.len() as u64) as u32;
+                let size = (each + each / 4 + UNITS_MIN / 2).next_power_of_two().clamp(UNITS_MIN, room);
+                shelves
+                    .entry((ledger.name(), product.partition(ledger), first, size))
+                    .or_default()
+                    .extend_from_slice(wings);
+            }
+        }
+        let shelf = |((ledger, partition, first, size), pools)| Shelf { ledger, partition, first, size, pools };
+        shelves.into_iter().map(shelf).collect()
+    }
+}
