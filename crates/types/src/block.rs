@@ -29,7 +29,8 @@ pub struct Draft {
     pub links: Vec<Link>,
     /// The leader's clock, in milliseconds since 1970, and never less than a parent's.
     pub time_ms: u64,
-    /// The recorded verdict: the height of an ancestor that every ledger has decided. It never falls along a chain.
+    /// The recorded verdict: the height of an ancestor that every ledger has decided. It falls only at a merge, which
+    /// has the least of its parents' and changes nothing.
     /// A joint block whose parent is a merge has that merge's height here, and no solo block settles a merge.
     pub settled: Height,
     /// A digest of the entries.

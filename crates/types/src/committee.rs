@@ -53,6 +53,11 @@ impl Committee {
         self.members.get(index).filter(|member| member.card.identity == *identity).map(|_| index)
     }
 
+    /// The weight that makes a quorum of one of the committee's ledgers.
+    pub fn quorum_of(&self, ledger: LedgerId) -> u64 {
+        self.sets.iter().position(|set| set.id.ledger == ledger).map_or(u64::MAX, |slot| self.quorums[slot])
+    }
+
     /// The ledgers of which these members are a quorum.
     pub fn quorate(&self, members: impl Iterator<Item = usize>) -> Vec<LedgerId> {
         let mut sums = vec![0; self.sets.len()];

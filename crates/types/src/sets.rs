@@ -94,6 +94,12 @@ impl Sets {
         if !bound || !self.verify(decision)?.contains(&ledger) {
             return Err(ProofError::BadHandover);
         }
+        // A ledger beyond its bound could otherwise name a key that cancels its partners' keys in a sum.
+        let known: Vec<_> = self.latest(ledger).validators.iter().map(|validator| &validator.card).collect();
+        let mut new_cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !known.contains(card));
+        if set.check_shape().is_err() || new_cards.any(|card| card.check(self.network.scheme()).is_err()) {
+            return Err(ProofError::BadHandover);
+        }
         self.handovers.entry(ledger).or_default().push(handover.clone());
         Ok(true)
     }
@@ -102,7 +108,9 @@ impl Sets {
         let sets = ids.iter().map(|&id| self.get(id).cloned().ok_or(ProofError::UnknownSet(id)));
         let sets = sets.collect::<Result<Vec<_>, _>>()?;
         let mut cache = self.committees.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        if let Some(committee) = cache.get(ids) {
+        // Clones share the cache, and may have adopted different sets under one number.
+        let same = |committee: &&Arc<Committee>| committee.sets().iter().zip(&sets).all(|(a, b)| Arc::ptr_eq(a, b));
+        if let Some(committee) = cache.get(ids).filter(same) {
             return Ok(committee.clone());
         }
         if cache.len() >= COMMITTEES_CACHED_MAX {

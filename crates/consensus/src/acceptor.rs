@@ -1,0 +1,108 @@
+//! The voting rules. Every promise of agreement rests on this file, and on its state being durable before a vote is sent.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, Height, LedgerId, Rank, Statement};
+
+/// A block in a ballot, as one ledger sees it. Marks are ordered by ballot and then height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    pub rank: Rank,
+    pub height: Height,
+    pub block: Hash,
+}
+
+impl Mark {
+    pub fn of(statement: &Statement, ledger: LedgerId) -> Option<Mark> {
+        Some(Mark { rank: statement.ballot.rank(ledger)?, height: statement.height, block: statement.block })
+    }
+}
+
+/// What the acceptor has verified about each ledger's chain.
+pub trait Chains {
+    /// Whether `ancestor` is `block`, or is reached from it by this ledger's parents.
+    fn extends(&self, ledger: LedgerId, block: &Hash, ancestor: &Hash) -> bool;
+
+    /// The highest block known to be decided by this ledger.
+    fn decided(&self, ledger: LedgerId) -> (Height, Hash);
+
+    /// The highest polka known for this ledger.
+    fn polka(&self, ledger: LedgerId) -> Option<Mark>;
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+pub struct Votes {
+    /// The highest 1b.
+    pub voted: Option<Mark>,
+    /// The highest 2a, which need not be the latest.
+    pub lock: Option<Mark>,
+}
+
+/// One validator's votes in one partition, for each of its ledgers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+pub struct Acceptor(BTreeMap<LedgerId, Votes>);
+
+impl Acceptor {
+    pub fn votes(&self, ledger: LedgerId) -> Votes {
+        self.0.get(&ledger).cloned().unwrap_or_default()
+    }
+
+    /// Casts a 1b if the rules allow it for all of `mine`: the ballot's ledgers that this validator belongs to.
+    pub fn one_b(&mut self, statement: &Statement, mine: &[LedgerId], chains: &impl Chains) -> bool {
+        self.cast(
+            statement,
+            mine,
+            |ledger, votes, mark| votes.allow_one_b(ledger, mark, chains),
+            |votes| &mut votes.voted,
+        )
+    }
+
+    /// Casts a 2a, on a polka of every ledger of the ballot, if the rules allow it for all of `mine`. It locks them all.
+    pub fn two_a(&mut self, statement: &Statement, mine: &[LedgerId]) -> bool {
+        // A 1b in a higher ballot may have been for a block that doesn't extend this one.
+        let allowed = |_, votes: &Votes, mark: Mark| votes.voted.is_none_or(|voted| voted.rank <= mark.rank);
+        self.cast(statement, mine, allowed, |votes| &mut votes.lock)
+    }
+
+    fn cast(
+        &mut self,
+        statement: &Statement,
+        mine: &[LedgerId],
+        allowed: impl Fn(LedgerId, &Votes, Mark) -> bool,
+        highest: impl Fn(&mut Votes) -> &mut Option<Mark>,
+    ) -> bool {
+        let allowed = |&ledger: &LedgerId| {
+            Mark::of(statement, ledger).is_some_and(|mark| allowed(ledger, &self.votes(ledger), mark))
+        };
+        if mine.is_empty() || !mine.iter().all(allowed) {
+            return false;
+        }
+        for &ledger in mine {
+            let highest = highest(self.0.entry(ledger).or_default());
+            *highest = (*highest).max(Mark::of(statement, ledger));
+        }
+        true
+    }
+}
+
+impl Votes {
+    fn allow_one_b(&self, ledger: LedgerId, new: Mark, chains: &impl Chains) -> bool {
+        let (decided_height, decided) = chains.decided(ledger);
+        let extends = |ancestor: &Hash| chains.extends(ledger, &new.block, ancestor);
+        // A block no higher than the decided one is its ancestor, or can never be decided.
+        let respects = |old: &Mark| old.height <= decided_height || extends(&old.block);
+        let buries = |lock: &Mark| {
+            chains
+                .polka(ledger)
+                .is_some_and(|polka| lock.rank < polka.rank && polka.rank <= new.rank && extends(&polka.block))
+        };
+
+        let not_below = [self.voted, self.lock].iter().flatten().all(|old| old.rank <= new.rank);
+        let one_chain = self.voted.is_none_or(|voted| {
+            voted.rank < new.rank || voted == new || (voted.height < new.height && respects(&voted))
+        });
+        let fresh = self.lock.is_none_or(|lock| respects(&lock) || buries(&lock));
+        extends(&decided) && not_below && one_chain && fresh
+    }
+}

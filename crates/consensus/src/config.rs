@@ -1,0 +1,52 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Hash, Height, Identity, Network, PartitionId, Secret};
+
+/// How far above its ledger's decided block an acceptor votes.
+pub const WINDOW: Height = 64;
+
+/// A reading of both clocks.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Now {
+    /// Since any fixed moment. It never goes back.
+    pub monotonic: Duration,
+    /// Milliseconds since 1970, for block times only.
+    pub wall_ms: u64,
+}
+
+#[derive(Clone)]
+pub struct Config {
+    pub network: Arc<Network>,
+    pub partition: PartitionId,
+    /// A replica votes while this key is in a ledger's set, and follows otherwise.
+    pub secret: Secret,
+    /// A follower's right to follow: the key of an admitted account or an operator, which its processes may share.
+    pub account: Option<Secret>,
+    pub region: String,
+    /// Random, and new at every start.
+    pub nonce: Hash,
+    /// More peers to ask for news, in case every validator that this replica knows of has retired.
+    pub seeds: Vec<Identity>,
+    pub timing: Timing,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Timing {
+    /// The least time between a leader's blocks. Each block costs every validator a pairing and two syncs.
+    pub block_interval: Duration,
+    /// The least time between two rounds of read queries.
+    pub read_interval: Duration,
+    /// How long a ballot may make no progress. It doubles while ballots keep failing.
+    pub timeout: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Timing {
+        Timing {
+            block_interval: Duration::from_millis(10),
+            read_interval: Duration::from_millis(10),
+            timeout: Duration::from_millis(500),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Chained Heterogeneous Paxos for one partition, as a state machine with no clock, thread or socket.
+//!
+//! `docs/protocol.md` describes the protocol. The rules that safety rests on are in [`acceptor`]; all the rest decides
+//! who proposes what, and moves blocks and votes around.
+//!
+//! A driver repeats one turn:
+//!
+//! 1. Call any of [`Replica::receive`], [`Replica::peer_down`], [`Replica::submit`] and the other inputs.
+//! 2. Call [`Replica::tick`].
+//! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
+//! 4. Sleep until there is input, or until [`Replica::deadline`].
+
+pub mod acceptor;
+mod archive;
+mod config;
+mod message;
+mod orphans;
+mod output;
+mod placement;
+mod record;
+mod replica;
+mod snapshot;
+mod tally;
+mod tree;
+
+pub use config::*;
+pub use message::*;
+pub use output::*;
+pub use record::*;
+pub use replica::*;
+pub use snapshot::*;

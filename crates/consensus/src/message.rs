@@ -1,0 +1,117 @@
+//! What replicas send to each other, encoded with borsh. The transport says who sent it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_types::{
+    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, SetId, Signature, Vote,
+};
+
+use crate::Manifest;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The 1a.
+    Proposal(Arc<Proposal>),
+    Vote(Vote),
+    Quorum(Quorum),
+    /// An entry for the leader.
+    Submit(Entry),
+    /// An entry that the leader has ignored. Validators pass it on, and want another leader if it is still ignored.
+    Complain(Entry),
+    Status(Box<Status>),
+    /// Handovers that the receiver's status lacked, oldest first.
+    Handovers(Vec<Arc<Handover>>),
+    /// A follower's credentials: an account's signature over its identity. It precedes the follower's other messages.
+    Introduce {
+        account: Identity,
+        signature: Signature,
+    },
+    /// Tells a peer that it is a stranger here, so that it introduces itself again.
+    Unknown,
+    /// Subscribes for a few seconds to tickets and decisions, and to proposals if asked.
+    Follow {
+        proposals: bool,
+    },
+    /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it.
+    Fetch {
+        above: Height,
+        block: Option<Hash>,
+    },
+    Blocks {
+        blocks: Vec<Arc<Block>>,
+        quorums: Vec<Quorum>,
+    },
+    /// Answers a fetch for blocks that are pruned.
+    Snapshot {
+        manifest: Arc<Manifest>,
+        quorum: Quorum,
+    },
+    FetchPiece(Hash),
+    Piece(Bytes),
+    /// Asks, for linearizable reads, how high each ledger may have decided.
+    Ask {
+        round: u64,
+    },
+    Answer {
+        round: u64,
+        heights: Vec<(LedgerId, Height)>,
+    },
+    Ping {
+        sent_us: u64,
+    },
+    Pong {
+        sent_us: u64,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    pub block: Arc<Block>,
+    /// Who relays this proposal and gathers its votes: the leader, then one validator in each other region.
+    pub hubs: Vec<Identity>,
+    /// The leader promises another block soon, so that its silence is noticed at once.
+    pub more: bool,
+    /// By the leader, over [`Proposal::digest`].
+    pub signature: Signature,
+    /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
+    pub quorums: Vec<Quorum>,
+}
+
+impl Proposal {
+    pub fn digest(&self, network: &Network) -> Hash {
+        Hash::of("chimera/1/proposal", &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more))
+    }
+}
+
+/// What a replica knows. It is the report to a new leader, the answer to a restarted peer, and the repair for any loss.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Asks for the receiver's status in return.
+    pub reply: bool,
+    pub sides: Vec<SideStatus>,
+    /// The highest ticket, polka and decision of each ledger, and the newest snapshot's quorum.
+    pub quorums: Vec<Quorum>,
+    /// The receiver's latest vote as the sender saw it, which shows up a disk that was rolled back.
+    pub your_vote: Option<Vote>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SideStatus {
+    pub set: SetId,
+    pub term: u32,
+    pub round: u32,
+    pub standing: Standing,
+}
+
+/// Whether a replica may vote and answer for a ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    Ready,
+    /// It has restarted, and hasn't yet heard from a quorum and caught up.
+    Starting,
+    /// Its log is empty, damaged or old. It waits until the ledger has decided a new block without it.
+    Lost,
+}

@@ -1,0 +1,91 @@
+//! Blocks that have arrived and can't be executed yet.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use chimera_types::{BLOCK_BYTES_MAX, Block, Entry, Hash, Height, body_digest};
+
+use crate::WINDOW;
+use crate::tree::Tree;
+
+/// A whole window of the largest blocks, since only its last may have a quorum, and room to spare.
+const BYTES_MAX: usize = (WINDOW as usize + 16) * BLOCK_BYTES_MAX;
+const COUNT_MAX: usize = 4_096;
+
+/// A block whose entries match its header and the size limit.
+#[derive(Clone)]
+pub(crate) struct Whole {
+    pub hash: Hash,
+    pub block: Arc<Block>,
+    pub entry_hashes: Vec<Hash>,
+    pub bytes: usize,
+}
+
+impl Whole {
+    pub fn check(block: Arc<Block>) -> Option<Whole> {
+        let bytes = block.entries.iter().map(Entry::size).sum();
+        let entry_hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
+        let whole = bytes <= BLOCK_BYTES_MAX && body_digest(&entry_hashes) == block.header.draft.body;
+        whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes })
+    }
+}
+
+pub(crate) enum Lineage {
+    /// The block and all of its unexecuted ancestors, parents first.
+    Complete(Vec<Hash>),
+    Missing(Hash),
+    /// It doesn't descend from the root.
+    Dead,
+}
+
+#[derive(Default)]
+pub(crate) struct Orphans {
+    blocks: BTreeMap<Hash, Whole>,
+    arrivals: VecDeque<Hash>,
+    bytes: usize,
+}
+
+impl Orphans {
+    pub fn insert(&mut self, whole: Whole) {
+        if self.blocks.contains_key(&whole.hash) {
+            return;
+        }
+        self.bytes += whole.bytes;
+        self.arrivals.push_back(whole.hash);
+        self.blocks.insert(whole.hash, whole);
+        while (self.bytes > BYTES_MAX || self.arrivals.len() > COUNT_MAX)
+            && let Some(oldest) = self.arrivals.pop_front()
+        {
+            self.take(&oldest);
+        }
+    }
+
+    pub fn take(&mut self, hash: &Hash) -> Option<Whole> {
+        self.blocks.remove(hash).inspect(|whole| self.bytes -= whole.bytes)
+    }
+
+    pub fn drop_up_to(&mut self, height: Height) {
+        self.blocks.retain(|_, whole| whole.block.header.draft.height > height);
+        self.arrivals.retain(|hash| self.blocks.contains_key(hash));
+        self.bytes = self.blocks.values().map(|whole| whole.bytes).sum();
+    }
+
+    pub fn lineage(&self, block: Hash, tree: &Tree) -> Lineage {
+        let (mut found, mut frontier) = (BTreeSet::new(), vec![block]);
+        while let Some(hash) = frontier.pop() {
+            if tree.contains(&hash) {
+                continue;
+            }
+            let Some(draft) = self.blocks.get(&hash).map(|whole| &whole.block.header.draft) else {
+                return Lineage::Missing(hash);
+            };
+            if draft.height <= tree.root().height() {
+                return Lineage::Dead;
+            }
+            if found.insert((draft.height, hash)) {
+                frontier.extend(draft.links.iter().map(|link| link.parent));
+            }
+        }
+        Lineage::Complete(found.into_iter().map(|(_, hash)| hash).collect())
+    }
+}

@@ -1,0 +1,68 @@
+use std::sync::Arc;
+
+use chimera_types::{Block, Evidence, Hash, Identity, LedgerId};
+
+use crate::{Message, SnapshotJob};
+
+/// What the driver must do or may want to know, in the order in which it happened.
+pub enum Output {
+    /// `to` may include this replica, which then expects the message back through `receive`.
+    /// A `durable` message must wait until everything appended to the disk so far is synced.
+    Send {
+        to: Vec<Identity>,
+        message: Message,
+        durable: bool,
+    },
+    /// The application has executed a block, which may never be decided.
+    Executed {
+        hash: Hash,
+        block: Arc<Block>,
+    },
+    /// One ledger has decided a block.
+    Decided {
+        ledger: LedgerId,
+        hash: Hash,
+        block: Arc<Block>,
+    },
+    /// Every ledger has decided a joint block, so its proof has full assurance.
+    Committed {
+        hash: Hash,
+        block: Arc<Block>,
+    },
+    /// A joint block that isn't committed yet has a proof with overlap assurance.
+    Overlap {
+        hash: Hash,
+        block: Arc<Block>,
+    },
+    /// A submitted entry, named by its hash, can have no effect from here on and is no longer offered.
+    Dropped(Hash),
+    /// Run this job on another thread, and give its result to `snapshot_written`.
+    Snapshot(SnapshotJob),
+    /// The state was replaced by a snapshot. The blocks that it stands for are never reported.
+    Restored,
+    Evidence(Arc<Evidence>),
+    /// A leader, mode, set or standing has changed; see `status`.
+    Changed,
+    /// More reads are fresh; see `read_is_fresh`.
+    ReadsFresh,
+    Noted(Note),
+}
+
+/// Rare events, for logs and for the simulator's coverage.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Note {
+    /// A 2a went out after the next ballot had begun, at its leader's request.
+    LateTwoA,
+    /// This replica asked for another ballot, for the given reason.
+    Wished(&'static str),
+    /// A peer showed a vote that the log doesn't have.
+    RolledBack,
+    /// A new block let this validator vote again.
+    Rejoined(LedgerId),
+    /// A block failed its checks.
+    InvalidBlock(String),
+    /// A ledger decided two conflicting blocks, so it is beyond its fault bound. The second is ignored.
+    LedgerForked(LedgerId),
+    /// A snapshot could not be restored.
+    BadSnapshot(String),
+}

@@ -1,0 +1,87 @@
+//! Who leads which ballot, and who may be a region's hub. Every replica derives the same from the sets.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{Committee, Hash, Identity, Network, PartitionId};
+
+/// With more regions than this, the leader serves the rest itself.
+pub(crate) const HUBS_MAX: usize = 8;
+
+/// Which region leads, by its rank, over a cycle of ballots. Mostly the best, so that a failed leader's successor is
+/// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is anyone's turn.
+const CYCLE: [Option<usize>; 6] = [Some(0), Some(0), Some(1), Some(0), Some(0), None];
+
+pub(crate) struct Region {
+    pub name: String,
+    /// Those in the most ledgers first, and otherwise in an order that differs between partitions.
+    pub members: Vec<Identity>,
+}
+
+pub(crate) struct Placement {
+    pub committee: Arc<Committee>,
+    /// The best placed first.
+    pub regions: Vec<Region>,
+}
+
+impl Placement {
+    pub fn new(network: &Network, partition: PartitionId, committee: Arc<Committee>) -> Placement {
+        let mut ordered: Vec<_> = committee.members().iter().collect();
+        ordered.sort_by_cached_key(|member| {
+            let ledgers = member.weights.iter().filter(|&&weight| weight > 0).count();
+            (Reverse(ledgers), Hash::of("chimera/1/placement", &(partition, &member.card.name)))
+        });
+        let mut by_name = BTreeMap::<&str, Vec<Identity>>::new();
+        for member in ordered {
+            by_name.entry(&member.card.region).or_default().push(member.card.identity);
+        }
+        let mut regions: Vec<_> =
+            by_name.into_iter().map(|(name, members)| Region { name: name.into(), members }).collect();
+        // A leader adds the way from a client to it, and from it to the voters. Far places weigh most, as in a p99.
+        let remoteness = |region: &Region| -> u64 {
+            let round_trip = |to: &str| network.round_trip_ms(&region.name, to).map_or(0, u64::from);
+            network.genesis().round_trips_ms.keys().map(|to| round_trip(to).pow(2)).sum()
+        };
+        let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
+        regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
+        Placement { committee, regions }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
+        self.committee.members().iter().map(|member| member.card.identity)
+    }
+
+    pub fn member(&self, turn: usize) -> Identity {
+        let members = self.committee.members();
+        members[turn % members.len()].card.identity
+    }
+
+    pub fn leader(&self, term: u32, round: u32) -> Identity {
+        let turn = term as usize + round as usize;
+        let (cycle, step) = (turn / CYCLE.len(), turn % CYCLE.len());
+        let Some(rank) = CYCLE[step] else { return self.member(cycle) };
+        let turns = |steps: &[Option<usize>]| steps.iter().filter(|&&other| other == Some(rank)).count();
+        let nth = cycle * turns(&CYCLE) + turns(&CYCLE[..step]);
+        // A region too small to fill its turns in a row shares them with the next ones.
+        let regions = self.regions.iter().cycle().skip(rank).take(self.regions.len());
+        let enough = self.regions[rank % self.regions.len()].members.len().max(2);
+        let candidates: Vec<_> = regions.flat_map(|region| &region.members).take(enough).collect();
+        *candidates[nth % candidates.len()]
+    }
+
+    /// The rank of a member's region.
+    pub fn region_of(&self, member: &Identity) -> Option<usize> {
+        let card = &self.committee.members()[self.committee.index_of(member)?].card;
+        self.regions.iter().position(|region| region.name == card.region)
+    }
+
+    /// The members that `hub` relays to: its own region, and for the leader every region without a hub.
+    pub fn audience(&self, hubs: &[Identity], hub: &Identity) -> Vec<Identity> {
+        let Some(place) = hubs.iter().position(|known| known == hub) else { return Vec::new() };
+        let served: Vec<_> = hubs.iter().map(|hub| self.region_of(hub)).collect();
+        let mine = |rank: usize| served.iter().position(|&region| region == Some(rank)).unwrap_or(0) == place;
+        let regions = self.regions.iter().enumerate().filter(|&(rank, _)| mine(rank));
+        regions.flat_map(|(_, region)| &region.members).filter(|member| !hubs.contains(member)).copied().collect()
+    }
+}

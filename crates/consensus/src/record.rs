@@ -1,0 +1,35 @@
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Block, Disk, Handover, LedgerId, Position, Quorum, encode};
+
+use crate::Manifest;
+use crate::acceptor::Acceptor;
+
+/// One record of a partition's log, encoded with borsh.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A block that was executed. Its parents come before it.
+    Block(Arc<Block>),
+    /// A ticket, polka, decision or snapshot quorum that was verified.
+    Quorum(Quorum),
+    /// All votes so far. The last such record counts.
+    Votes(Acceptor),
+    /// The ledgers for which this log may lack votes. The last such record counts; with none, that is all of them.
+    Lost(Vec<LedgerId>),
+    Handover(Arc<Handover>),
+    /// A snapshot whose pieces are all stored.
+    Snapshot(Arc<Manifest>),
+    /// The only record in the log of a key that has never voted. Writing it anywhere else breaks every promise.
+    Born,
+}
+
+impl Record {
+    pub fn append_to(&self, disk: &mut impl Disk) -> Position {
+        disk.append(encode(self).into())
+    }
+
+    pub fn read(disk: &mut impl Disk, position: Position) -> Option<Record> {
+        borsh::from_slice(&disk.read(position)?).ok()
+    }
+}

@@ -1,0 +1,352 @@
+//! A replica's state, and the dispatch of its inputs. Each module below holds one concern's handlers.
+
+mod catch_up;
+mod deciding;
+mod executing;
+mod gossip;
+mod guests;
+mod hubs;
+mod leading;
+mod pending;
+mod proposals;
+mod reads;
+mod recovery;
+mod snapshots;
+mod status;
+mod views;
+mod voting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{
+    Application, Ballot, Block, Disk, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, SetId, Sets,
+    Statement, Vote,
+};
+
+pub use self::pending::Refusal;
+pub use self::status::{LedgerStatus, PartitionStatus};
+use crate::acceptor::{Acceptor, Chains, Mark};
+use crate::archive::Archive;
+use crate::orphans::Orphans;
+use crate::placement::Placement;
+use crate::tally::Tallies;
+use crate::tree::Tree;
+use crate::{Config, Message, Note, Now, Output, Record, Standing};
+
+/// How often timeouts are looked at while anything is outstanding, and otherwise.
+const BUSY_STEP: Duration = Duration::from_millis(25);
+const IDLE_STEP: Duration = Duration::from_millis(250);
+
+/// What a replica knows about one ledger's chain.
+struct Side {
+    /// The term and round that the ledger is in.
+    view: (u32, u32),
+    /// Any quorum that shows that the ledger entered this view.
+    ticket: Option<Quorum>,
+    /// The highest polka, or a decision that implies one.
+    best: Option<Quorum>,
+    /// The highest decision that was verified. Its block may not have arrived.
+    decision: Option<Quorum>,
+    /// The highest executed block that the ledger has decided.
+    decided: (Height, Hash),
+    /// The block of this chain that was executed last.
+    latest: Hash,
+    standing: Standing,
+    /// The height from which a restarted validator may vote, once its nonce is decided.
+    resume_at: Option<Height>,
+    /// The height that a leader must reach for some restarted validator's sake.
+    pad_to: Height,
+    /// The newest proposal of the current ballot.
+    proposed: Option<Mark>,
+    /// Proposals that await this replica's 1b, oldest first.
+    offers: VecDeque<Statement>,
+    hubs: Vec<Identity>,
+    pace: views::Pace,
+}
+
+impl Side {
+    fn new(root: Hash, standing: Standing) -> Side {
+        Side {
+            view: (0, 0),
+            ticket: None,
+            best: None,
+            decision: None,
+            decided: (0, root),
+            latest: root,
+            standing,
+            resume_at: None,
+            pad_to: 0,
+            proposed: None,
+            offers: VecDeque::new(),
+            hubs: Vec::new(),
+            pace: views::Pace::default(),
+        }
+    }
+}
+
+/// The tree and the sides, as the voting rules see them.
+struct Knowledge<'a>(&'a Tree, &'a BTreeMap<LedgerId, Side>);
+
+impl Chains for Knowledge<'_> {
+    fn extends(&self, ledger: LedgerId, block: &Hash, ancestor: &Hash) -> bool {
+        self.0.extends(ledger, block, ancestor)
+    }
+
+    fn decided(&self, ledger: LedgerId) -> (Height, Hash) {
+        self.1[&ledger].decided
+    }
+
+    fn polka(&self, ledger: LedgerId) -> Option<Mark> {
+        Mark::of(&self.1[&ledger].best.as_ref()?.statement, ledger)
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Duration>,
+    /// Its connection broke, and nothing has come since.
+    down: bool,
+    last_vote: Option<Vote>,
+    /// When it was last sent a status that it hadn't asked for.
+    prompted_at: Option<Duration>,
+    caught: bool,
+    /// It was sent this follower's credentials.
+    introduced: bool,
+}
+
+/// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
+pub struct Replica<A, D> {
+    config: Config,
+    me: Identity,
+    app: A,
+    disk: D,
+    sets: Sets,
+    ledgers: Vec<LedgerId>,
+    /// The ledgers whose latest set has this key.
+    mine: Vec<LedgerId>,
+    /// The validators of each ledger's latest set, and of the one before.
+    validators: BTreeSet<Identity>,
+    placements: BTreeMap<Vec<SetId>, Arc<Placement>>,
+    now: Now,
+    next_step: Duration,
+    outputs: Vec<Output>,
+    /// While the log is replayed: the position of the record in hand, which must not be appended again.
+    replaying: Option<Position>,
+
+    acceptor: Acceptor,
+    sides: BTreeMap<LedgerId, Side>,
+    tree: Tree,
+    orphans: Orphans,
+    archive: Archive,
+    tallies: Tallies,
+    peers: BTreeMap<Identity, Peer>,
+    /// The account that vouched for each follower.
+    guests: BTreeMap<Identity, Identity>,
+    learning: deciding::Learning,
+    leads: BTreeMap<Ballot, leading::Lead>,
+    pending: pending::Pending,
+    gossip: gossip::Gossip,
+    fetching: catch_up::Fetching,
+    snapshots: snapshots::Snapshots,
+    reads: reads::Reads,
+    start: recovery::Start,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Handles a message from an authenticated peer. Anything wrong with it is ignored.
+    pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
+        self.now = now;
+        if !self.knows(&from) {
+            return self.on_stranger(from, message);
+        }
+        let peer = self.peers.entry(from).or_default();
+        (peer.heard_at, peer.down) = (Some(now.monotonic), false);
+        match message {
+            Message::Proposal(proposal) => self.on_proposal(from, proposal),
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Quorum(quorum) => self.on_quorum(from, quorum),
+            Message::Submit(entry) => self.on_submit(from, entry),
+            Message::Complain(entry) => self.on_complaint(from, entry),
+            Message::Status(status) => self.on_status(from, *status),
+            Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
+            Message::Unknown => self.peers.entry(from).or_default().introduced = false,
+            Message::Follow { proposals } => self.on_follow(from, proposals),
+            Message::Fetch { above, block } => self.on_fetch(from, above, block),
+            Message::Blocks { blocks, quorums } => self.on_blocks(from, blocks, quorums),
+            Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum),
+            Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
+            Message::Piece(piece) => self.on_piece(from, piece),
+            Message::Ask { round } => self.on_ask(from, round),
+            Message::Answer { round, heights } => self.on_answer(from, round, &heights),
+            Message::Ping { sent_us } => self.send([from], Message::Pong { sent_us }),
+            Message::Pong { sent_us } => self.on_pong(from, sent_us),
+        }
+    }
+
+    /// The connection to `peer` broke, or could not be made.
+    pub fn peer_down(&mut self, peer: Identity, now: Now) {
+        self.now = now;
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.introduced = false;
+        }
+        if !self.knows(&peer) || std::mem::replace(&mut self.peers.entry(peer).or_default().down, true) {
+            return;
+        }
+        self.on_leader_down(&peer);
+        self.on_source_down(&peer);
+        self.next_step = now.monotonic;
+    }
+
+    /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
+    pub fn tick(&mut self, now: Now) {
+        self.now = now;
+        self.prune();
+        for (quorum, ledgers) in self.tallies.overdue(&self.sets, now.monotonic) {
+            self.learn(quorum, ledgers);
+        }
+        self.execute_wanted();
+        self.vote_on_offers();
+        self.lead();
+        self.fetch_wanted();
+        self.advance_reads();
+        if now.monotonic >= self.next_step {
+            self.advance_start();
+            self.chase_pending();
+            self.watch_ballots();
+            self.keep_in_touch();
+            self.download_pieces();
+            self.tallies.sweep(self.tree.root().height(), now.monotonic);
+            self.next_step = now.monotonic + IDLE_STEP;
+        }
+        if self.is_busy() {
+            self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
+        }
+    }
+
+    /// When the next tick is due, on the monotonic clock, if no input comes first.
+    pub fn deadline(&self) -> Duration {
+        let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
+        sooner.into_iter().flatten().fold(self.next_step, Duration::min)
+    }
+
+    pub fn outputs(&mut self) -> Vec<Output> {
+        self.learning.reported = self.learning.prunable;
+        std::mem::take(&mut self.outputs)
+    }
+
+    pub fn app(&self) -> &A {
+        &self.app
+    }
+
+    /// For reads that keep caches. The state itself must not be changed.
+    pub fn app_mut(&mut self) -> &mut A {
+        &mut self.app
+    }
+
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
+    pub fn sets(&self) -> &Sets {
+        &self.sets
+    }
+
+    /// An executed block, from the root up. A root that came from a snapshot has no entries.
+    pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        self.tree.get(hash).map(|node| &node.block)
+    }
+
+    /// The strongest proof there is for a block from the root up, if any ledger has decided it.
+    pub fn proof(&self, hash: &Hash) -> Option<Proof> {
+        self.tree.proof(hash, |draft| self.anchors(&draft.sets()))
+    }
+
+    /// The highest executed block that one of the partition's ledgers has decided.
+    pub fn decided(&self, ledger: LedgerId) -> (Height, Hash) {
+        self.sides[&ledger].decided
+    }
+
+    /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
+    pub fn knows(&self, peer: &Identity) -> bool {
+        *peer == self.me || self.validators.contains(peer) || self.app.may_follow(self.guests.get(peer).unwrap_or(peer))
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+            || self.is_behind()
+            || !self.leads.values().all(leading::Lead::is_quiet)
+            || self.mine.iter().any(|&ledger| self.awaits_progress(ledger))
+    }
+
+    fn anchors(&self, sets: &[SetId]) -> Vec<LedgerId> {
+        self.sets.committee(sets).map_or_else(|_| Vec::new(), |committee| committee.anchors().to_vec())
+    }
+
+    fn side_mut(&mut self, ledger: LedgerId) -> &mut Side {
+        self.sides.get_mut(&ledger).expect("only the partition's ledgers get this far")
+    }
+
+    /// The ballot at a view of one ledger, under the latest sets.
+    fn ballot_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Ballot {
+        let sets = if round == 0 { self.sets.latest_ids() } else { vec![self.sets.latest(ledger).id] };
+        Ballot { term, round, sets }
+    }
+
+    fn ballot_of(&self, ledger: LedgerId) -> Ballot {
+        self.ballot_at(ledger, self.sides[&ledger].view)
+    }
+
+    /// Whether all of the ballot's ledgers are in it now.
+    fn is_current(&self, ballot: &Ballot) -> bool {
+        self.placements.contains_key(&ballot.sets)
+            && (!ballot.is_joint() || ballot.sets.len() == self.ledgers.len())
+            && (ballot.is_joint() || ballot.sets.len() == 1)
+            && ballot.ledgers().all(|ledger| self.sides[&ledger].view == (ballot.term, ballot.round))
+    }
+
+    /// The placement for a ballot under the latest sets.
+    fn placement(&self, ballot: &Ballot) -> &Arc<Placement> {
+        &self.placements[&ballot.sets]
+    }
+
+    fn everyone(&self) -> &Arc<Placement> {
+        &self.placements[&self.sets.latest_ids()]
+    }
+
+    fn leader(&self, ballot: &Ballot) -> Identity {
+        self.placement(ballot).leader(ballot.term, ballot.round)
+    }
+
+    fn is_down(&self, peer: &Identity) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.down)
+    }
+
+    fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
+        self.post(to, message, false);
+    }
+
+    fn post(&mut self, to: impl IntoIterator<Item = Identity>, message: Message, durable: bool) {
+        let to: Vec<_> = to.into_iter().collect::<BTreeSet<_>>().into_iter().collect();
+        self.introduce(&to);
+        if !to.is_empty() {
+            self.emit(Output::Send { to, message, durable });
+        }
+    }
+
+    fn emit(&mut self, output: Output) {
+        if self.replaying.is_none() {
+            self.outputs.push(output);
+        }
+    }
+
+    fn note(&mut self, note: Note) {
+        self.outputs.push(Output::Noted(note));
+    }
+
+    fn log(&mut self, record: Record) -> Position {
+        self.replaying.unwrap_or_else(|| record.append_to(&mut self.disk))
+    }
+}

@@ -1,0 +1,161 @@
+//! Fetches the blocks that this replica lacks, and serves those that others lack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Block, Disk, Hash, Height, Identity, Kind, LedgerId, Quorum};
+
+use super::Replica;
+use crate::Message;
+use crate::archive::{FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+use crate::orphans::{Lineage, Whole};
+
+/// A quorum often overtakes its block by a moment.
+const GRACE: Duration = Duration::from_millis(10);
+const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
+/// The pause after an answer that didn't help.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Fetching {
+    /// A peer that has shown that it knows more.
+    hint: Option<Identity>,
+    asked: Option<Identity>,
+    /// The peer whose last answer helped.
+    helper: Option<Identity>,
+    /// Settled blocks up to here have been fetched, though not all executed.
+    cursor: Height,
+    next_at: Option<Duration>,
+    turn: usize,
+}
+
+impl Fetching {
+    pub fn hint(&mut self, peer: Identity) {
+        self.hint = Some(peer);
+    }
+
+    pub fn give_up_on(&mut self, peer: &Identity) {
+        if self.asked == Some(*peer) {
+            self.next_at = Some(Duration::ZERO);
+        }
+    }
+
+    pub fn was_asked(&self, peer: &Identity) -> bool {
+        self.asked == Some(*peer)
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn is_behind(&self) -> bool {
+        self.fetching.next_at.is_some()
+    }
+
+    /// Whether the highest decision known for a ledger has been executed.
+    pub(super) fn has_caught_up(&self, ledger: LedgerId) -> bool {
+        let side = &self.sides[&ledger];
+        let handed_over = self.sets.handovers(ledger).last().map(|handover| handover.header.draft.height);
+        side.decision
+            .as_ref()
+            .map(|decision| decision.statement.height)
+            .max(handed_over)
+            .is_none_or(|height| height <= side.decided.0)
+    }
+
+    pub(super) fn fetch_wanted(&mut self) {
+        let (wanted, now) = (self.wanted(), self.now.monotonic);
+        if wanted.is_empty() {
+            self.fetching = Fetching { hint: self.fetching.hint, turn: self.fetching.turn, ..Fetching::default() };
+            return;
+        }
+        if now < *self.fetching.next_at.get_or_insert(now + GRACE) || self.snapshots.is_downloading() {
+            return;
+        }
+        if self.fetching.asked.take().is_some() {
+            (self.fetching.helper, self.fetching.hint, self.fetching.cursor) = (None, None, 0);
+        }
+        self.fetching.turn += 1;
+        // Taking turns keeps a block that nobody has from blocking the rest.
+        let index = if self.fetching.helper.is_some() { wanted.len() - 1 } else { self.fetching.turn % wanted.len() };
+        let block = match self.orphans.lineage(wanted[index].1, &self.tree) {
+            Lineage::Missing(hash) => Some(hash),
+            Lineage::Complete(_) | Lineage::Dead => None,
+        };
+        let chosen = self.fetching.helper.or(self.fetching.hint.take()).filter(|peer| *peer != self.me);
+        let peer = chosen.unwrap_or_else(|| self.any_peer(self.fetching.turn));
+        let above = self.fetching.cursor.max(self.tree.root().height());
+        (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
+        self.send([peer], Message::Fetch { above, block });
+    }
+
+    /// Validators take turns, and on every other turn a near one. Those that just retired may have what new ones lack.
+    pub(super) fn any_peer(&self, turn: usize) -> Identity {
+        let usable = |peer: &&Identity| **peer != self.me && !self.is_down(peer);
+        let region = self.everyone().regions.iter().find(|region| region.name == self.config.region);
+        let mut peers: Vec<_> = region.iter().flat_map(|region| &region.members).filter(usable).collect();
+        if peers.is_empty() || turn % 2 == 1 {
+            peers = self.validators.iter().filter(usable).collect();
+        }
+        let start = turn / 2 + usize::from(self.me.0[0]);
+        peers.get(start % peers.len().max(1)).map_or_else(|| self.everyone().member(turn), |peer| **peer)
+    }
+
+    pub(super) fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
+        let message = if above < self.archive.floor() {
+            self.snapshots.offer()
+        } else if above < self.tree.root().height() {
+            Some(self.archive.read_above(above, &mut self.disk))
+        } else {
+            let (mut blocks, mut bytes) = (Vec::new(), 0);
+            let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry(&block, self.tree.root().height()));
+            for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
+                blocks.push(node.block.clone());
+                bytes += borsh::object_length(&node.block).unwrap_or(FETCH_BYTES_MAX);
+                if bytes >= FETCH_BYTES_MAX {
+                    break;
+                }
+            }
+            Some(Message::Blocks { blocks, quorums: Vec::new() })
+        };
+        self.send([from], message.unwrap_or(Message::Blocks { blocks: Vec::new(), quorums: Vec::new() }));
+    }
+
+    pub(super) fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>) {
+        if !self.fetching.was_asked(&from) || blocks.len() > 2 * FETCH_BLOCKS_MAX {
+            return;
+        }
+        let progress = |replica: &Self| {
+            let missing =
+                replica.wanted().into_iter().map(|(_, hash)| match replica.orphans.lineage(hash, &replica.tree) {
+                    Lineage::Missing(hash) => Some(hash),
+                    Lineage::Complete(_) | Lineage::Dead => None,
+                });
+            (replica.sides.values().map(|side| side.decided.0).sum::<Height>(), missing.collect::<Vec<_>>())
+        };
+        let before = progress(self);
+        let heights = || blocks.iter().map(|block| block.header.draft.height);
+        // Settled blocks come lowest first, and unsettled ones highest first.
+        let settled_to = heights().max().filter(|_| heights().is_sorted() && (blocks.len() > 1 || !quorums.is_empty()));
+        let cursor = settled_to.unwrap_or(0).max(self.fetching.cursor);
+        for whole in blocks.into_iter().filter_map(Whole::check).filter(|whole| !self.tree.contains(&whole.hash)) {
+            self.orphans.insert(whole);
+        }
+        // The last decision of each ledger decides all before it.
+        let mut covered = Vec::new();
+        for quorum in quorums.into_iter().rev().filter(|quorum| quorum.statement.kind == Kind::TwoA) {
+            let ledgers = self.sets.weigh(&quorum).unwrap_or_default();
+            if !covered.contains(&ledgers) {
+                covered.push(ledgers);
+                self.on_quorum(from, quorum);
+            }
+        }
+        self.execute_wanted();
+        let decided = self.sides.values().map(|side| side.decided.0).max().unwrap_or(0);
+        let advancing = cursor > self.fetching.cursor && cursor <= decided + 2 * FETCH_BLOCKS_MAX as Height;
+        let helped = advancing || progress(self) != before;
+        let now = self.now.monotonic;
+        if helped {
+            (self.fetching.asked, self.fetching.helper, self.fetching.cursor) = (None, Some(from), cursor);
+        }
+        self.fetching.next_at = Some(if helped { now } else { now + RETRY_DELAY });
+    }
+}

@@ -1,0 +1,260 @@
+//! Learns from quorums: views, polkas, decisions, and when the root may move.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{
+    Application, Disk, Handover, Hash, Height, Identity, Kind, LedgerId, ProofError, Quorum, Statement,
+};
+
+use super::Replica;
+use crate::acceptor::Mark;
+use crate::tree::{Decision, Node};
+use crate::{Message, Note, Output, Record};
+
+const WAITING_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Learning {
+    /// The statements above the root with a verified quorum, and of which ledgers. It saves checking one twice.
+    known: BTreeMap<Statement, Vec<LedgerId>>,
+    /// Verified polkas and decisions whose block hasn't been executed.
+    pub waiting: Vec<(Quorum, Vec<LedgerId>)>,
+    /// The highest block that every ledger decided in one joint ballot. Nothing that can still be decided has an
+    /// ancestor that forks below it.
+    pub prunable: Option<(Height, Hash)>,
+    /// `prunable` as of the last outputs taken, whose blocks the driver has finished with.
+    pub reported: Option<(Height, Hash)>,
+    pub committed: Height,
+}
+
+impl Learning {
+    pub fn restart_at(&mut self, height: Height, root: Hash) {
+        (self.prunable, self.reported, self.committed) = (Some((height, root)), None, height);
+        self.known.retain(|statement, _| self.waiting.iter().any(|(quorum, _)| quorum.statement == *statement));
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn on_quorums(&mut self, from: Identity, quorums: &[Quorum]) {
+        quorums.iter().for_each(|quorum| self.on_quorum(from, quorum.clone()));
+    }
+
+    pub(super) fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
+        let ledgers = match self.sets.weigh(&quorum) {
+            Ok(ledgers) => ledgers,
+            Err(ProofError::UnknownSet(_)) => return self.prompt(from),
+            Err(_) => return,
+        };
+        if quorum.statement.kind != Kind::TwoA && ledgers.len() < quorum.statement.ballot.sets.len() {
+            return;
+        }
+        if self.is_news(&quorum.statement, &ledgers) && self.sets.verify(&quorum).is_ok() {
+            self.fetching.hint(from);
+            self.learn(quorum, ledgers);
+        }
+    }
+
+    fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
+        let unknown = self.learning.known.get(statement).is_none_or(|known| !ledgers.iter().all(|l| known.contains(l)));
+        let open = self.tree.get(&statement.block).map_or(statement.height > self.tree.root().height(), |node| {
+            !node.committed || statement.height > self.learning.prunable.map_or(0, |(height, _)| height)
+        });
+        let raises = |&ledger: &LedgerId| Mark::of(statement, ledger) > self.best(ledger);
+        match statement.kind {
+            Kind::Wish => self.is_ahead(&statement.ballot),
+            Kind::Snapshot => self.snapshots.is_news(statement),
+            Kind::OneB | Kind::TwoA => unknown && (open || ledgers.iter().any(raises)),
+        }
+    }
+
+    pub(super) fn best(&self, ledger: LedgerId) -> Option<Mark> {
+        Mark::of(&self.sides[&ledger].best.as_ref()?.statement, ledger)
+    }
+
+    /// Takes in a verified quorum of `ledgers`.
+    pub(super) fn learn(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
+        let statement = &quorum.statement;
+        match statement.kind {
+            Kind::Snapshot => return self.on_snapshot_quorum(quorum),
+            Kind::Wish => return self.enter_view(&quorum, &ledgers),
+            Kind::OneB | Kind::TwoA => {}
+        }
+        let known = self.learning.known.entry(statement.clone()).or_default();
+        if ledgers.iter().all(|ledger| known.contains(ledger)) {
+            return;
+        }
+        known.extend(&ledgers);
+        self.enter_view(&quorum, &ledgers);
+        self.announce(&quorum, &ledgers);
+        let now = self.now.monotonic;
+        for &ledger in &ledgers {
+            let raises = Mark::of(statement, ledger) > self.best(ledger);
+            let side = self.side_mut(ledger);
+            if raises {
+                side.best = Some(quorum.clone());
+                side.pace.progressed_at = now;
+            }
+            if statement.kind == Kind::TwoA
+                && side.decision.as_ref().is_none_or(|old| old.statement.height <= statement.height)
+            {
+                side.decision = Some(quorum.clone());
+            }
+        }
+        if self.tree.contains(&statement.block) {
+            return self.apply(quorum, ledgers);
+        }
+        if self.learning.waiting.len() >= WAITING_MAX {
+            // The lowest are needed to move at all, and the newest to know where to.
+            let (dropped, _) = self.learning.waiting.remove(WAITING_MAX / 2);
+            self.learning.known.remove(&dropped.statement);
+        }
+        self.learning.waiting.push((quorum, ledgers));
+    }
+
+    /// Passes a polka or decision on to subscribers and, from a hub, to its region.
+    fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        let statement = &quorum.statement;
+        let node = self.tree.get(&statement.block);
+        let partial = ledgers.len() < statement.ballot.sets.len();
+        let mut to = Vec::new();
+        // Validators spend a pairing on a decision only when no later proposal will bring them one.
+        if statement.kind == Kind::OneB || partial || !node.is_some_and(|node| node.followed) {
+            for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.me)) {
+                let ballot = self.ballot_of(ledger);
+                let placement = if statement.kind == Kind::OneB { self.placement(&ballot) } else { self.everyone() };
+                to = placement.audience(&self.sides[&ledger].hubs, &self.me);
+            }
+        }
+        if statement.kind == Kind::TwoA {
+            to.extend(self.gossip.subscribers(false));
+            if let Some(polka) = node.and_then(|node| node.joint_polka.clone()).filter(|_| partial) {
+                self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
+            }
+        }
+        self.send(to, Message::Quorum(quorum.clone()));
+    }
+
+    pub(super) fn apply_waiting(&mut self) {
+        let root = self.tree.root().height();
+        let tree = &self.tree;
+        let ready: Vec<_> =
+            self.learning.waiting.extract_if(.., |(quorum, _)| tree.contains(&quorum.statement.block)).collect();
+        self.learning.waiting.retain(|(quorum, _)| quorum.statement.height > root);
+        for (quorum, ledgers) in ready {
+            self.apply(quorum, ledgers);
+        }
+    }
+
+    /// Acts on a polka or decision whose block is in the tree.
+    fn apply(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
+        let Statement { kind, block: hash, height, ballot } = quorum.statement.clone();
+        let fits = |node: &&mut Node| {
+            node.height() == height && ballot.sets.iter().all(|set| node.draft().sets().contains(set))
+        };
+        let Some(node) = self.tree.get_mut(&hash).filter(fits) else { return };
+        if kind == Kind::OneB {
+            if ballot.is_joint() && node.overlap_through.is_none() {
+                node.joint_polka = Some(quorum.clone());
+            }
+            // Once a validator has reported its lock to a new leader, only that leader may ask it for a lower 2a.
+            let current = |&ledger: &LedgerId| {
+                !self.mine.contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
+            };
+            if ledgers.iter().all(current) {
+                self.lock_on(&quorum);
+            }
+        } else {
+            let next_sets = node.next_sets.clone();
+            let header = node.block.header.clone();
+            let position = self.log(Record::Quorum(quorum.clone()));
+            let decision = Decision { quorum: quorum.clone(), ledgers: ledgers.clone(), position };
+            if let Some(node) = self.tree.get_mut(&hash) {
+                node.decisions.push(decision);
+            }
+            ledgers.iter().for_each(|&ledger| self.decide(ledger, hash));
+            let committed = self.tree.get(&hash).is_some_and(|node| node.committed);
+            if committed && ballot.is_joint() && ledgers == self.ledgers && !header.draft.is_merge() {
+                self.learning.prunable = self.learning.prunable.max(Some((height, hash)));
+            }
+            for set in next_sets.into_iter().filter(|set| ledgers.contains(&set.id.ledger)) {
+                self.adopt_handover(&Arc::new(Handover { set, header: header.clone(), decision: quorum.clone() }));
+            }
+        }
+        self.assure_by_overlap(hash);
+    }
+
+    /// `ledger` has a quorum on `through`, which decides it and its ancestors.
+    fn decide(&mut self, ledger: LedgerId, through: Hash) {
+        let (decided_height, decided) = self.sides[&ledger].decided;
+        if !self.tree.extends(ledger, &through, &decided) {
+            if !self.tree.extends(ledger, &decided, &through) {
+                self.note(Note::LedgerForked(ledger));
+            }
+            return;
+        }
+        let path = self.tree.chain(ledger, &through).take_while(|node| node.height() > decided_height);
+        for hash in path.map(|node| node.hash).collect::<Vec<_>>().into_iter().rev() {
+            let Some(node) = self.tree.get_mut(&hash) else { continue };
+            node.decided_through.insert(ledger, through);
+            node.committed = node.decided_through.len() == self.ledgers.len();
+            let (block, committed) = (node.block.clone(), node.committed);
+            self.pending.forget_decided(node, ledger);
+            self.app.decide(ledger, &hash);
+            self.side_mut(ledger).decided = (block.header.draft.height, hash);
+            self.look_for_nonce(ledger, &block);
+            self.on_progress(ledger, &block, committed);
+            self.emit(Output::Decided { ledger, hash, block: block.clone() });
+            if committed {
+                self.learning.committed = self.learning.committed.max(block.header.draft.height);
+                self.emit(Output::Committed { hash, block });
+            }
+        }
+    }
+
+    fn assure_by_overlap(&mut self, through: Hash) {
+        let Some(node) = self.tree.get(&through).filter(|node| !node.committed && !node.decisions.is_empty()) else {
+            return;
+        };
+        if node.anchored_decision(&self.anchors(&node.draft().sets())).is_none() {
+            return;
+        }
+        let new = |node: &&Node| !node.committed && !node.draft().is_merge() && node.overlap_through.is_none();
+        let assured: Vec<_> =
+            self.tree.chain(self.ledgers[0], &through).take_while(new).map(|node| node.hash).collect();
+        for hash in assured.into_iter().rev() {
+            let Some(node) = self.tree.get_mut(&hash) else { continue };
+            node.overlap_through = Some(through);
+            let block = node.block.clone();
+            self.emit(Output::Overlap { hash, block });
+        }
+    }
+
+    /// Moves the root up, and what lies below it into the archive.
+    pub(super) fn prune(&mut self) {
+        let old = self.tree.root().height();
+        let Some((height, root)) =
+            self.learning.reported.filter(|&(height, root)| height > old && self.tree.contains(&root))
+        else {
+            return;
+        };
+        let settled = self.tree.ancestry(&root, old);
+        // Below a merge, a block may be no root for the blocks that follow.
+        let frozen = settled.iter().take_while(|node| !node.draft().is_merge()).find(|node| node.frozen.is_some());
+        let frozen = frozen.map(|node| node.hash);
+        for node in settled.iter().rev() {
+            self.archive.push(node.height(), node.position);
+            node.decisions.iter().for_each(|decision| self.archive.push(node.height(), decision.position));
+        }
+        if let Some(hash) = frozen {
+            self.queue_snapshot(hash);
+        }
+        self.tree.reroot(root);
+        self.app.prune(&root);
+        self.orphans.drop_up_to(height);
+        self.learning.known.retain(|statement, _| statement.height >= height);
+        for side in self.sides.values_mut().filter(|side| !self.tree.contains(&side.latest)) {
+            side.latest = side.decided.1;
+        }
+    }
+}

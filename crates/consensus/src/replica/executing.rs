@@ -1,0 +1,105 @@
+//! Checks and executes blocks, once a leader or a quorum vouches for them and their ancestors are here.
+
+use std::sync::Arc;
+
+use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height};
+
+use super::Replica;
+use crate::orphans::{Lineage, Whole};
+use crate::tree::Node;
+use crate::{Note, Output, Record, WINDOW};
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// The blocks that are vouched for and not executed, lowest first.
+    pub(super) fn wanted(&self) -> Vec<(Height, Hash)> {
+        let offered = self.sides.values().flat_map(|side| [side.offers.front(), side.offers.back()]).flatten();
+        let statements = self.learning.waiting.iter().map(|(quorum, _)| &quorum.statement).chain(offered);
+        let missing = statements.filter(|s| s.height > self.tree.root().height() && !self.tree.contains(&s.block));
+        let mut wanted: Vec<_> = missing.map(|statement| (statement.height, statement.block)).collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        wanted
+    }
+
+    pub(super) fn execute_wanted(&mut self) {
+        for (_, hash) in self.wanted() {
+            let alive = match self.orphans.lineage(hash, &self.tree) {
+                Lineage::Complete(line) => {
+                    line.iter().all(|next| self.orphans.take(next).is_some_and(|w| self.execute(w)))
+                }
+                Lineage::Missing(_) => true,
+                Lineage::Dead => false,
+            };
+            if !alive {
+                self.learning.waiting.retain(|(quorum, _)| quorum.statement.block != hash);
+                self.sides.values_mut().for_each(|side| side.offers.retain(|offer| offer.block != hash));
+            }
+        }
+        self.apply_waiting();
+    }
+
+    /// Executes a block whose parents are in the tree. Returns whether it is valid.
+    pub(super) fn execute(&mut self, whole: Whole) -> bool {
+        let Block { header, entries } = &*whole.block;
+        let executed = self.check_shape(&header.draft, entries).and_then(|()| self.app.execute(&header.draft, entries));
+        match executed {
+            Ok(execution) if execution.results == header.results => {
+                self.adopt_block(whole.hash, whole.block, whole.entry_hashes, execution);
+                return true;
+            }
+            Ok(Execution { results, .. }) => {
+                let ours = chimera_types::Header { draft: header.draft.clone(), results }.hash();
+                if !self.tree.contains(&ours) {
+                    self.app.discard(&ours);
+                }
+                self.note(Note::InvalidBlock("its results differ from ours".into()));
+            }
+            Err(problem) => self.note(Note::InvalidBlock(problem)),
+        }
+        false
+    }
+
+    /// The checks that depend only on the block and its parents.
+    fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
+        let ensure = |holds: bool, problem: &str| if holds { Ok(()) } else { Err(problem.to_string()) };
+        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.ledgers.iter().copied());
+        ensure(
+            draft.partition == self.config.partition && (joint || draft.links.len() == 1),
+            "it is for other ledgers",
+        )?;
+        let mut parents = Vec::new();
+        for link in &draft.links {
+            let parent = self.tree.get(&link.parent).ok_or("a parent is missing")?;
+            ensure(parent.child_link(link.set.ledger) == Some(*link), "a link names the wrong set or chain")?;
+            parents.push(parent.draft());
+        }
+        ensure(parents.iter().map(|parent| parent.height + 1).max() == Some(draft.height), "its height is wrong")?;
+        ensure(parents.iter().all(|parent| parent.time_ms <= draft.time_ms), "it is older than a parent")?;
+        let settled = if draft.is_merge() {
+            entries.is_empty() && parents.iter().map(|parent| parent.settled).min() == Some(draft.settled)
+        } else if joint && parents[0].is_merge() {
+            draft.settled == parents[0].height
+        } else {
+            (parents[0].settled..draft.height).contains(&draft.settled)
+        };
+        ensure(settled, "it settles the wrong height, or is a merge with entries")
+    }
+
+    /// Adds a block that the application has executed.
+    pub(super) fn adopt_block(&mut self, hash: Hash, block: Arc<Block>, entry_hashes: Vec<Hash>, execution: Execution) {
+        let position = self.log(Record::Block(block.clone()));
+        let draft = &block.header.draft;
+        for link in &draft.links {
+            let side = self.side_mut(link.set.ledger);
+            side.latest = hash;
+            let rejoins = |entry: &Entry| matches!(entry, Entry::Marker { ledger, rejoin: true, .. } if *ledger == link.set.ledger);
+            if block.entries.iter().any(rejoins) {
+                side.pad_to = side.pad_to.max(draft.height + WINDOW);
+            }
+        }
+        self.pending.mark_included(&entry_hashes, hash);
+        let Execution { next_sets, frozen, .. } = execution;
+        self.tree.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
+        self.emit(Output::Executed { hash, block });
+    }
+}

@@ -1,0 +1,259 @@
+//! Keeps replicas in touch: statuses, subscriptions and the news of handovers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Disk, Handover, Identity, SetId};
+
+use super::Replica;
+use super::leading::distinct;
+use crate::placement::Placement;
+use crate::{Message, Record, SideStatus, Status};
+
+const LEASE: Duration = Duration::from_secs(3);
+const SUBSCRIBERS_MAX: usize = 1_024;
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
+const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
+const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
+const QUORUMS_PER_STATUS_MAX: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Gossip {
+    /// Who follows this replica: until when, and whether for proposals too.
+    subscribers: BTreeMap<Identity, (Duration, bool)>,
+    /// Whom this replica follows.
+    sources: BTreeMap<Identity, bool>,
+    followed_at: Duration,
+    status_at: Duration,
+    turn: usize,
+}
+
+impl Gossip {
+    pub fn subscribers(&self, to_proposals: bool) -> impl Iterator<Item = Identity> + '_ {
+        self.subscribers.iter().filter(move |(_, (_, proposals))| *proposals || !to_proposals).map(|(peer, _)| *peer)
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
+        let report = |(&ledger, side): (_, &super::Side)| SideStatus {
+            set: self.sets.latest(ledger).id,
+            term: side.view.0,
+            round: side.view.1,
+            standing: side.standing,
+        };
+        let sides: Vec<_> = self.sides.iter().map(report).collect();
+        let quorums = self.sides.values().flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten();
+        let quorums = distinct(quorums.chain(self.snapshots.newest_quorum()));
+        for peer in to.into_iter().filter(|peer| *peer != self.me).collect::<BTreeSet<_>>() {
+            let your_vote = self.peers.get(&peer).and_then(|peer| peer.last_vote.clone());
+            let quorums = if self.knows(&peer) { quorums.clone() } else { Vec::new() };
+            self.send([peer], Message::Status(Box::new(Status { reply, sides: sides.clone(), quorums, your_vote })));
+        }
+    }
+
+    /// Exchanges statuses with a peer that seems to know more or less than this replica, at a limited rate.
+    pub(super) fn prompt(&mut self, peer: Identity) {
+        let now = self.now.monotonic;
+        let prompted_at = &mut self.peers.entry(peer).or_default().prompted_at;
+        if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL) {
+            *prompted_at = Some(now);
+            self.send_status([peer], true);
+        }
+    }
+
+    pub(super) fn on_status(&mut self, from: Identity, status: Status) {
+        if status.sides.len() != self.ledgers.len() || status.quorums.len() > QUORUMS_PER_STATUS_MAX {
+            return;
+        }
+        let informed = self.send_handovers(from, &status);
+        let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
+        self.check_for_rollback(&status);
+        self.on_quorums(from, &status.quorums);
+        if !behind {
+            self.on_report(from, &status.sides);
+            self.on_witness(from, &status.sides);
+        }
+        if status.reply || informed {
+            self.send_status([from], false);
+        } else if behind {
+            self.prompt(from);
+        }
+    }
+
+    /// A stranger may be a validator of a set that this replica hasn't heard of, or one that retired long ago.
+    pub(super) fn on_stranger(&mut self, from: Identity, message: Message) {
+        match message {
+            Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::Status(status) => {
+                let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
+                if !self.send_handovers(from, &status) && behind {
+                    self.send_status([from], false);
+                }
+            }
+            Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
+            Message::Follow { .. } | Message::Ask { .. } | Message::Submit(_) | Message::Fetch { .. } => {
+                self.send([from], Message::Unknown);
+            }
+            Message::Proposal(_) | Message::Quorum(_) | Message::Vote(_) => self.send_status([from], false),
+            _ => {}
+        }
+    }
+
+    /// Returns whether the peer lacked any.
+    fn send_handovers(&mut self, to: Identity, status: &Status) -> bool {
+        let lacks =
+            |id: SetId| status.sides.iter().any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch);
+        if !self.sets.latest_ids().into_iter().any(lacks) {
+            return false;
+        }
+        let missing = self.sets.history().into_iter().filter(|handover| lacks(handover.set.id));
+        self.send([to], Message::Handovers(missing.take(HANDOVERS_PER_MESSAGE_MAX).collect()));
+        true
+    }
+
+    pub(super) fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
+        let before = self.sets.latest_ids();
+        for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
+            if self.adopt_handover(handover) {
+                self.on_quorum(from, handover.decision.clone());
+            }
+        }
+        if self.sets.latest_ids() != before {
+            self.send_status([from], true);
+        }
+    }
+
+    /// Moves a ledger to its next set. Returns whether the handover was valid and new.
+    pub(super) fn adopt_handover(&mut self, handover: &Arc<Handover>) -> bool {
+        let old = self.everyone().clone();
+        if self.sets.adopt(handover) != Ok(true) {
+            return false;
+        }
+        self.log(Record::Handover(handover.clone()));
+        self.take_stock_of_sets();
+        let (ledger, now) = (handover.set.id.ledger, self.now.monotonic);
+        if self.sides[&ledger].hubs.contains(&self.me) {
+            let joiners: Vec<_> =
+                self.everyone().members().filter(|member| old.committee.index_of(member).is_none()).collect();
+            self.send_status(joiners, true);
+        }
+        // A joint ballot changes for every ledger when one of them hands over.
+        let changed: Vec<_> = self.ballot_of(ledger).ledgers().collect();
+        for &ledger in &changed {
+            self.side_mut(ledger).pace.on_proposal(true, now);
+        }
+        self.reads.restart();
+        self.on_new_ballots(&changed);
+        true
+    }
+
+    /// Derives from the latest sets who validates, and where they are.
+    pub(super) fn take_stock_of_sets(&mut self) {
+        let ids = self.sets.latest_ids();
+        self.mine = self.ledgers.iter().copied().filter(|&l| self.sets.latest(l).weight_of(&self.me) > 0).collect();
+        let recent = ids.iter().flat_map(|&id| [id, SetId { epoch: id.epoch.saturating_sub(1), ..id }]);
+        let validators = recent.filter_map(|id| self.sets.get(id)).flat_map(|set| &set.validators);
+        self.validators = validators.map(|validator| validator.card.identity).collect();
+        let place = |ids: Vec<SetId>| {
+            let committee = self.sets.committee(&ids).expect("the latest sets are known");
+            (ids, Arc::new(Placement::new(&self.config.network, self.config.partition, committee)))
+        };
+        self.placements = ids.iter().map(|&id| vec![id]).chain([ids.clone()]).map(place).collect();
+    }
+
+    pub(super) fn on_follow(&mut self, from: Identity, proposals: bool) {
+        let subscribers = &mut self.gossip.subscribers;
+        if subscribers.len() < SUBSCRIBERS_MAX || subscribers.contains_key(&from) {
+            subscribers.insert(from, (self.now.monotonic + LEASE, proposals));
+        }
+        self.send_status([from], false);
+    }
+
+    /// Whom to follow, and whether for proposals. A follower takes blocks from its region's hub, and hears the
+    /// leader and its successor too. A validator follows its hub only while it has reads waiting.
+    fn sources(&self) -> BTreeMap<Identity, bool> {
+        let mut sources = BTreeMap::new();
+        let silent = |peer: &Identity| {
+            let heard_at = self.peers.get(peer).and_then(|peer| peer.heard_at);
+            self.gossip.sources.contains_key(peer)
+                && heard_at.is_some_and(|at| self.now.monotonic > at + 2 * FOLLOW_INTERVAL)
+        };
+        for &ledger in &self.ledgers {
+            let ballot = self.ballot_of(ledger);
+            let voter = ballot.ledgers().any(|ledger| self.mine.contains(&ledger));
+            if !self.mine.is_empty() && !self.reads.is_active(self.now.monotonic) {
+                continue;
+            }
+            let (placement, leader) = (self.placement(&ballot), self.leader(&ballot));
+            let near = |hub: &&Identity| {
+                placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.config.region)
+            };
+            let hub = self.sides[&ledger].hubs.iter().find(near).copied().unwrap_or(leader);
+            *sources.entry(hub).or_default() |= !voter;
+            if !voter {
+                *sources.entry(leader).or_default() |= self.is_down(&hub) || silent(&hub);
+                sources.entry(self.successor(&ballot)).or_default();
+            }
+        }
+        sources.remove(&self.me);
+        sources
+    }
+
+    /// Subscribes to any new sources.
+    pub(super) fn subscribe(&mut self) {
+        let sources = self.sources();
+        for (&peer, &proposals) in &sources {
+            if self.gossip.sources.get(&peer) != Some(&proposals) {
+                self.send([peer], Message::Follow { proposals });
+            }
+        }
+        self.gossip.sources = sources;
+    }
+
+    pub(super) fn on_source_down(&mut self, peer: &Identity) {
+        self.gossip.subscribers.remove(peer);
+        self.fetching.give_up_on(peer);
+        self.subscribe();
+    }
+
+    pub(super) fn keep_in_touch(&mut self) {
+        let now = self.now.monotonic;
+        self.gossip.subscribers.retain(|_, (until, _)| now < *until);
+        if now >= self.gossip.followed_at + FOLLOW_INTERVAL {
+            self.gossip.followed_at = now;
+            self.gossip.sources = self.sources();
+            for (peer, proposals) in self.gossip.sources.clone() {
+                self.send([peer], Message::Follow { proposals });
+            }
+        }
+        if now < self.gossip.status_at {
+            return;
+        }
+        self.gossip.status_at = now + STATUS_INTERVAL;
+        self.gossip.turn += 1;
+        let ledger = self.ledgers[self.gossip.turn / 2 % self.ledgers.len()];
+        let ballot = self.ballot_of(ledger);
+        let leader = self.leader(&ballot);
+        // Asking the successor keeps a connection ready for it.
+        let mut peers = vec![if self.gossip.turn.is_multiple_of(2) { leader } else { self.successor(&ballot) }];
+        let heard_at = self.peers.get(&leader).and_then(|peer| peer.heard_at);
+        if leader != self.me && heard_at.is_none_or(|at| now > at + 3 * STATUS_INTERVAL) {
+            let turn = self.gossip.turn + usize::from(self.me.0[0]);
+            peers.push(self.everyone().member(turn));
+            peers.extend(self.config.seeds.iter().cycle().nth(turn % self.config.seeds.len().max(1)));
+        }
+        // A solo leader tells its partners, who may have been cut off and know nothing.
+        if self.leads.keys().any(|ballot| !ballot.is_joint()) {
+            peers.extend(self.everyone().members());
+        }
+        self.send_status(peers, true);
+        for ledger in
+            self.mine.clone().into_iter().filter(|&ledger| self.awaits_progress(ledger)).take(1).collect::<Vec<_>>()
+        {
+            self.send([self.leader(&self.ballot_of(ledger))], Message::Ping { sent_us: now.as_micros() as u64 });
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! How a follower shows that an admitted account stands behind it.
+
+use chimera_types::{Application, Disk, Hash, Identity, Signature};
+
+use super::Replica;
+use crate::{Message, Output};
+
+const FOLLOWERS_PER_ACCOUNT_MAX: usize = 128;
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn credential_digest(&self, follower: &Identity) -> Hash {
+        Hash::of("chimera/1/follower", &(self.config.network.id(), follower))
+    }
+
+    /// Sends this follower's credentials to those of `peers` that may not have them.
+    pub(super) fn introduce(&mut self, peers: &[Identity]) {
+        let Some(account) = self.config.account.as_ref().filter(|_| self.replaying.is_none()) else { return };
+        let is_new = |peer: &Identity| !self.peers.get(peer).is_some_and(|peer| peer.introduced);
+        let to: Vec<_> = peers.iter().copied().filter(|peer| self.validators.contains(peer) && is_new(peer)).collect();
+        if !to.is_empty() {
+            let signature = account.sign(&self.credential_digest(&self.me));
+            let message = Message::Introduce { account: account.identity(), signature };
+            to.iter().for_each(|&peer| self.peers.entry(peer).or_default().introduced = true);
+            self.emit(Output::Send { to, message, durable: false });
+        }
+    }
+
+    pub(super) fn on_introduction(&mut self, from: Identity, account: Identity, signature: &Signature) {
+        let known = self.guests.get(&from) == Some(&account);
+        if known || !self.app.may_follow(&account) || !account.signed(&self.credential_digest(&from), signature) {
+            return;
+        }
+        let fellows: Vec<_> =
+            self.guests.iter().filter(|(_, other)| **other == account).map(|(guest, _)| *guest).collect();
+        let heard_at = |guest: &&Identity| self.peers.get(guest).and_then(|peer| peer.heard_at);
+        if let Some(quietest) =
+            fellows.iter().min_by_key(heard_at).filter(|_| fellows.len() >= FOLLOWERS_PER_ACCOUNT_MAX)
+        {
+            self.guests.remove(quietest);
+            self.peers.remove(quietest);
+        }
+        self.guests.insert(from, account);
+    }
+}

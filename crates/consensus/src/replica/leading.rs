@@ -1,0 +1,307 @@
+//! What a leader does: gather reports, choose where to build, and propose at a steady pace.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{
+    Application, Ballot, Block, Disk, Draft, Hash, Header, Height, Identity, Link, Quorum, Signature, body_digest,
+};
+
+use super::Replica;
+use super::hubs::Hubs;
+use crate::tree::Node;
+use crate::{Message, Note, Proposal, SideStatus};
+
+/// Undecided blocks that a leader allows itself. With [`SETTLE_BLOCKS`], it must stay below the acceptors' window.
+const IN_FLIGHT_MAX: Height = 44;
+/// Validators verify a decision, and record it, after this many blocks or this long.
+const SETTLE_BLOCKS: Height = 16;
+const SETTLE_INTERVAL: Duration = Duration::from_millis(240);
+/// How long after a block with entries an empty one keeps the promise of more.
+const TAIL_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct Lead {
+    started_at: Duration,
+    /// Members that are in this ballot and have reported their highest polka.
+    reports: BTreeSet<Identity>,
+    /// The newest proposal, once the ballot is open.
+    last: Option<Arc<Proposal>>,
+    tip: Hash,
+    /// The ballot still owes a block of its own.
+    opening: bool,
+    proposed_at: Duration,
+    settled_at: Duration,
+    retried_at: Duration,
+    pub hubs: Hubs,
+}
+
+impl Lead {
+    pub fn is_quiet(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| !last.more) && !self.opening
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Starts and ends leaderships to match the current ballots.
+    pub(super) fn review_leads(&mut self) {
+        let mut old = std::mem::take(&mut self.leads);
+        let now = self.now.monotonic;
+        for ballot in self.ledgers.iter().map(|&ledger| self.ballot_of(ledger)).collect::<BTreeSet<_>>() {
+            if !self.is_current(&ballot) || self.leader(&ballot) != self.me {
+                continue;
+            }
+            // Across a handover the same leader carries on, with no new reports.
+            let same = |known: &Ballot| {
+                (known.term, known.round) == (ballot.term, ballot.round) && known.ledgers().eq(ballot.ledgers())
+            };
+            let kept = old.extract_if(.., |known, _| same(known)).next();
+            let lead = match kept {
+                Some((known, lead)) if known == ballot => lead,
+                Some((_, lead)) if lead.last.is_some() => Lead { opening: true, ..lead },
+                _ => Lead {
+                    started_at: now,
+                    reports: BTreeSet::from([self.me]),
+                    last: None,
+                    tip: Hash::ZERO,
+                    opening: true,
+                    proposed_at: Duration::ZERO,
+                    settled_at: now,
+                    retried_at: now,
+                    hubs: Hubs::new(&self.sides[&ballot.sets[0].ledger].hubs),
+                },
+            };
+            self.leads.insert(ballot, lead);
+        }
+    }
+
+    pub(super) fn on_report(&mut self, from: Identity, sides: &[SideStatus]) {
+        for (ballot, lead) in &mut self.leads {
+            let entered = |side: &SideStatus| {
+                ballot.sets.contains(&side.set) && (side.term, side.round) == (ballot.term, ballot.round)
+            };
+            if sides.iter().filter(|side| entered(side)).count() == ballot.sets.len() {
+                lead.reports.insert(from);
+            }
+        }
+    }
+
+    pub(super) fn lead(&mut self) {
+        for ballot in self.leads.keys().cloned().collect::<Vec<_>>() {
+            if self.leads[&ballot].last.is_none() {
+                self.open_ballot(&ballot);
+            }
+            if self.proposal_due(&ballot).is_some_and(|due| due <= self.now.monotonic) {
+                self.extend(&ballot);
+            }
+            self.retry(&ballot);
+        }
+    }
+
+    pub(super) fn next_proposal_at(&self) -> Option<Duration> {
+        self.leads.keys().filter_map(|ballot| self.proposal_due(ballot)).min()
+    }
+
+    /// Makes the first proposal, on each ledger's highest polka, once enough members have reported theirs.
+    fn open_ballot(&mut self, ballot: &Ballot) {
+        let (lead, placement, first) = (&self.leads[ballot], self.placement(ballot), ballot.sets[0].ledger);
+        let reported = lead.reports.iter().filter_map(|member| placement.committee.index_of(member));
+        // After failures, a lock that the first quorum hid may be the cause, so slower members are heard too.
+        let patience = (self.timeout(first) - self.config.timing.timeout) / 4;
+        let all = placement.members().all(|member| lead.reports.contains(&member) || self.is_down(&member));
+        if placement.committee.quorate(reported).len() < ballot.sets.len()
+            || (!all && self.now.monotonic < lead.started_at + patience)
+        {
+            return;
+        }
+        let mut parents = Vec::new();
+        for ledger in ballot.ledgers() {
+            let side = &self.sides[&ledger];
+            let best = self.best(ledger).filter(|best| best.height > side.decided.0).map(|best| best.block);
+            let Some(parent) = self.tree.get(&best.unwrap_or(side.decided.1)).filter(|_| self.has_caught_up(ledger))
+            else {
+                return;
+            };
+            parents.push(parent);
+        }
+        let parent = parents[0];
+        let undecided = |ledger| !parent.decided_through.contains_key(&ledger) && !parent.committed;
+        let same_sets = ballot.sets.iter().all(|set| parent.draft().sets().contains(set));
+        let one_parent = parents.iter().all(|other| other.hash == parent.hash);
+        // A merge that only some ledgers kept is proposed again like any other block.
+        if one_parent && same_sets && ballot.ledgers().any(undecided) {
+            let block = parent.block.clone();
+            return self.propose(ballot, block);
+        }
+        // A handover that its ledger hasn't decided can't be merged. That ledger will settle it in a solo round.
+        let links: Option<Vec<Link>> =
+            ballot.ledgers().zip(&parents).map(|(ledger, parent)| parent.child_link(ledger)).collect();
+        if let Some(links) = links.filter(|links| links.iter().map(|link| link.set).eq(ballot.sets.iter().copied())) {
+            self.build(ballot, links);
+        }
+    }
+
+    /// When the next block of an open ballot should be made, if anything calls for one and nothing forbids it.
+    fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
+        let lead = self.leads.get(ballot)?;
+        let (last, tip) = (lead.last.as_ref()?, self.tree.get(&lead.tip)?);
+        let decided = ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min()?;
+        let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
+        let merging = ballot.is_joint() && tip.draft().is_merge();
+        if !handed_over || (merging && !tip.committed) || tip.height() >= decided + IN_FLIGHT_MAX {
+            return None;
+        }
+        let paced = lead.proposed_at + self.config.timing.block_interval;
+        let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
+        if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
+            return Some(paced);
+        }
+        let expiry = self.app.due_ms().filter(|_| ballot.is_joint());
+        let expiry = expiry.map(|due| self.now.monotonic + Duration::from_millis(due.saturating_sub(self.now.wall_ms)));
+        let tail = last.more.then_some(lead.proposed_at + TAIL_DELAY);
+        expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
+    }
+
+    fn extend(&mut self, ballot: &Ballot) {
+        let parent = self.leads[ballot].tip;
+        self.build(ballot, ballot.sets.iter().map(|&set| Link { set, parent }).collect());
+    }
+
+    /// Executes and proposes a new block on these parents.
+    fn build(&mut self, ballot: &Ballot, links: Vec<Link>) {
+        let now = self.now.monotonic;
+        let parents: Vec<&Node> = links.iter().filter_map(|link| self.tree.get(&link.parent)).collect();
+        let mut draft = Draft {
+            partition: self.config.partition,
+            height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
+            time_ms: parents.iter().map(|parent| parent.draft().time_ms).fold(self.now.wall_ms, u64::max),
+            settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
+            body: Hash::ZERO,
+            links,
+        };
+        let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
+        let after_merge = ballot.is_joint() && parent.draft().is_merge();
+        // Entries wait for the block after, since the merge's child begins the era that they must name.
+        let picked = match draft.is_merge() || after_merge {
+            true => Default::default(),
+            false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
+        };
+        if after_merge && !draft.is_merge() {
+            draft.settled = parent.height();
+        } else if !draft.is_merge() {
+            let settleable = self.settleable(ledger, parent);
+            let stale =
+                settleable >= draft.settled + SETTLE_BLOCKS || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
+            if stale || picked.has_own_business {
+                draft.settled = settleable;
+            }
+        }
+        draft.body = body_digest(&picked.hashes);
+        let execution = self.app.execute(&draft, &picked.entries);
+        let Some(lead) = self.leads.get_mut(ballot) else { return };
+        lead.proposed_at = now;
+        match execution {
+            Ok(execution) => {
+                lead.opening = false;
+                let block = Arc::new(Block {
+                    header: Header { draft, results: execution.results.clone() },
+                    entries: picked.entries,
+                });
+                let hash = block.header.hash();
+                if !self.tree.contains(&hash) {
+                    self.adopt_block(hash, block.clone(), picked.hashes, execution);
+                }
+                self.propose(ballot, block);
+            }
+            Err(problem) => {
+                self.leads.remove(ballot);
+                self.note(Note::InvalidBlock(problem));
+            }
+        }
+    }
+
+    fn propose(&mut self, ballot: &Ballot, block: Arc<Block>) {
+        let (hash, now) = (block.header.hash(), self.now.monotonic);
+        let first = self.leads[ballot].last.as_ref().is_none_or(|last| last.ballot != *ballot);
+        let parent = self.tree.get(&block.header.draft.links[0].parent);
+        let settles = parent.is_some_and(|parent| parent.draft().settled < block.header.draft.settled);
+        let mut quorums = if first { self.justification(ballot) } else { Vec::new() };
+        if settles {
+            quorums.extend(self.verdict(&block.header.draft));
+        }
+        let gated = block.header.draft.is_merge() || !block.header.results.handovers.is_empty();
+        let padding = ballot.ledgers().any(|ledger| block.header.draft.height < self.sides[&ledger].pad_to);
+        // Solo blocks are few, and their decisions go to every ledger at once.
+        let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
+        let hubs = self.choose_hubs(ballot, block.header.draft.height);
+        let mut proposal =
+            Proposal { ballot: ballot.clone(), block, hubs, more, signature: Signature([0; 64]), quorums };
+        proposal.signature = self.config.secret.sign(&proposal.digest(&self.config.network));
+        let proposal = Arc::new(proposal);
+
+        if !ballot.is_joint() {
+            proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
+        }
+        self.send(proposal.hubs[1..].iter().copied(), Message::Proposal(proposal.clone()));
+        self.relay(&proposal);
+        self.accept_proposal(&proposal, Self::statement_of(&proposal));
+        if let Some(node) = self.tree.get_mut(&hash) {
+            node.followed = more;
+        }
+        if let Some(lead) = self.leads.get_mut(ballot) {
+            lead.settled_at = if settles { now } else { lead.settled_at };
+            if lead.last.as_ref().is_none_or(|last| !last.more) {
+                lead.retried_at = now;
+            }
+            (lead.last, lead.tip) = (Some(proposal), hash);
+        }
+        self.vote_on_offers();
+    }
+
+    /// What shows that this ballot has begun, and why it builds where it does.
+    fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
+        let sides = ballot.ledgers().map(|ledger| &self.sides[&ledger]);
+        distinct(sides.flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten())
+    }
+
+    /// The decisions that show the block at `draft.settled` committed.
+    fn verdict(&self, draft: &Draft) -> Vec<Quorum> {
+        let link = draft.links[0];
+        let settled = self.tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
+        settled.and_then(|node| self.proof(&node.hash)).map_or_else(Vec::new, |proof| proof.quorums)
+    }
+
+    /// Bypasses the hubs when a ballot is stuck: asks again for reports, or repeats the last proposal to everyone.
+    fn retry(&mut self, ballot: &Ballot) {
+        let Some(lead) = self.leads.get(ballot) else { return };
+        let (now, first) = (self.now.monotonic, ballot.sets[0].ledger);
+        if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + self.timeout(first) * 3 / 5 {
+            return;
+        }
+        let others =
+            self.placement(ballot).members().filter(|member| *member != self.me).collect::<Vec<_>>().into_iter();
+        match lead.last.clone() {
+            None => self.send_status(others.filter(|member| !lead.reports.contains(member)).collect::<Vec<_>>(), true),
+            Some(last)
+                if ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < last.block.header.draft.height) =>
+            {
+                let proposal = Proposal { quorums: self.justification(ballot), ..Proposal::clone(&last) };
+                self.send(others, Message::Proposal(Arc::new(proposal)));
+            }
+            Some(_) => {}
+        }
+        if let Some(lead) = self.leads.get_mut(ballot) {
+            lead.retried_at = now;
+        }
+    }
+}
+
+pub(super) fn distinct<'a>(quorums: impl Iterator<Item = &'a Quorum>) -> Vec<Quorum> {
+    let mut found = Vec::new();
+    for quorum in quorums {
+        if !found.contains(quorum) {
+            found.push(quorum.clone());
+        }
+    }
+    found
+}

@@ -1,0 +1,365 @@
+//! Entries on their way into a block: this replica's own, those it watches for others, and a leader's queue.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{
+    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Disk, Entry, Hash, Identity, LedgerId, Rejection,
+};
+
+use super::Replica;
+use crate::tree::Node;
+use crate::{Message, Output};
+
+const BYTES_PER_SENDER_MAX: usize = 32 << 20;
+/// What an entry is charged beyond its bytes, which bounds their number too.
+const OVERHEAD_BYTES: usize = 512;
+/// How long another's entry is kept by a replica that neither leads nor watches it.
+const QUEUED_LIFETIME: Duration = Duration::from_secs(5);
+/// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
+const CARRY_DELAY: Duration = Duration::from_millis(400);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Refusal {
+    /// Too much is pending already.
+    Overloaded,
+    Rejected(Rejection),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// This replica's own, which it offers until it is decided.
+    Own,
+    /// Another's, about which it complained.
+    Watched,
+    /// Another's, for when this replica leads.
+    Queued,
+}
+
+struct Item {
+    entry: Entry,
+    hash: Hash,
+    bytes: usize,
+    sender: Identity,
+    role: Role,
+    /// `None` while the application calls it early.
+    admission: Option<Admission>,
+    born_at: Duration,
+    /// When the current leader was given it.
+    offered_at: Option<Duration>,
+    offer_at: Duration,
+    /// An undecided block that holds it, or that made it stale.
+    included_in: Option<Hash>,
+}
+
+impl Item {
+    fn waits_for(&self, ledger: LedgerId, joint: bool) -> bool {
+        self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
+    }
+
+    fn fits(&self, ballot: &Ballot) -> bool {
+        ballot.ledgers().any(|ledger| self.waits_for(ledger, ballot.is_joint()))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Pending {
+    /// In order of arrival.
+    items: BTreeMap<u64, Item>,
+    by_hash: BTreeMap<Hash, u64>,
+    charged: BTreeMap<Identity, usize>,
+    arrivals: u64,
+    complained_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Picked {
+    pub entries: Vec<Entry>,
+    pub hashes: Vec<Hash>,
+    pub has_own_business: bool,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.by_hash.contains_key(hash)
+    }
+
+    fn get_mut(&mut self, hash: &Hash) -> Option<&mut Item> {
+        self.items.get_mut(self.by_hash.get(hash)?)
+    }
+
+    pub fn remove(&mut self, hash: &Hash) {
+        if let Some(item) = self.by_hash.remove(hash).and_then(|arrival| self.items.remove(&arrival)) {
+            self.charged.entry(item.sender).and_modify(|bytes| *bytes -= item.bytes + OVERHEAD_BYTES);
+        }
+    }
+
+    pub fn mark_included(&mut self, hashes: &[Hash], block: Hash) {
+        for hash in hashes {
+            match self.get_mut(hash) {
+                Some(item) if item.role == Role::Queued => self.remove(hash),
+                Some(item) => item.included_in = Some(block),
+                None => {}
+            }
+        }
+    }
+
+    /// Forgets what a block has finished with, now that `ledger` has decided it.
+    pub fn forget_decided(&mut self, node: &Node, ledger: LedgerId) {
+        let finished = |item: &&Item| node.committed || item.admission.is_some_and(|a| a.owner == Some(ledger));
+        let held = node.entry_hashes.iter().filter_map(|hash| self.items.get(self.by_hash.get(hash)?));
+        let outdone = self.items.values().filter(|item| item.included_in == Some(node.hash));
+        for hash in held.chain(outdone).filter(finished).map(|item| item.hash).collect::<Vec<_>>() {
+            self.remove(&hash);
+        }
+    }
+
+    /// Since when the leader has left out an entry that this replica vouches for.
+    pub fn watched_since(&self, ledger: LedgerId, joint: bool) -> Option<Duration> {
+        let watched = self.items.values().filter(|item| item.role != Role::Queued && item.waits_for(ledger, joint));
+        watched.filter_map(|item| item.offered_at).min()
+    }
+
+    /// When the oldest of the ledger's own business arrived that no block holds.
+    pub fn oldest_watched(&self, ledger: LedgerId) -> Option<Duration> {
+        self.items
+            .values()
+            .find(|item| item.role != Role::Queued && item.waits_for(ledger, false))
+            .map(|item| item.born_at)
+    }
+
+    pub fn oldest_own(&self) -> Option<Duration> {
+        self.items.values().find(|item| item.role == Role::Own).map(|item| item.born_at)
+    }
+
+    pub fn has_work_for(&self, ballot: &Ballot) -> bool {
+        self.items.values().any(|item| item.fits(ballot))
+    }
+
+    /// The entries for the next block, oldest first, leaving out those that its undecided ancestors hold.
+    pub fn pick<'a>(&mut self, ballot: &Ballot, ancestors: impl Iterator<Item = &'a Node>) -> Picked {
+        for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
+            self.mark_included(&node.entry_hashes, node.hash);
+        }
+        let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
+        // A sender whose entry doesn't fit is passed over from there on, which keeps its order and lets others by.
+        let mut full = BTreeSet::new();
+        for (item, admission) in
+            self.items.values().filter(|item| item.fits(ballot)).filter_map(|i| Some((i, i.admission?)))
+        {
+            if full.contains(&item.sender)
+                || bytes + item.bytes > BLOCK_BYTES_MAX
+                || work + admission.work > BLOCK_WORK_MAX
+            {
+                full.insert(item.sender);
+                continue;
+            }
+            (bytes, work) = (bytes + item.bytes, work + admission.work);
+            picked.entries.push(item.entry.clone());
+            picked.hashes.push(item.hash);
+            picked.has_own_business |= admission.owner.is_some();
+        }
+        picked
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Offers an entry to each leader in turn, until it is decided or [`Output::Dropped`]. Returns its hash.
+    ///
+    /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
+    pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        let hash = self.enqueue(self.me, entry, Role::Own, Duration::ZERO)?;
+        self.offer(&hash);
+        Ok(hash)
+    }
+
+    /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of.
+    pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        self.enqueue(self.me, entry, Role::Own, CARRY_DELAY)
+    }
+
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let admission = match entry {
+            Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), work: 1 },
+            _ => self.app.admit(entry)?,
+        };
+        let fits =
+            admission.work <= BLOCK_WORK_MAX && admission.owner.is_none_or(|owner| self.ledgers.contains(&owner));
+        if fits { Ok(admission) } else { Err(Rejection::Invalid) }
+    }
+
+    fn enqueue(&mut self, sender: Identity, entry: Entry, role: Role, delay: Duration) -> Result<Hash, Refusal> {
+        let (hash, bytes, now) = (entry.hash(), entry.size(), self.now.monotonic);
+        if let Some(item) = self.pending.get_mut(&hash) {
+            if item.role == Role::Queued || role == Role::Own {
+                item.role = role;
+            }
+            return Ok(hash);
+        }
+        if bytes > BLOCK_BYTES_MAX {
+            return Err(Refusal::Rejected(Rejection::Invalid));
+        }
+        if self.pending.charged.get(&sender).is_some_and(|charged| charged + bytes > BYTES_PER_SENDER_MAX) {
+            return Err(Refusal::Overloaded);
+        }
+        let admission = match self.admit(&entry) {
+            Ok(admission) => Some(admission),
+            // What is stale only by an undecided block is looked at again, in case that block is dropped.
+            Err(Rejection::Stale) if role == Role::Own && !self.is_settled() => None,
+            Err(Rejection::Early) => None,
+            Err(rejection) => return Err(Refusal::Rejected(rejection)),
+        };
+        let pending = &mut self.pending;
+        pending.arrivals += 1;
+        *pending.charged.entry(sender).or_default() += bytes + OVERHEAD_BYTES;
+        pending.by_hash.insert(hash, pending.arrivals);
+        let (offered_at, offer_at, included_in) = (None, now + delay, None);
+        let item =
+            Item { entry, hash, bytes, sender, role, admission, born_at: now, offered_at, offer_at, included_in };
+        pending.items.insert(pending.arrivals, item);
+        Ok(hash)
+    }
+
+    /// Whether every ledger has decided the last block executed on its chain.
+    fn is_settled(&self) -> bool {
+        self.sides.values().all(|side| side.latest == side.decided.1)
+    }
+
+    pub(super) fn on_submit(&mut self, from: Identity, entry: Entry) {
+        if self.leads.is_empty() {
+            self.prompt(from);
+            if !self.ledgers.iter().any(|&ledger| self.successor(&self.ballot_of(ledger)) == self.me) {
+                return;
+            }
+        }
+        // The sender offers it again if it is refused.
+        let _ = self.enqueue(from, entry, Role::Queued, Duration::ZERO);
+    }
+
+    pub(super) fn on_complaint(&mut self, from: Identity, entry: Entry) {
+        let hash = entry.hash();
+        self.prompt(from);
+        let watched = self.pending.get_mut(&hash).is_some_and(|item| item.role != Role::Queued);
+        if self.mine.is_empty() || watched || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
+            return;
+        }
+        let undecided = |(&ledger, side): (&LedgerId, &super::Side)| {
+            let mut chain = self.tree.chain(ledger, &side.latest).take_while(|node| node.height() > side.decided.0);
+            chain.find(|node| node.entry_hashes.contains(&hash)).map(|node| node.hash)
+        };
+        match self.sides.iter().find_map(undecided) {
+            Some(block) => self.pending.mark_included(&[hash], block),
+            None => self.offer(&hash),
+        }
+    }
+
+    /// Sends an entry to the leader that can order it, if there is one.
+    fn offer(&mut self, hash: &Hash) {
+        let Some(owner) = self.pending.get_mut(hash).and_then(|item| item.admission).map(|a| a.owner) else { return };
+        let ballot = self.ballot_of(owner.unwrap_or(self.ledgers[0]));
+        if owner.is_none() && !(ballot.is_joint() && self.is_current(&ballot)) {
+            return;
+        }
+        let (leader, now) = (self.leader(&ballot), self.now.monotonic);
+        let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.config.timing.timeout / 4;
+        let Some(item) = self.pending.get_mut(hash) else { return };
+        item.offered_at.get_or_insert(now);
+        item.offer_at = again_at;
+        let entry = item.entry.clone();
+        if leader != self.me {
+            self.send([leader], Message::Submit(entry));
+        }
+    }
+
+    /// Starts over with a new leader, whose chain may lack what the last one's held.
+    pub(super) fn reoffer_pending(&mut self) {
+        let now = self.now.monotonic;
+        for item in
+            self.pending.items.values_mut().filter(|item| item.offered_at.is_some() || item.included_in.is_some())
+        {
+            (item.offered_at, item.offer_at, item.included_in) = (None, now, None);
+        }
+        self.chase_pending();
+    }
+
+    /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores us.
+    pub(super) fn chase_pending(&mut self) {
+        let now = self.now.monotonic;
+        let mut due = Vec::new();
+        for item in self.pending.items.values_mut() {
+            item.included_in = item.included_in.filter(|block| self.tree.contains(block));
+            let expired = item.role == Role::Queued && now >= item.born_at + QUEUED_LIFETIME;
+            if item.included_in.is_none()
+                && (expired || (now >= item.offer_at && (item.role != Role::Queued || item.admission.is_none())))
+            {
+                due.push((item.hash, item.entry.clone(), item.role, expired));
+            }
+        }
+        for (hash, entry, role, expired) in due {
+            if expired {
+                self.pending.remove(&hash);
+            } else {
+                self.review(hash, &entry, role);
+            }
+        }
+        self.complain();
+    }
+
+    fn review(&mut self, hash: Hash, entry: &Entry, role: Role) {
+        let (verdict, joint) = (self.admit(entry), self.is_joint());
+        let undecided = self.sides.values().find(|side| side.latest != side.decided.1).map(|side| side.latest);
+        let later = self.now.monotonic + self.config.timing.timeout / 5;
+        let Some(item) = self.pending.get_mut(&hash) else { return };
+        item.offer_at = later;
+        match verdict {
+            Ok(admission) if role == Role::Watched && admission.owner.is_none() && !joint => self.pending.remove(&hash),
+            Ok(admission) => {
+                item.admission = Some(admission);
+                if role != Role::Queued {
+                    self.offer(&hash);
+                }
+            }
+            Err(Rejection::Early) if role != Role::Watched => (item.admission, item.offered_at) = (None, None),
+            Err(Rejection::Stale) if role == Role::Own && undecided.is_some() => {
+                (item.admission, item.included_in) = (None, undecided)
+            }
+            Err(_) => {
+                self.pending.remove(&hash);
+                if role == Role::Own {
+                    self.emit(Output::Dropped(hash));
+                }
+            }
+        }
+    }
+
+    /// Shows every validator the oldest entry that each leader has ignored.
+    fn complain(&mut self) {
+        let (now, timeout) = (self.now.monotonic, self.config.timing.timeout);
+        if now < self.pending.complained_at + timeout {
+            return;
+        }
+        let mut complaints = BTreeMap::new();
+        for item in self.pending.items.values().filter(|item| item.role == Role::Own && item.included_in.is_none()) {
+            let Some((owner, offered_at)) = item.admission.map(|admission| admission.owner).zip(item.offered_at) else {
+                continue;
+            };
+            let ballot = self.ballot_of(owner.unwrap_or(self.ledgers[0]));
+            // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
+            let shared =
+                !matches!(item.entry, Entry::Marker { .. }) && owner.is_some_and(|owner| self.mine.contains(&owner));
+            let patience = if shared { 4 * timeout } else { timeout };
+            if now >= offered_at + patience || (!shared && self.is_down(&self.leader(&ballot))) {
+                complaints.entry((ballot, owner)).or_insert_with(|| item.entry.clone());
+            }
+        }
+        for ((ballot, _), entry) in complaints {
+            self.pending.complained_at = now;
+            let members: Vec<_> = self.placement(&ballot).members().filter(|member| *member != self.me).collect();
+            self.send(members, Message::Complain(entry));
+        }
+    }
+}

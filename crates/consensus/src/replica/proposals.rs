@@ -1,0 +1,103 @@
+//! Receives the leader's proposals, and relays them.
+
+use std::sync::Arc;
+
+use chimera_types::{Application, Disk, Identity, Kind, Statement};
+
+use super::Replica;
+use crate::acceptor::Mark;
+use crate::orphans::Whole;
+use crate::placement::HUBS_MAX;
+use crate::{Message, Proposal, WINDOW};
+
+const QUORUMS_PER_PROPOSAL_MAX: usize = 32;
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) {
+        let ballot = &proposal.ballot;
+        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || proposal.hubs.len() > HUBS_MAX {
+            return;
+        }
+        if !self.is_current(ballot) {
+            self.on_quorums(from, &proposal.quorums);
+            if !self.is_current(ballot) {
+                return self.prompt(from);
+            }
+        }
+        let leader = self.leader(ballot);
+        let statement = Self::statement_of(&proposal);
+        let first = ballot.sets[0].ledger;
+        let mark = Mark::of(&statement, first);
+        let stale = self.sides[&first]
+            .proposed
+            .zip(mark)
+            .is_some_and(|(old, new)| old.rank == new.rank && old.height >= new.height);
+        if stale && self.tree.contains(&statement.block) {
+            // The leader repeats itself when it lacks votes.
+            if from == leader {
+                self.on_quorums(from, &proposal.quorums);
+                self.repeat_votes(ballot);
+            }
+            return;
+        }
+        if proposal.hubs.first() != Some(&leader)
+            || !leader.signed(&proposal.digest(&self.config.network), &proposal.signature)
+        {
+            return;
+        }
+        let Some(whole) = Whole::check(proposal.block.clone()) else { return };
+        if !stale {
+            self.relay(&proposal);
+            self.accept_proposal(&proposal, statement);
+        }
+        self.on_quorums(from, &proposal.quorums);
+        self.fetching.hint(from);
+        if !self.tree.contains(&whole.hash) {
+            self.orphans.insert(whole);
+        }
+        self.execute_wanted();
+        if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
+            node.followed = proposal.more;
+        }
+        if !ballot.is_joint() {
+            proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
+        }
+    }
+
+    pub(super) fn statement_of(proposal: &Proposal) -> Statement {
+        let header = &proposal.block.header;
+        Statement {
+            kind: Kind::OneB,
+            ballot: proposal.ballot.clone(),
+            height: header.draft.height,
+            block: header.hash(),
+        }
+    }
+
+    /// Passes a proposal on, before executing it: to this hub's region, and to subscribers.
+    pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
+        let mut to = self.placement(&proposal.ballot).audience(&proposal.hubs, &self.me);
+        to.extend(self.gossip.subscribers(true));
+        self.send(to, Message::Proposal(proposal.clone()));
+    }
+
+    pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
+        let now = self.now.monotonic;
+        let mut moved = false;
+        for ledger in proposal.ballot.ledgers() {
+            let side = self.side_mut(ledger);
+            side.proposed = Mark::of(&statement, ledger);
+            side.pace.on_proposal(proposal.more, now);
+            moved |= side.hubs != proposal.hubs;
+            side.hubs.clone_from(&proposal.hubs);
+        }
+        let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;
+        if offers.len() >= WINDOW as usize {
+            offers.pop_front();
+        }
+        offers.push_back(statement);
+        if moved {
+            self.subscribe();
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! Starting: replays the log, and then earns the right to vote.
+//!
+//! A restarted validator can't know that its disk is its latest. So it asks each ledger to decide a block with a new
+//! nonce, without its help. All of its earlier votes are for blocks that don't extend that one, and none of those can
+//! win a later ballot. It then sits out a window of heights, so that it never signs twice at one height. Only when the
+//! ledger can't move without it does it trust its log, and then only if a quorum shows no vote that the log lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{
+    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
+};
+
+use super::reads::Reads;
+use super::{Replica, Side};
+use crate::acceptor::{Acceptor, Mark};
+use crate::orphans::Whole;
+use crate::tree::Tree;
+use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, Status, WINDOW};
+
+/// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
+const PATIENCE: Duration = Duration::from_secs(3);
+const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Start {
+    /// The standing of each peer that has been heard since the start.
+    witnesses: BTreeMap<LedgerId, BTreeMap<Identity, Standing>>,
+    /// The markers that this replica has asked for.
+    markers: BTreeMap<LedgerId, Hash>,
+    since: Duration,
+    query_at: Duration,
+}
+
+/// What the log says apart from blocks and their quorums.
+#[derive(Default)]
+struct Survey {
+    acceptor: Acceptor,
+    lost: Option<Vec<LedgerId>>,
+    handovers: Vec<Arc<chimera_types::Handover>>,
+    manifests: Vec<Arc<Manifest>>,
+    certificates: Vec<Quorum>,
+    /// The blocks and quorums to replay, with their heights.
+    chain: Vec<(Position, u64)>,
+    born: bool,
+    unreadable: bool,
+}
+
+fn survey(disk: &mut impl Disk) -> Survey {
+    let mut survey = Survey::default();
+    let positions = disk.recovered();
+    for &position in &positions {
+        match Record::read(disk, position) {
+            Some(Record::Block(block)) => survey.chain.push((position, block.header.draft.height)),
+            Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => survey.certificates.push(quorum),
+            Some(Record::Quorum(_)) => survey.chain.push((position, u64::MAX)),
+            Some(Record::Votes(acceptor)) => survey.acceptor = acceptor,
+            Some(Record::Lost(ledgers)) => survey.lost = Some(ledgers),
+            Some(Record::Handover(handover)) => survey.handovers.push(handover),
+            Some(Record::Snapshot(manifest)) => survey.manifests.push(manifest),
+            Some(Record::Born) => (survey.born, survey.lost) = (positions.len() == 1, Some(Vec::new())),
+            None => survey.unreadable = true,
+        }
+    }
+    survey.handovers.sort_by_key(|handover| handover.header.draft.height);
+    survey
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Opens a replica on a new application and a log, which it replays.
+    ///
+    /// An empty log is taken for a lost one, unless it holds just [`Record::Born`].
+    pub fn open(config: Config, app: A, mut disk: D, now: Now) -> Replica<A, D> {
+        let survey = survey(&mut disk);
+        let damaged = survey.unreadable || disk.damaged();
+        let (network, partition) = (config.network.clone(), config.partition);
+        let ledgers = network.ledgers_of(partition).to_vec();
+        let standing = |ledger: LedgerId| match &survey.lost {
+            Some(lost) if !damaged && !lost.contains(&ledger) => {
+                if survey.born {
+                    Standing::Ready
+                } else {
+                    Standing::Starting
+                }
+            }
+            _ => Standing::Lost,
+        };
+        let mut replica = Replica {
+            me: config.secret.identity(),
+            app,
+            disk,
+            sets: Sets::new(network.clone(), partition),
+            sides: ledgers
+                .iter()
+                .map(|&ledger| (ledger, Side::new(network.origin(partition), standing(ledger))))
+                .collect(),
+            ledgers,
+            mine: Vec::new(),
+            validators: BTreeSet::new(),
+            placements: BTreeMap::new(),
+            now,
+            next_step: now.monotonic,
+            outputs: Vec::new(),
+            replaying: Some(0),
+            acceptor: survey.acceptor.clone(),
+            tree: Tree::at_origin(&network, partition),
+            orphans: Default::default(),
+            archive: Default::default(),
+            tallies: Default::default(),
+            peers: BTreeMap::new(),
+            guests: BTreeMap::new(),
+            learning: Default::default(),
+            leads: BTreeMap::new(),
+            pending: Default::default(),
+            gossip: Default::default(),
+            fetching: Default::default(),
+            snapshots: Default::default(),
+            reads: Reads::new(&config.nonce),
+            start: Start { since: now.monotonic, ..Start::default() },
+            config,
+        };
+        replica.replay(survey);
+        replica.replaying = None;
+        replica.log(Record::Lost(replica.lost_ledgers()));
+        replica.report_start();
+        replica
+    }
+
+    fn replay(&mut self, survey: Survey) {
+        for handover in &survey.handovers {
+            // One that doesn't follow comes again from a peer.
+            let _ = self.sets.adopt(handover);
+        }
+        self.take_stock_of_sets();
+        let mut manifests = survey.manifests;
+        manifests.dedup();
+        let whole = |disk: &mut D, manifest: &Manifest| manifest.pieces.iter().all(|hash| disk.has_piece(hash));
+        for manifest in &manifests {
+            let statement = manifest.statement();
+            if let Some(quorum) = survey.certificates.iter().find(|quorum| quorum.statement == statement)
+                && whole(&mut self.disk, manifest)
+            {
+                self.snapshots.set_certified(manifest.clone(), quorum.clone());
+                self.on_snapshot_quorum(quorum.clone());
+            }
+        }
+        // The certified snapshot comes first, since peers that fetch it need every block above it from this log.
+        let certified = self.snapshots.certified_manifest();
+        certified
+            .iter()
+            .chain(manifests.iter().rev())
+            .any(|manifest| whole(&mut self.disk, manifest) && self.restore(manifest));
+
+        let floor = self.tree.root().height();
+        for (position, _) in survey.chain.into_iter().filter(|&(_, height)| height > floor) {
+            self.replaying = Some(position);
+            match Record::read(&mut self.disk, position) {
+                Some(Record::Block(block)) => {
+                    let known = |link: &chimera_types::Link| self.tree.contains(&link.parent);
+                    let linked = block.header.draft.links.iter().all(known);
+                    if let Some(whole) = Whole::check(block).filter(|whole| linked && !self.tree.contains(&whole.hash))
+                    {
+                        self.execute(whole);
+                        self.apply_waiting();
+                    }
+                }
+                Some(Record::Quorum(quorum)) => {
+                    if let Ok(ledgers) = self.sets.weigh(&quorum) {
+                        self.learn(quorum, ledgers);
+                    }
+                    self.learning.reported = self.learning.prunable;
+                    self.prune();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
+    fn report_start(&mut self) {
+        for ledger in self.ledgers.clone() {
+            let hash = self.sides[&ledger].decided.1;
+            if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
+                self.emit(Output::Decided { ledger, hash, block });
+            }
+            self.side_mut(ledger).pace = Default::default();
+        }
+        self.on_new_ballots(&self.ledgers.clone());
+        self.start_snapshot();
+    }
+
+    pub(super) fn lost_ledgers(&self) -> Vec<LedgerId> {
+        self.sides.iter().filter(|(_, side)| side.standing == Standing::Lost).map(|(&ledger, _)| ledger).collect()
+    }
+
+    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
+    pub fn is_ready(&self, ledger: LedgerId) -> bool {
+        match self.mine.contains(&ledger) {
+            true => self.sides[&ledger].standing == Standing::Ready,
+            false => self.reads.has_been_fresh(ledger),
+        }
+    }
+
+    pub(super) fn on_witness(&mut self, from: Identity, sides: &[SideStatus]) {
+        for side in sides {
+            if self.sides.get(&side.set.ledger).is_some_and(|own| own.standing == Standing::Starting) {
+                self.start.witnesses.entry(side.set.ledger).or_default().insert(from, side.standing);
+            }
+        }
+    }
+
+    /// Looks in a peer's status for a vote of this key that the log doesn't have.
+    pub(super) fn check_for_rollback(&mut self, status: &Status) {
+        let starting: Vec<_> =
+            self.ledgers.iter().copied().filter(|l| self.sides[l].standing == Standing::Starting).collect();
+        let unlogged = |statement: &Statement| {
+            starting.iter().any(|&ledger| {
+                let member = |set: &chimera_types::SetId| {
+                    set.ledger == ledger && self.sets.get(*set).is_none_or(|set| set.weight_of(&self.me) > 0)
+                };
+                let votes = self.acceptor.votes(ledger);
+                let logged = match statement.kind {
+                    Kind::OneB => votes.voted,
+                    Kind::TwoA => votes.lock,
+                    Kind::Wish | Kind::Snapshot => return false,
+                };
+                statement.ballot.sets.iter().any(member) && Mark::of(statement, ledger) > logged
+            })
+        };
+        let (network, key) = (&self.config.network, self.config.secret.vote_key());
+        let signed = |quorum: &Quorum| {
+            let me = self.sets.voters(&quorum.statement.ballot).ok().and_then(|voters| voters.index_of(&self.me));
+            me.is_some_and(|me| quorum.signers.contains(me)) && self.sets.verify(quorum).is_ok()
+        };
+        let shown = status
+            .your_vote
+            .iter()
+            .any(|vote| unlogged(&vote.statement) && vote.signed_by(&key, network, self.config.partition))
+            || status.quorums.iter().any(|quorum| unlogged(&quorum.statement) && signed(quorum));
+        if shown {
+            starting.iter().for_each(|&ledger| self.side_mut(ledger).standing = Standing::Lost);
+            self.log(Record::Lost(self.lost_ledgers()));
+            self.note(Note::RolledBack);
+            self.emit(Output::Changed);
+        }
+    }
+
+    fn marker(&self, ledger: LedgerId) -> Entry {
+        Entry::Marker { ledger, nonce: self.config.nonce, rejoin: true }
+    }
+
+    pub(super) fn look_for_nonce(&mut self, ledger: LedgerId, block: &Block) {
+        let side = &self.sides[&ledger];
+        if side.standing != Standing::Ready && side.resume_at.is_none() && block.entries.contains(&self.marker(ledger))
+        {
+            self.side_mut(ledger).resume_at = Some(block.header.draft.height + WINDOW);
+        }
+    }
+
+    pub(super) fn advance_start(&mut self) {
+        if self.ledgers.iter().all(|&ledger| self.is_ready(ledger)) {
+            return;
+        }
+        let now = self.now.monotonic;
+        let query = now >= self.start.query_at;
+        if query {
+            self.start.query_at = now + QUERY_INTERVAL;
+        }
+        let mut unheard = Vec::new();
+        for ledger in self.ledgers.clone().into_iter().filter(|&ledger| !self.is_ready(ledger)).collect::<Vec<_>>() {
+            let side = &self.sides[&ledger];
+            if !self.mine.contains(&ledger) {
+                if query && (self.mine.is_empty() || self.reads.is_active(now)) {
+                    self.begin_read();
+                }
+            } else if side.resume_at.is_some_and(|height| side.decided.0 >= height) {
+                self.note(Note::Rejoined(ledger));
+                self.resume(ledger);
+            } else if side.standing == Standing::Starting && self.may_trust_log(ledger) {
+                self.resume(ledger);
+            } else if query {
+                let heard = self.start.witnesses.get(&ledger);
+                let members = self.sets.latest(ledger).validators.iter().map(|validator| validator.card.identity);
+                let asks = side.standing == Standing::Starting && side.resume_at.is_none();
+                unheard.extend(members.filter(|member| asks && heard.is_none_or(|heard| !heard.contains_key(member))));
+                self.ask_to_rejoin(ledger);
+            }
+        }
+        self.send_status(unheard, true);
+    }
+
+    fn ask_to_rejoin(&mut self, ledger: LedgerId) {
+        let side = &self.sides[&ledger];
+        // A leader that takes over after the marker may not know to pad, and is asked again.
+        let padding = side.resume_at.is_some() && self.now.monotonic < side.pace.progressed_at + PATIENCE / 3;
+        let offered = self.start.markers.get(&ledger).is_some_and(|marker| self.pending.contains(marker));
+        if !padding
+            && !offered
+            && self.has_caught_up(ledger)
+            && let Ok(hash) = self.submit(self.marker(ledger))
+        {
+            self.start.markers.insert(ledger, hash);
+        }
+    }
+
+    fn may_trust_log(&self, ledger: LedgerId) -> bool {
+        let witness = |member: &Identity| self.start.witnesses.get(&ledger)?.get(member);
+        let placement = &self.placements[&vec![self.sets.latest(ledger).id]];
+        let is_quorum = |counts: &dyn Fn(&Identity) -> bool| {
+            let members = placement.members().enumerate().filter(|(_, member)| counts(member));
+            !placement.committee.quorate(members.map(|(index, _)| index)).is_empty()
+        };
+        let heard = is_quorum(&|member| *member == self.me || witness(member).is_some_and(|s| *s != Standing::Lost));
+        let needed = !is_quorum(&|member| *member != self.me && witness(member).is_none_or(|s| *s == Standing::Ready));
+        let stalled = self.now.monotonic >= self.start.since.max(self.sides[&ledger].pace.progressed_at) + PATIENCE;
+        heard && self.has_caught_up(ledger) && (needed || stalled)
+    }
+
+    fn resume(&mut self, ledger: LedgerId) {
+        self.side_mut(ledger).standing = Standing::Ready;
+        self.start.witnesses.remove(&ledger);
+        if let Some(marker) = self.start.markers.remove(&ledger) {
+            self.pending.remove(&marker);
+        }
+        self.log(Record::Lost(self.lost_ledgers()));
+        self.emit(Output::Changed);
+    }
+}

@@ -1,0 +1,71 @@
+//! What a replica can say about its partition, for people and for gateways.
+
+use std::time::Duration;
+
+use chimera_types::{Application, Card, Disk, Height, Identity, LedgerId, SetId};
+
+use super::Replica;
+use crate::Standing;
+
+#[derive(Debug, Clone)]
+pub struct PartitionStatus {
+    /// Every ledger is in the same joint ballot.
+    pub joint: bool,
+    /// The highest block that every ledger has decided.
+    pub committed: Height,
+    /// Blocks are known to exist that this replica hasn't executed.
+    pub behind: bool,
+    /// How long this replica's oldest entry has waited.
+    pub oldest_pending: Option<Duration>,
+    pub ledgers: Vec<LedgerStatus>,
+}
+
+#[derive(Debug, Clone)]
+pub struct LedgerStatus {
+    pub set: SetId,
+    pub term: u32,
+    pub round: u32,
+    pub leader: Card,
+    pub decided: Height,
+    /// `None` unless this replica is one of the ledger's validators.
+    pub standing: Option<Standing>,
+    /// See [`Replica::is_ready`].
+    pub ready: bool,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub fn is_joint(&self) -> bool {
+        let first = self.sides[&self.ledgers[0]].view;
+        first.1 == 0 && self.sides.values().all(|side| side.view == first)
+    }
+
+    pub fn status(&self) -> PartitionStatus {
+        let ledger_status = |&ledger: &LedgerId| {
+            let (ballot, side) = (self.ballot_of(ledger), &self.sides[&ledger]);
+            let committee = &self.placement(&ballot).committee;
+            let leader = committee.index_of(&self.leader(&ballot)).unwrap_or(0);
+            LedgerStatus {
+                set: self.sets.latest(ledger).id,
+                term: ballot.term,
+                round: ballot.round,
+                leader: committee.members()[leader].card.clone(),
+                decided: side.decided.0,
+                standing: self.mine.contains(&ledger).then_some(side.standing),
+                ready: self.is_ready(ledger),
+            }
+        };
+        PartitionStatus {
+            joint: self.is_joint(),
+            committed: self.learning.committed,
+            behind: self.is_behind(),
+            oldest_pending: self.pending.oldest_own().map(|since| self.now.monotonic.saturating_sub(since)),
+            ledgers: self.ledgers.iter().map(ledger_status).collect(),
+        }
+    }
+
+    /// How long ago a peer was last heard, unless its connection has broken since. A read hears from every validator.
+    pub fn silence_of(&self, peer: &Identity) -> Option<Duration> {
+        let peer = self.peers.get(peer).filter(|peer| !peer.down)?;
+        peer.heard_at.map(|at| self.now.monotonic.saturating_sub(at))
+    }
+}

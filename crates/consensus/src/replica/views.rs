@@ -1,0 +1,260 @@
+//! When to leave a ballot, and for which. None of this bears on safety.
+
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement};
+
+use super::Replica;
+use crate::{Message, Note, Output, Record};
+
+/// After this many fruitless terms a ledger stops trying its partners' leaders.
+const TERMS_BEFORE_SOLO: u32 = 4;
+const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
+const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
+const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
+/// How many more validators each repeat of a wish goes to, in case those before were faulty.
+const COLLECTORS_PER_ATTEMPT: usize = 2;
+/// How long own business may put off a solo ledger's wish to be joint again.
+const SOLO_WORK_MAX: Duration = Duration::from_secs(2);
+/// A leader that answers this much later than the round trip, several times in a row, is slow.
+const SLOW_BY: Duration = Duration::from_millis(120);
+const SLOW_PONGS: u32 = 3;
+/// How long a working leader stays before a better placed one is called.
+const TENURE_MIN: Duration = Duration::from_secs(10);
+
+/// One ledger's timers.
+#[derive(Default)]
+pub(super) struct Pace {
+    entered_at: Duration,
+    pub progressed_at: Duration,
+    /// Since when the leader owes a proposal.
+    owed_since: Option<Duration>,
+    /// Since when there has been something to decide.
+    busy_since: Option<Duration>,
+    /// Views entered since one did its job.
+    failures: u32,
+    /// This view has decided a block of its own kind.
+    fruitful: bool,
+    /// Times gone solo since the last commit.
+    solo_spells: u32,
+    slow_pongs: u32,
+    wishing: Option<Wishing>,
+}
+
+struct Wishing {
+    since: Duration,
+    next_at: Duration,
+    attempts: usize,
+}
+
+impl Pace {
+    pub fn on_proposal(&mut self, more: bool, now: Duration) {
+        self.owed_since = more.then_some(now);
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Whether a ballot is later than the one that any of its ledgers is in.
+    pub(super) fn is_ahead(&self, ballot: &Ballot) -> bool {
+        ballot
+            .ledgers()
+            .any(|ledger| self.sides.get(&ledger).is_some_and(|side| side.view < (ballot.term, ballot.round)))
+    }
+
+    /// A quorum of `ledgers` has signed something in a ballot, so they have entered it.
+    pub(super) fn enter_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        let (ballot, now) = (&quorum.statement.ballot, self.now.monotonic);
+        let view = (ballot.term, ballot.round);
+        // Only the latest set and the one that handed over to it are believed.
+        let recent =
+            |ledger| ballot.rank(ledger).is_some_and(|(epoch, ..)| epoch + 1 >= self.sets.latest(ledger).id.epoch);
+        let entering: Vec<_> = ledgers.iter().copied().filter(|&l| self.sides[&l].view < view && recent(l)).collect();
+        for &ledger in &entering {
+            let side = self.side_mut(ledger);
+            let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
+            let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
+            side.pace = Pace { entered_at: now, owed_since: Some(now), failures, solo_spells, ..Pace::default() };
+            (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
+            side.offers.clear();
+        }
+        if !entering.is_empty() {
+            self.log(Record::Quorum(quorum.clone()));
+            self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
+            self.on_new_ballots(&entering);
+        }
+    }
+
+    /// The view or the sets of these ledgers have changed, and so perhaps their leader.
+    pub(super) fn on_new_ballots(&mut self, ledgers: &[LedgerId]) {
+        if self.replaying.is_some() {
+            return;
+        }
+        self.review_leads();
+        let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
+        let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
+        self.send_status(leaders, false);
+        self.subscribe();
+        self.reoffer_pending();
+        self.emit(Output::Changed);
+    }
+
+    pub(super) fn on_progress(&mut self, ledger: LedgerId, block: &Block, committed: bool) {
+        let now = self.now.monotonic;
+        let starving =
+            self.pending.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.config.timing.timeout);
+        let solo = self.sides[&ledger].view.1 > 0;
+        let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
+        let ledgers = if committed && !solo { self.ledgers.clone() } else { vec![ledger] };
+        for ledger in ledgers {
+            let pace = &mut self.side_mut(ledger).pace;
+            pace.progressed_at = now;
+            if fruit {
+                pace.fruitful = true;
+                pace.failures *= u32::from(starving);
+                pace.solo_spells *= u32::from(solo || starving);
+            }
+        }
+    }
+
+    pub(super) fn timeout(&self, ledger: LedgerId) -> Duration {
+        let doublings = self.sides[&ledger].pace.failures.saturating_sub(2).min(TIMEOUT_DOUBLINGS_MAX);
+        self.config.timing.timeout * (1 << doublings)
+    }
+
+    /// Whether the current ballot has something left to decide.
+    fn has_undecided(&self, ledger: LedgerId) -> bool {
+        let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));
+        let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
+        let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
+        goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
+    }
+
+    pub(super) fn awaits_progress(&self, ledger: LedgerId) -> bool {
+        let pace = &self.sides[&ledger].pace;
+        pace.owed_since.is_some() || pace.busy_since.is_some() || self.has_undecided(ledger)
+    }
+
+    /// Why this ledger's ballot has failed, if it has.
+    fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
+        let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
+        let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger);
+        let ignored = self.pending.watched_since(ledger, ballot.is_joint());
+        let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
+        [
+            (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
+            (pace.owed_since.is_some_and(expired), "the leader is silent"),
+            (pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at))), "nothing is decided"),
+            (ignored.is_some_and(expired), "an entry is ignored"),
+            (!self.is_current(&ballot), "a partner has left the ballot"),
+        ]
+        .into_iter()
+        .find_map(|(holds, reason)| holds.then_some(reason))
+    }
+
+    /// Why a new term would be better than this working ballot, if it would.
+    fn preference(&self, ledger: LedgerId) -> Option<&'static str> {
+        let (side, ballot, now) = (&self.sides[&ledger], self.ballot_of(ledger), self.now.monotonic);
+        let age = now.saturating_sub(side.pace.entered_at);
+        if !ballot.is_joint() {
+            let back_off = self.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
+            let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
+            return (side.pace.fruitful && age >= back_off && drained).then_some("partners may be back");
+        }
+        let (placement, next) = (self.placement(&ballot), self.successor(&ballot));
+        let alive = next == self.me
+            || self.peers.get(&next).and_then(|peer| peer.heard_at).is_some_and(|at| now < at + TENURE_MIN / 2);
+        let placed = !self.config.network.genesis().round_trips_ms.is_empty();
+        let better = placed && placement.region_of(&next) < placement.region_of(&self.leader(&ballot));
+        (side.pace.slow_pongs >= SLOW_PONGS)
+            .then_some("the leader is slow")
+            .or((better && alive && age >= TENURE_MIN).then_some("a better placed leader is up"))
+    }
+
+    /// Who leads the ballot that follows when this one's leader fails.
+    pub(super) fn successor(&self, ballot: &Ballot) -> Identity {
+        self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
+    }
+
+    pub(super) fn watch_ballots(&mut self) {
+        let now = self.now.monotonic;
+        let mut wishes = Vec::new();
+        for ledger in self.mine.clone() {
+            let undecided = self.has_undecided(ledger);
+            let pace = &mut self.side_mut(ledger).pace;
+            pace.busy_since = undecided.then(|| pace.busy_since.unwrap_or(now));
+            let (grievance, timeout) = (self.grievance(ledger), self.timeout(ledger));
+            let Some(reason) = grievance.or_else(|| self.preference(ledger)) else {
+                self.side_mut(ledger).pace.wishing = None;
+                continue;
+            };
+            let may_go_solo = self.ledgers.len() > 1 && grievance.is_some();
+            let side = self.side_mut(ledger);
+            let wishing = side.pace.wishing.get_or_insert(Wishing { since: now, next_at: now, attempts: 0 });
+            if grievance.is_none() {
+                wishing.since = now;
+            }
+            if now < wishing.next_at {
+                continue;
+            }
+            let attempt = wishing.attempts;
+            wishing.attempts += 1;
+            wishing.next_at = now + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
+            let (term, round) = side.view;
+            let given_up = side.pace.failures >= TERMS_BEFORE_SOLO;
+            let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
+            // A solo round that gets no ticket may lack only validators who are waiting in the next term.
+            let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
+            let views = [(joint, (term.saturating_add(1), 0)), (solo, (term, round.saturating_add(1)))];
+            for (_, view) in views.into_iter().filter(|&(wanted, _)| wanted) {
+                wishes.push((self.ballot_at(ledger, view), attempt));
+            }
+            if attempt == 0 {
+                self.note(Note::Wished(reason));
+            }
+        }
+        wishes.sort();
+        wishes.dedup_by(|one, other| one.0 == other.0);
+        wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));
+    }
+
+    fn wish(&mut self, ballot: Ballot, attempt: usize) {
+        let placement = self.placement(&ballot);
+        let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
+        to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
+        if attempt > 0 {
+            // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
+            let turn = (self.now.wall_ms / 2_000) as usize;
+            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(turn * COLLECTORS_PER_ATTEMPT + i)));
+            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(attempt * COLLECTORS_PER_ATTEMPT + i)));
+        }
+        let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
+        self.send(to, Message::Vote(vote));
+    }
+
+    /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.
+    pub(super) fn on_leader_down(&mut self, peer: &Identity) {
+        if self.peers[peer].heard_at.is_none() {
+            return;
+        }
+        for ledger in self.mine.clone() {
+            if self.leader(&self.ballot_of(ledger)) == *peer {
+                let (term, round) = self.sides[&ledger].view;
+                let next = if round == 0 { (term.saturating_add(1), 0) } else { (term, round.saturating_add(1)) };
+                self.wish(self.ballot_at(ledger, next), 0);
+            }
+        }
+    }
+
+    pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
+        let took = self.now.monotonic.saturating_sub(Duration::from_micros(sent_us));
+        for ledger in self.mine.clone() {
+            let ballot = self.ballot_of(ledger);
+            let placement = self.placement(&ballot);
+            let Some(region) = placement.region_of(&from).filter(|_| self.leader(&ballot) == from) else { continue };
+            let round_trip = self.config.network.round_trip_ms(&self.config.region, &placement.regions[region].name);
+            let expected = round_trip.map_or(self.config.timing.timeout / 2, |ms| Duration::from_millis(ms.into()));
+            let pace = &mut self.side_mut(ledger).pace;
+            pace.slow_pongs = if took > expected + SLOW_BY { pace.slow_pongs + 1 } else { 0 };
+        }
+    }
+}

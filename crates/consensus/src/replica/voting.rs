@@ -1,0 +1,200 @@
+//! Casts this validator's votes, and counts those of others.
+
+use chimera_types::{Application, Ballot, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement, Vote};
+
+use super::{Knowledge, Replica};
+use crate::acceptor::Mark;
+use crate::tree::Node;
+use crate::{Message, Note, Output, Record, Standing, WINDOW};
+
+/// How far a new block's time may be from this validator's clock. It bounds a leader's power over holds.
+const CLOCK_TOLERANCE_MS: u64 = 30_000;
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// The ballot's ledgers that this validator belongs to, or none unless it may vote for them all.
+    fn voting_for(&self, ballot: &Ballot) -> Vec<LedgerId> {
+        let member = |id: &&chimera_types::SetId| match self.sets.latest(id.ledger).id == **id {
+            true => self.mine.contains(&id.ledger),
+            false => self.sets.get(**id).is_some_and(|set| set.weight_of(&self.me) > 0),
+        };
+        let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
+        if mine.iter().all(|ledger| self.sides[ledger].standing == Standing::Ready) { mine } else { Vec::new() }
+    }
+
+    /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.
+    pub(super) fn vote_on_offers(&mut self) {
+        for ledger in self.ledgers.clone() {
+            let mut waiting = std::collections::VecDeque::new();
+            for offer in std::mem::take(&mut self.side_mut(ledger).offers) {
+                let Some(node) = self.tree.get(&offer.block) else {
+                    waiting.extend(Some(offer).filter(|offer| offer.height > self.tree.root().height()));
+                    continue;
+                };
+                if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.mine.contains(&l)) {
+                    continue;
+                }
+                let mine = self.voting_for(&offer.ballot);
+                if self.may_endorse(node, &offer.ballot)
+                    && self.acceptor.one_b(&offer, &mine, &Knowledge(&self.tree, &self.sides))
+                {
+                    waiting.clear();
+                    self.cast(offer);
+                } else {
+                    waiting.push_back(offer);
+                }
+            }
+            self.side_mut(ledger).offers = waiting;
+        }
+    }
+
+    /// The conditions for a 1b that depend on what this replica has seen decided.
+    fn may_endorse(&self, node: &Node, ballot: &Ballot) -> bool {
+        let draft = node.draft();
+        let joint_block = draft.links.len() == self.ledgers.len();
+        let on_every_chain = ballot.sets.iter().all(|set| {
+            let (ledger, side) = (set.ledger, &self.sides[&set.ledger]);
+            let (decided_height, decided) = side.decided;
+            let has_polka = |node: &Node| {
+                side.best.as_ref().is_some_and(|best| self.tree.extends(ledger, &best.statement.block, &node.hash))
+            };
+            let mut undecided = self.tree.chain(ledger, &node.hash).take_while(|step| step.height() > decided_height);
+            let handed_over =
+                self.sets.handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
+            draft.link(ledger).is_some_and(|link| link.set == *set)
+                && handed_over
+                && self.tree.extends(ledger, &node.hash, &decided)
+                && (ballot.is_joint() || !joint_block || has_polka(node))
+                && (draft.is_merge() || draft.height <= decided_height + WINDOW || has_polka(node))
+                // A merge that a later polka has passed over may have a parent that others have pruned.
+                && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
+        });
+        on_every_chain
+            && (joint_block || !ballot.is_joint())
+            && self.settles_truly(node)
+            && self.is_timely(node, ballot)
+    }
+
+    /// Whether the verdict that a block records is one that this replica has seen.
+    fn settles_truly(&self, node: &Node) -> bool {
+        let draft = node.draft();
+        let link = draft.links[0];
+        let Some(parent) = self.tree.get(&link.parent).filter(|_| !draft.is_merge()) else { return true };
+        if parent.draft().is_merge() && draft.links.len() > 1 {
+            return parent.committed;
+        }
+        draft.settled == parent.draft().settled || draft.settled <= self.settleable(link.set.ledger, parent)
+    }
+
+    /// The greatest height that a child of `parent` may settle, other than the joint child of a merge.
+    pub(super) fn settleable(&self, ledger: LedgerId, parent: &Node) -> u64 {
+        let settled = parent.draft().settled;
+        let unsettled: Vec<_> =
+            self.tree.chain(ledger, &parent.hash).take_while(|node| node.height() > settled).collect();
+        let committed = unsettled.iter().rev().take_while(|node| node.committed && !node.draft().is_merge());
+        committed.last().map_or(settled, |node| node.height())
+    }
+
+    fn is_timely(&self, node: &Node, ballot: &Ballot) -> bool {
+        let draft = node.draft();
+        let parents = draft.links.iter().filter_map(|link| self.tree.get(&link.parent));
+        let earliest = parents.map(|parent| parent.draft().time_ms).max().unwrap_or(0);
+        let old = |ledger| self.sides[&ledger].best.as_ref().is_some_and(|best| best.statement.block == node.hash);
+        ballot.ledgers().any(old) || draft.time_ms.abs_diff(self.now.wall_ms.max(earliest)) <= CLOCK_TOLERANCE_MS
+    }
+
+    /// Sends a 2a on a verified polka whose block is in the tree. Returns whether the rules allowed it.
+    pub(super) fn lock_on(&mut self, polka: &Quorum) -> bool {
+        let statement = Statement { kind: Kind::TwoA, ..polka.statement.clone() };
+        let mine = self.voting_for(&statement.ballot);
+        // This keeps a validator that lost its disk from locking on anything older than its return.
+        let alive =
+            mine.iter().all(|&ledger| self.tree.extends(ledger, &statement.block, &self.sides[&ledger].decided.1));
+        if self.replaying.is_some() || !alive || !self.acceptor.two_a(&statement, &mine) {
+            return false;
+        }
+        self.log(Record::Quorum(polka.clone()));
+        self.cast(statement);
+        true
+    }
+
+    /// A solo leader attaches the joint polka that it builds on, so that its ledger may still decide in that ballot.
+    pub(super) fn lock_late(&mut self, polka: &Quorum) {
+        let statement = &polka.statement;
+        let verified = self.tree.get(&statement.block).and_then(|node| node.joint_polka.clone());
+        if let Some(polka) = verified.filter(|known| known.statement == *statement)
+            && self.mine.iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
+            && self.lock_on(&polka)
+        {
+            self.note(Note::LateTwoA);
+        }
+    }
+
+    fn cast(&mut self, statement: Statement) {
+        self.log(Record::Votes(self.acceptor.clone()));
+        self.send_vote(statement);
+    }
+
+    /// Sends the highest votes of a ballot again.
+    pub(super) fn repeat_votes(&mut self, ballot: &Ballot) {
+        let Some(&ledger) = self.voting_for(ballot).first() else { return };
+        let votes = self.acceptor.votes(ledger);
+        for (kind, mark) in [(Kind::OneB, votes.voted), (Kind::TwoA, votes.lock)] {
+            let sets_match = |hash: &Hash| {
+                self.tree.get(hash).is_some_and(|n| ballot.sets.iter().all(|set| n.draft().sets().contains(set)))
+            };
+            if let Some(mark) = mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger) && sets_match(&mark.block)) {
+                self.send_vote(Statement { kind, ballot: ballot.clone(), height: mark.height, block: mark.block });
+            }
+        }
+    }
+
+    /// Signs a statement and sends it to the hubs, once the log is synced.
+    pub(super) fn send_vote(&mut self, statement: Statement) {
+        let mut hubs = Vec::new();
+        for ledger in statement.ballot.ledgers() {
+            hubs.extend(&self.sides[&ledger].hubs);
+            hubs.push(self.leader(&self.ballot_of(ledger)));
+        }
+        let vote = self.sign(statement);
+        self.post(hubs, Message::Vote(vote), true);
+    }
+
+    pub(super) fn sign(&self, statement: Statement) -> Vote {
+        let network = &self.config.network;
+        let share = self.config.secret.share(network.scheme(), &statement.digest(network, self.config.partition));
+        Vote { statement, share }
+    }
+
+    pub(super) fn on_vote(&mut self, from: Identity, vote: Vote) {
+        let statement = &vote.statement;
+        if statement.ballot.sets.len() > self.ledgers.len() {
+            return;
+        }
+        if statement.ballot.sets.iter().any(|&set| self.sets.get(set).is_none()) {
+            return self.prompt(from);
+        }
+        if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
+            return self.prompt(from);
+        }
+        if statement.kind == Kind::OneB
+            && !self.peers[&from].caught
+            && let Some(evidence) = self.tallies.double_vote(&from, &vote, &self.sets)
+        {
+            self.peers.entry(from).or_default().caught = true;
+            self.emit(Output::Evidence(evidence.into()));
+        }
+        let formed = self.tallies.add(from, &vote, &self.sets, self.now.monotonic);
+        if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
+            self.on_voter_heard(from, statement.height);
+            self.peers.entry(from).or_default().last_vote = Some(vote);
+        }
+        if let Some((quorum, ledgers)) = formed {
+            if quorum.statement.kind == Kind::Wish {
+                let everyone = self.everyone().clone();
+                self.send(everyone.members(), Message::Quorum(quorum.clone()));
+            }
+            self.fetching.hint(from);
+            self.learn(quorum, ledgers);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The executed blocks above the root, and what is known about each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{
+    Block, Draft, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof, Quorum, Results,
+    ValidatorSet,
+};
+
+pub(crate) struct Decision {
+    pub quorum: Quorum,
+    /// The ledgers whose quorum it is.
+    pub ledgers: Vec<LedgerId>,
+    pub position: Position,
+}
+
+pub(crate) struct Node {
+    pub hash: Hash,
+    pub block: Arc<Block>,
+    pub position: Position,
+    pub entry_hashes: Vec<Hash>,
+    pub next_sets: Vec<Arc<ValidatorSet>>,
+    pub frozen: Option<Box<dyn Frozen>>,
+    pub joint_polka: Option<Quorum>,
+    pub decisions: Vec<Decision>,
+    /// For each ledger that has decided this block, the block that holds its quorum.
+    pub decided_through: BTreeMap<LedgerId, Hash>,
+    /// The block that holds the polka and quorum which give this one overlap assurance.
+    pub overlap_through: Option<Hash>,
+    pub committed: bool,
+    /// Its proposal promised another, which will bring the news of this one's decision.
+    pub followed: bool,
+}
+
+impl Node {
+    pub fn new(hash: Hash, block: Arc<Block>, position: Position) -> Node {
+        Node {
+            hash,
+            block,
+            position,
+            entry_hashes: Vec::new(),
+            next_sets: Vec::new(),
+            frozen: None,
+            joint_polka: None,
+            decisions: Vec::new(),
+            decided_through: BTreeMap::new(),
+            overlap_through: None,
+            committed: false,
+            followed: false,
+        }
+    }
+
+    pub fn draft(&self) -> &Draft {
+        &self.block.header.draft
+    }
+
+    pub fn height(&self) -> Height {
+        self.draft().height
+    }
+
+    pub fn hands_over(&self, ledger: LedgerId) -> bool {
+        self.next_sets.iter().any(|set| set.id.ledger == ledger)
+    }
+
+    /// The link that a child of this block has on a ledger's chain.
+    pub fn child_link(&self, ledger: LedgerId) -> Option<Link> {
+        let mut set = self.draft().link(ledger)?.set;
+        set.epoch += u32::from(self.hands_over(ledger));
+        Some(Link { set, parent: self.hash })
+    }
+
+    /// A decision from the same ballot as the joint polka, by one of `anchors`.
+    pub fn anchored_decision(&self, anchors: &[LedgerId]) -> Option<&Decision> {
+        let ballot = &self.joint_polka.as_ref()?.statement.ballot;
+        self.decisions
+            .iter()
+            .find(|d| d.quorum.statement.ballot == *ballot && d.ledgers.iter().any(|l| anchors.contains(l)))
+    }
+}
+
+pub(crate) struct Tree {
+    root: Hash,
+    nodes: BTreeMap<Hash, Node>,
+}
+
+impl Tree {
+    pub fn at_origin(network: &Network, partition: PartitionId) -> Tree {
+        let link = |&ledger: &LedgerId| Link { set: network.ledger(ledger).set.id, parent: Hash::ZERO };
+        let links = network.ledgers_of(partition).iter().map(link).collect();
+        let draft = Draft { partition, height: 0, links, time_ms: 0, settled: 0, body: Hash::ZERO };
+        let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
+        Tree::rooted_at(network.origin(partition), Header { draft, results })
+    }
+
+    pub fn rooted_at(root: Hash, header: Header) -> Tree {
+        let node = Node { committed: true, ..Node::new(root, Arc::new(Block { header, entries: Vec::new() }), 0) };
+        Tree { root, nodes: BTreeMap::from([(root, node)]) }
+    }
+
+    pub fn root(&self) -> &Node {
+        &self.nodes[&self.root]
+    }
+
+    pub fn get(&self, hash: &Hash) -> Option<&Node> {
+        self.nodes.get(hash)
+    }
+
+    pub fn get_mut(&mut self, hash: &Hash) -> Option<&mut Node> {
+        self.nodes.get_mut(hash)
+    }
+
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.nodes.contains_key(hash)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn insert(&mut self, node: Node) {
+        self.nodes.insert(node.hash, node);
+    }
+
+    /// A block and its ancestors on one ledger's chain, down to the root.
+    pub fn chain(&self, ledger: LedgerId, from: &Hash) -> impl Iterator<Item = &Node> + use<'_> {
+        let first = self.get(from).filter(|node| node.draft().link(ledger).is_some());
+        std::iter::successors(first, move |node| self.get(&node.draft().link(ledger)?.parent))
+    }
+
+    pub fn extends(&self, ledger: LedgerId, block: &Hash, ancestor: &Hash) -> bool {
+        self.get(ancestor).is_some_and(|ancestor| {
+            let reached = self.chain(ledger, block).find(|node| node.height() <= ancestor.height());
+            reached.is_some_and(|node| node.hash == ancestor.hash)
+        })
+    }
+
+    /// A block and its ancestors on every chain that are higher than `above`, highest first.
+    pub fn ancestry(&self, from: &Hash, above: Height) -> Vec<&Node> {
+        let mut frontier: BTreeMap<_, _> = self.get(from).map(|n| ((n.height(), n.hash), n)).into_iter().collect();
+        let mut found = Vec::new();
+        while let Some((_, node)) = frontier.pop_last().filter(|((height, _), _)| *height > above) {
+            found.push(node);
+            let parents = node.draft().links.iter().filter_map(|link| self.get(&link.parent));
+            frontier.extend(parents.map(|parent| ((parent.height(), parent.hash), parent)));
+        }
+        found
+    }
+
+    /// Makes `root` the root, and forgets every block with an ancestor that doesn't descend from it.
+    pub fn reroot(&mut self, root: Hash) {
+        let mut old: Vec<Node> = std::mem::take(&mut self.nodes).into_values().collect();
+        old.sort_by_key(Node::height);
+        self.root = root;
+        for node in old {
+            if node.hash == root || node.draft().links.iter().all(|link| self.contains(&link.parent)) {
+                self.insert(node);
+            }
+        }
+    }
+
+    /// The strongest proof there is for a block. `anchors` gives the ledgers connected to all others at a block.
+    pub fn proof(&self, hash: &Hash, anchors: impl Fn(&Draft) -> Vec<LedgerId>) -> Option<Proof> {
+        let node = self.get(hash)?;
+        let (mut quorums, mut descendants) = (Vec::<Quorum>::new(), BTreeMap::new());
+        let mut add = |ledger: LedgerId, quorum: &Quorum| {
+            let path = self.chain(ledger, &quorum.statement.block).take_while(|step| step.hash != *hash);
+            descendants.extend(path.map(|step| ((step.height(), step.hash), &step.block.header)));
+            if !quorums.contains(quorum) {
+                quorums.push(quorum.clone());
+            }
+        };
+        for (&ledger, through) in &node.decided_through {
+            let decisions = self.get(through)?.decisions.iter().filter(|d| d.ledgers.contains(&ledger));
+            add(ledger, &decisions.max_by_key(|decision| decision.ledgers.len())?.quorum);
+        }
+        if let Some(through) = node.overlap_through.filter(|_| !node.committed).and_then(|hash| self.get(&hash))
+            && let Some((polka, decision)) =
+                through.joint_polka.as_ref().zip(through.anchored_decision(&anchors(through.draft())))
+        {
+            add(decision.ledgers[0], polka);
+            add(decision.ledgers[0], &decision.quorum);
+        }
+        let descendants = descendants.into_values().cloned().collect();
+        (!quorums.is_empty()).then(|| Proof { header: node.block.header.clone(), descendants, quorums })
+    }
+}
