@@ -10,7 +10,7 @@ use unicode_normalization::UnicodeNormalization;
 use ustr::Ustr;
 
 /// A ledger, partition or pool, or a word of the interface, in NFC.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(Ustr);
 
 impl Name {
@@ -38,6 +38,12 @@ impl Name {
 
     pub fn as_str(self) -> &'static str {
         self.0.as_str()
+    }
+}
+
+impl Default for Name {
+    fn default() -> Self {
+        Self::new("")
     }
 }
 

@@ -71,6 +71,9 @@ impl Shelf {
 
     /// Learns that `units`, which no booking holds, are free. Returns those that could not have been here.
     pub fn reveal(&mut self, units: &RoaringBitmap, line: usize) -> RoaringBitmap {
+        if units.is_subset(&self.free) {
+            return RoaringBitmap::new();
+        }
         let mut rest = units - &self.free;
         self.free |= &rest;
         let mut undecided = RoaringBitmap::new();

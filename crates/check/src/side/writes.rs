@@ -86,11 +86,13 @@ impl Side<'_> {
 
     fn take(&mut self, booking: usize, hold: &Hold) {
         let is_fragile = self.fates[booking].fragile_ms.is_finite();
-        let units = hold.set();
-        self.holders.extend(units.iter().map(|unit| ((hold.pool, unit), booking)));
+        let units = || hold.units.iter().map(|unit| u32::from(*unit));
+        self.holders.extend(units().map(|unit| ((hold.pool, unit), booking)));
         let shelf = self.shelf(hold.pool);
-        shelf.free -= &units;
-        shelf.held |= &units;
+        for unit in units() {
+            shelf.free.remove(unit);
+            shelf.held.insert(unit);
+        }
         shelf.changed_by = Some(booking);
         shelf.fragile.extend(is_fragile.then_some(booking));
     }
