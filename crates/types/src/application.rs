@@ -22,6 +22,7 @@ pub struct Admission {
 pub enum Rejection {
     #[error("the entry is malformed or unauthorized")]
     Invalid,
+    /// Judged by decided state alone. What only an undecided block has outdone is `Early`.
     #[error("the entry can have no effect any more")]
     Stale,
     #[error("the entry can have no effect until the partition has advanced")]

@@ -176,10 +176,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// leader and its successor too. A validator follows its hub only while it has reads waiting.
     fn sources(&self) -> BTreeMap<Identity, bool> {
         let mut sources = BTreeMap::new();
+        // Decisions that come without their blocks show a hub's silence soonest.
+        let patience = if self.is_behind() { FOLLOW_INTERVAL / 5 } else { 2 * FOLLOW_INTERVAL };
         let silent = |peer: &Identity| {
-            let heard_at = self.peers.get(peer).and_then(|peer| peer.heard_at);
-            self.gossip.sources.contains_key(peer)
-                && heard_at.is_some_and(|at| self.now.monotonic > at + 2 * FOLLOW_INTERVAL)
+            self.gossip.sources.contains_key(peer) && self.silence_of(peer).is_some_and(|silence| silence > patience)
         };
         for &ledger in &self.ledgers {
             let ballot = self.ballot_of(ledger);

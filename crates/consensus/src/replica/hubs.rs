@@ -1,6 +1,6 @@
 //! A leader's choice of one hub in each region, and their replacement when they fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Disk, Height, Identity};
@@ -8,19 +8,33 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity};
 use super::Replica;
 use crate::placement::HUBS_MAX;
 
+/// How much longer than the round trip a region's votes may take.
+const LATE_BY: Duration = Duration::from_millis(120);
+const SENT_MAX: usize = 128;
+
 #[derive(Default)]
 pub(super) struct Hubs {
-    chosen: Vec<Identity>,
+    /// Each hub, and the first height that went through it.
+    chosen: BTreeMap<Identity, Height>,
     /// The highest block that each member has voted on.
     voted: BTreeMap<Identity, Height>,
-    /// A proposal, and when it went out. Members that haven't reached it a while later are late.
-    probe: Option<(Height, Duration)>,
+    /// Recent proposals, and when they went out.
+    sent: VecDeque<(Height, Duration)>,
 }
 
 impl Hubs {
     /// Starts from the last leader's hubs, to which everyone is already connected.
     pub fn new(earlier: &[Identity]) -> Hubs {
-        Hubs { chosen: earlier.iter().skip(1).copied().collect(), ..Hubs::default() }
+        Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, 0)).collect(), ..Hubs::default() }
+    }
+
+    /// Whether a hub and a fair part of its region have voted on what went out by `then`.
+    fn has_served(&self, hub: &Identity, region: &[Identity], then: Duration) -> bool {
+        let due = self.sent.iter().rev().find(|&&(height, at)| at <= then && height >= self.chosen[hub]);
+        let Some(&(due, _)) = due else { return true };
+        let prompt = |member: &&Identity| self.voted.get(member).is_some_and(|&voted| voted >= due);
+        // A hub that votes and doesn't relay shows in its region's silence.
+        prompt(&hub) && region.iter().filter(prompt).count() * 3 >= region.len()
     }
 }
 
@@ -36,26 +50,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height) -> Vec<Identity> {
         let (placement, now) = (self.placement(ballot).clone(), self.now.monotonic);
         let state = &self.leads[ballot].hubs;
-        let probe = state.probe.filter(|&(_, at)| now >= at + self.config.timing.timeout * 3 / 4);
-        let prompt = |member: &Identity| {
-            probe.is_none_or(|(height, _)| state.voted.get(member).is_some_and(|&voted| voted >= height))
-        };
-        let mut chosen = vec![self.me];
+        let mut chosen = BTreeMap::new();
         for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
             let members = &region.members;
-            let old = members.iter().position(|member| state.chosen.contains(member));
-            // A hub that votes and doesn't relay shows in its region's silence.
-            let relayed = members.iter().filter(|member| prompt(member)).count() * 3 >= members.len();
-            let start = old.map_or(0, |old| old + usize::from(!(relayed && prompt(&members[old]))));
-            let mut candidates = members.iter().cycle().skip(start).take(members.len());
-            chosen.extend(candidates.find(|member| !self.is_down(member)));
+            let then = now.saturating_sub(self.round_trip_to(&region.name) + LATE_BY);
+            let old = members.iter().position(|member| state.chosen.contains_key(member));
+            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], members, then)));
+            let hub = members.iter().cycle().skip(start).take(members.len()).find(|member| !self.is_down(member));
+            chosen.extend(hub.map(|&hub| (hub, state.chosen.get(&hub).copied().unwrap_or(height))));
         }
-        if let Some(lead) = self.leads.get_mut(ballot) {
-            if probe.is_some() || lead.hubs.probe.is_none() || lead.hubs.chosen != chosen {
-                lead.hubs.probe = Some((height, now));
-            }
-            lead.hubs.chosen.clone_from(&chosen);
+        let hubs = [self.me].into_iter().chain(chosen.keys().copied()).collect();
+        if let Some(Hubs { chosen: old, sent, .. }) = self.leads.get_mut(ballot).map(|lead| &mut lead.hubs) {
+            *old = chosen;
+            sent.drain(..sent.len().saturating_sub(SENT_MAX));
+            sent.push_back((height, now));
         }
-        chosen
+        hubs
+    }
+
+    /// The round trip that the genesis gives, or a generous guess.
+    pub(super) fn round_trip_to(&self, region: &str) -> Duration {
+        let known = self.config.network.round_trip_ms(&self.config.region, region);
+        known.map_or(self.config.timing.timeout / 4, |ms| Duration::from_millis(ms.into()))
     }
 }

@@ -48,7 +48,7 @@ struct Item {
     /// When the current leader was given it.
     offered_at: Option<Duration>,
     offer_at: Duration,
-    /// An undecided block that holds it, or that made it stale.
+    /// An undecided block that holds it.
     included_in: Option<Hash>,
 }
 
@@ -112,8 +112,7 @@ impl Pending {
     pub fn forget_decided(&mut self, node: &Node, ledger: LedgerId) {
         let finished = |item: &&Item| node.committed || item.admission.is_some_and(|a| a.owner == Some(ledger));
         let held = node.entry_hashes.iter().filter_map(|hash| self.items.get(self.by_hash.get(hash)?));
-        let outdone = self.items.values().filter(|item| item.included_in == Some(node.hash));
-        for hash in held.chain(outdone).filter(finished).map(|item| item.hash).collect::<Vec<_>>() {
+        for hash in held.filter(finished).map(|item| item.hash).collect::<Vec<_>>() {
             self.remove(&hash);
         }
     }
@@ -208,8 +207,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let admission = match self.admit(&entry) {
             Ok(admission) => Some(admission),
-            // What is stale only by an undecided block is looked at again, in case that block is dropped.
-            Err(Rejection::Stale) if role == Role::Own && !self.is_settled() => None,
             Err(Rejection::Early) => None,
             Err(rejection) => return Err(Refusal::Rejected(rejection)),
         };
@@ -222,11 +219,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Item { entry, hash, bytes, sender, role, admission, born_at: now, offered_at, offer_at, included_in };
         pending.items.insert(pending.arrivals, item);
         Ok(hash)
-    }
-
-    /// Whether every ledger has decided the last block executed on its chain.
-    fn is_settled(&self) -> bool {
-        self.sides.values().all(|side| side.latest == side.decided.1)
     }
 
     pub(super) fn on_submit(&mut self, from: Identity, entry: Entry) {
@@ -311,7 +303,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn review(&mut self, hash: Hash, entry: &Entry, role: Role) {
         let (verdict, joint) = (self.admit(entry), self.is_joint());
-        let undecided = self.sides.values().find(|side| side.latest != side.decided.1).map(|side| side.latest);
         let later = self.now.monotonic + self.config.timing.timeout / 5;
         let Some(item) = self.pending.get_mut(&hash) else { return };
         item.offer_at = later;
@@ -324,9 +315,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 }
             }
             Err(Rejection::Early) if role != Role::Watched => (item.admission, item.offered_at) = (None, None),
-            Err(Rejection::Stale) if role == Role::Own && undecided.is_some() => {
-                (item.admission, item.included_in) = (None, undecided)
-            }
             Err(_) => {
                 self.pending.remove(&hash);
                 if role == Role::Own {

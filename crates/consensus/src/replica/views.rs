@@ -251,8 +251,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let ballot = self.ballot_of(ledger);
             let placement = self.placement(&ballot);
             let Some(region) = placement.region_of(&from).filter(|_| self.leader(&ballot) == from) else { continue };
-            let round_trip = self.config.network.round_trip_ms(&self.config.region, &placement.regions[region].name);
-            let expected = round_trip.map_or(self.config.timing.timeout / 2, |ms| Duration::from_millis(ms.into()));
+            let expected = self.round_trip_to(&placement.regions[region].name);
             let pace = &mut self.side_mut(ledger).pace;
             pace.slow_pongs = if took > expected + SLOW_BY { pace.slow_pongs + 1 } else { 0 };
         }

@@ -1,0 +1,210 @@
+//! One partition of two ledgers on a virtual clock, where every message takes [`DELAY`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::*;
+use chimera_types::*;
+
+use crate::fakes::{ACCOUNT, Command, MemoryDisk, Tape};
+
+pub const DELAY: Duration = Duration::from_millis(20);
+pub const A: LedgerId = 0;
+pub const B: LedgerId = 1;
+/// The processes: validators and spares, then the gateway.
+pub const GATEWAY: usize = 14;
+const PARTITION: PartitionId = 2;
+
+pub struct Cluster {
+    network: Arc<Network>,
+    secrets: Vec<Secret>,
+    pub disks: Vec<MemoryDisk>,
+    replicas: Vec<Option<Replica<Tape, MemoryDisk>>>,
+    wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
+    pub now: Duration,
+    pub cut: BTreeSet<usize>,
+    pub notes: Vec<(usize, Note)>,
+    pub restored: Vec<usize>,
+    pub messages: usize,
+    /// When the gateway first held a proof for each entry, and what the strongest showed.
+    proven: BTreeMap<Hash, (Duration, Proven)>,
+    decided: BTreeMap<(LedgerId, Height), Hash>,
+}
+
+pub fn set(ledger: LedgerId, epoch: Epoch, members: impl IntoIterator<Item = usize>) -> Arc<ValidatorSet> {
+    let validator = |index: usize| {
+        let card = Card::new(format!("v{index}"), format!("r{}", index % 3), "-".into(), &secret(index));
+        Validator { card, weight: 1 }
+    };
+    let validators = members.into_iter().map(validator).collect();
+    Arc::new(ValidatorSet { id: SetId { ledger, epoch }, validators, min_margin: 1_000, require_overlap: false })
+}
+
+fn secret(index: usize) -> Secret {
+    Secret::from_seed([index as u8; 32])
+}
+
+impl Cluster {
+    pub fn new(a: impl IntoIterator<Item = usize>, b: impl IntoIterator<Item = usize>) -> Cluster {
+        let ledger = |name: &str, set| Ledger {
+            name: name.into(),
+            operator: ACCOUNT.identity(),
+            accounts: BTreeMap::new(),
+            set,
+        };
+        let genesis = Genesis {
+            format: GENESIS_FORMAT,
+            name: "scenarios".into(),
+            ledgers: vec![ledger("a", set(A, 0, a)), ledger("b", set(B, 0, b))],
+            partitions: vec![vec![A], vec![B], vec![A, B]],
+            round_trips_ms: BTreeMap::new(),
+        };
+        let mut cluster = Cluster {
+            network: Network::with_scheme(genesis, Scheme::Simulated).unwrap(),
+            secrets: (0..=GATEWAY).map(secret).collect(),
+            disks: (0..=GATEWAY).map(|_| MemoryDisk::default()).collect(),
+            replicas: (0..=GATEWAY).map(|_| None).collect(),
+            wire: VecDeque::new(),
+            now: Duration::from_secs(100),
+            cut: BTreeSet::new(),
+            notes: Vec::new(),
+            restored: Vec::new(),
+            messages: 0,
+            proven: BTreeMap::new(),
+            decided: BTreeMap::new(),
+        };
+        for index in 0..=GATEWAY {
+            Record::Born.append_to(&mut cluster.disks[index]);
+            cluster.start(index);
+        }
+        cluster.run(1_000);
+        cluster
+    }
+
+    fn clock(&self) -> Now {
+        Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 }
+    }
+
+    pub fn replica(&mut self, index: usize) -> &mut Replica<Tape, MemoryDisk> {
+        self.replicas[index].as_mut().unwrap()
+    }
+
+    pub fn leader(&mut self) -> usize {
+        self.replica(GATEWAY).status().ledgers[0].leader.name[1..].parse().unwrap()
+    }
+
+    pub fn start(&mut self, index: usize) {
+        let config = Config {
+            network: self.network.clone(),
+            partition: PARTITION,
+            secret: self.secrets[index].clone(),
+            account: (index == GATEWAY).then(|| ACCOUNT.clone()),
+            region: format!("r{}", index % 3),
+            nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
+            seeds: Vec::new(),
+            timing: Timing::default(),
+        };
+        self.replicas[index] = Some(Replica::open(config, Tape, self.disks[index].clone(), self.clock()));
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        self.replicas[index] = None;
+        self.wire.extend((0..=GATEWAY).map(|peer| (self.now + DELAY, index, peer, None)));
+    }
+
+    pub fn submit(&mut self, command: Command) -> Hash {
+        self.replica(GATEWAY).submit(command.entry()).unwrap()
+    }
+
+    pub fn proven(&self, entry: &Hash) -> Option<&Proven> {
+        self.proven.get(entry).map(|(_, proven)| proven)
+    }
+
+    /// Submits a bundle every 10 ms, lets them finish, and returns the longest wait in milliseconds.
+    pub fn load(&mut self, ms: u64, mut each_10_ms: impl FnMut(&mut Cluster, u64)) -> u128 {
+        let mut sent = Vec::new();
+        for step in 0..ms / 10 {
+            each_10_ms(self, step * 10);
+            sent.push((self.submit(Command::Bundle(self.now.as_micros() as u64)), self.now));
+            self.run(10);
+        }
+        self.run(3_000);
+        let wait = |(entry, at): &(Hash, Duration)| {
+            let (done, _) =
+                self.proven.get(entry).filter(|(_, proven)| proven.full).unwrap_or_else(|| panic!("{:?}", self.notes));
+            (*done - *at).as_millis()
+        };
+        sent.iter().map(wait).max().unwrap()
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now += Duration::from_millis(1);
+            let (clock, mut woken) = (self.clock(), BTreeSet::from([GATEWAY]));
+            while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
+                let sender = self.secrets[from].identity();
+                match (self.replicas[to].as_mut(), message) {
+                    _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
+                    (Some(replica), Some(message)) => replica.receive(sender, message, clock),
+                    (Some(replica), None) => replica.peer_down(sender, clock),
+                    (None, Some(_)) => self.wire.push_back((self.now + DELAY, to, from, None)),
+                    (None, None) => {}
+                }
+                woken.insert(to);
+            }
+            for index in 0..=GATEWAY {
+                if self.replicas[index].as_ref().is_some_and(|r| woken.contains(&index) || r.deadline() <= self.now) {
+                    self.turn(index);
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, index: usize) {
+        let clock = self.clock();
+        self.replica(index).tick(clock);
+        for output in self.replica(index).outputs() {
+            match output {
+                Output::Send { to, message, .. } => {
+                    let to = to.iter().filter_map(|peer| self.secrets.iter().position(|s| s.identity() == *peer));
+                    for peer in to {
+                        self.messages += 1;
+                        self.wire.push_back((self.now + DELAY, index, peer, Some(message.clone())));
+                    }
+                }
+                Output::Decided { ledger, hash, block } => {
+                    assert_eq!(*self.decided.entry((ledger, block.header.draft.height)).or_insert(hash), hash);
+                    self.prove(index, &hash, &block);
+                }
+                Output::Overlap { hash, block } => self.prove(index, &hash, &block),
+                Output::Snapshot(job) => {
+                    let mut disk = self.disks[index].clone();
+                    let store = |hash, piece| {
+                        disk.put_piece(hash, piece);
+                        Ok::<_, ()>(())
+                    };
+                    let manifest = job.run(store).unwrap();
+                    self.replica(index).snapshot_written(manifest, clock);
+                }
+                Output::Restored => self.restored.push(index),
+                Output::Noted(note) => self.notes.push((index, note)),
+                Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),
+                _ => {}
+            }
+        }
+    }
+
+    fn prove(&mut self, index: usize, hash: &Hash, block: &Block) {
+        if index == GATEWAY {
+            let gateway = self.replica(GATEWAY);
+            let proven = gateway.proof(hash).unwrap().verify(gateway.sets()).unwrap();
+            for entry in &block.entries {
+                let known = self.proven.entry(entry.hash()).or_insert((self.now, proven.clone()));
+                if !known.1.full {
+                    *known = (self.now, proven.clone());
+                }
+            }
+        }
+    }
+}

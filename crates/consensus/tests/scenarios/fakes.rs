@@ -1,0 +1,119 @@
+//! A disk in memory, and an application that only lists what it has executed.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_types::*;
+
+#[derive(Default, Clone)]
+pub struct Stored {
+    records: Vec<Bytes>,
+    first: Position,
+    pieces: BTreeMap<Hash, Bytes>,
+}
+
+#[derive(Default, Clone)]
+pub struct MemoryDisk(pub Rc<RefCell<Stored>>);
+
+impl Disk for MemoryDisk {
+    fn recovered(&mut self) -> Vec<Position> {
+        (self.0.borrow().first..self.0.borrow().records.len() as Position).collect()
+    }
+    fn damaged(&self) -> bool {
+        false
+    }
+    fn append(&mut self, record: Bytes) -> Position {
+        self.0.borrow_mut().records.push(record);
+        self.0.borrow().records.len() as Position - 1
+    }
+    fn read(&mut self, position: Position) -> Option<Bytes> {
+        self.0.borrow().records.get(position as usize).filter(|_| position >= self.0.borrow().first).cloned()
+    }
+    fn drop_before(&mut self, position: Position) {
+        self.0.borrow_mut().first = position;
+    }
+    fn put_piece(&mut self, hash: Hash, piece: Bytes) {
+        self.0.borrow_mut().pieces.insert(hash, piece);
+    }
+    fn has_piece(&mut self, hash: &Hash) -> bool {
+        self.0.borrow().pieces.contains_key(hash)
+    }
+    fn piece(&mut self, hash: &Hash) -> Option<Bytes> {
+        self.0.borrow().pieces.get(hash).cloned()
+    }
+    fn keep_pieces(&mut self, keep: BTreeSet<Hash>) {
+        self.0.borrow_mut().pieces.retain(|hash, _| keep.contains(hash));
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    Bundle(u64),
+    Own(LedgerId, u64),
+    NextSet(Arc<ValidatorSet>),
+}
+
+impl Command {
+    pub fn entry(&self) -> Entry {
+        Entry::Application(encode(self).into())
+    }
+
+    fn of(entry: &Entry) -> Option<Command> {
+        if let Entry::Application(bytes) = entry { borsh::from_slice(bytes).ok() } else { None }
+    }
+}
+
+pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([200; 32]));
+
+pub struct Tape;
+
+const SNAPSHOT_EVERY: Height = 200;
+
+impl Frozen for Tape {
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>> {
+        Box::new((0..20).map(|piece| Bytes::from(vec![piece])))
+    }
+}
+
+impl Application for Tape {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let owner = match Command::of(entry).ok_or(Rejection::Invalid)? {
+            Command::Bundle(_) => None,
+            Command::Own(ledger, _) => Some(ledger),
+            Command::NextSet(set) => Some(set.id.ledger),
+        };
+        Ok(Admission { owner, work: 1 })
+    }
+
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        let follows = |set: &ValidatorSet| draft.link(set.id.ledger).is_some_and(|l| l.set.epoch + 1 == set.id.epoch);
+        let next_set = entries.iter().find_map(|entry| match Command::of(entry) {
+            Some(Command::NextSet(set)) if follows(&set) => Some(set),
+            _ => None,
+        });
+        let handovers = next_set.iter().map(|set| set.hash()).collect();
+        let due = draft.height.is_multiple_of(SNAPSHOT_EVERY) && draft.links.len() == 2 && !draft.is_merge();
+        Ok(Execution {
+            results: Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers },
+            frozen: (due && next_set.is_none()).then(|| Box::new(Tape) as Box<dyn Frozen>),
+            next_sets: next_set.into_iter().collect(),
+        })
+    }
+
+    fn discard(&mut self, _: &Hash) {}
+    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+    fn prune(&mut self, _: &Hash) {}
+    fn due_ms(&self) -> Option<u64> {
+        None
+    }
+    fn may_follow(&self, identity: &Identity) -> bool {
+        *identity == ACCOUNT.identity()
+    }
+    fn restore(&mut self, _: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        if pieces.count() == 20 { Ok(()) } else { Err("a piece is missing".into()) }
+    }
+}
