@@ -31,7 +31,11 @@ fn bundles_commit_under_one_leader() {
 fn a_killed_leader_is_replaced_without_a_timeout() {
     let mut cluster = overlapping();
     let leader = cluster.leader();
-    let wait = cluster.load(2_000, |cluster, ms| (ms == 500).then(|| cluster.kill(leader)).unwrap_or(()));
+    let wait = cluster.load(2_000, |cluster, ms| {
+        if ms == 500 {
+            cluster.kill(leader);
+        }
+    });
     assert!(wait < 450, "{wait}");
     assert_ne!(cluster.leader(), leader);
 }
