@@ -250,6 +250,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         &mut self.disk
     }
 
+    pub fn into_disk(self) -> D {
+        self.disk
+    }
+
     pub fn sets(&self) -> &Sets {
         &self.sets
     }

@@ -70,7 +70,7 @@ impl Config {
     }
 
     /// Checks the values, and returns the partitions that the process may run.
-    pub fn check(&self, network: &Network) -> Result<Vec<PartitionId>> {
+    pub(crate) fn check(&self, network: &Network) -> Result<Vec<PartitionId>> {
         let paced = self.block_interval_ms.is_none_or(|ms| (1..=BLOCK_INTERVAL_MS_MAX).contains(&ms));
         ensure!(paced, "block_interval_ms must be 1 to {BLOCK_INTERVAL_MS_MAX}");
         for Seed { address, .. } in &self.seeds {

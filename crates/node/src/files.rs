@@ -7,11 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chimera_types::{Genesis, Network, Secret};
+use chimera_types::{Network, Secret};
 use serde::de::DeserializeOwned;
 
-const PRIVATE: u32 = 0o600;
-const PUBLIC: u32 = 0o644;
+pub const PRIVATE: u32 = 0o600;
+pub const PUBLIC: u32 = 0o644;
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
@@ -21,10 +21,6 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     let read = || Network::new(serde_json::from_slice(&std::fs::read(path)?)?).map_err(|problem| anyhow!(problem));
     read().with_context(|| format!("cannot read the genesis {}", path.display()))
-}
-
-pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<()> {
-    write(path, &serde_json::to_vec_pretty(genesis)?, PUBLIC, Existing::Replace)
 }
 
 /// Reads a key file, which is a 32-byte seed in hexadecimal. One that other users can read is refused.
@@ -43,35 +39,23 @@ pub fn read_key(path: &Path) -> Result<Secret> {
 
 /// Never replaces a file.
 pub fn write_key(path: &Path, secret: &Secret) -> Result<()> {
-    write_new(path, format!("{}\n", hex::encode(secret.seed())).as_bytes())
+    write_file(path, format!("{}\n", hex::encode(secret.seed())).as_bytes(), PRIVATE, Existing::Refuse)
 }
 
-pub fn generate_key(path: &Path) -> Result<Secret> {
-    let secret = Secret::from_seed(random()?);
-    write_key(path, &secret).map(|()| secret)
-}
-
-/// Writes or replaces a file that only its owner can read.
-pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    write(path, bytes, PRIVATE, Existing::Replace)
-}
-
-pub(crate) fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
-    write(path, bytes, PRIVATE, Existing::Refuse)
-}
-
-pub(crate) fn random() -> Result<[u8; 32]> {
+pub fn random() -> Result<[u8; 32]> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).map_err(|error| anyhow!("the system gives no random bytes: {error}"))?;
     Ok(bytes)
 }
 
-enum Existing {
+/// What to do about a file that is there already.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Existing {
     Replace,
     Refuse,
 }
 
-fn write(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> Result<()> {
+pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> Result<()> {
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;

@@ -1,7 +1,28 @@
-//! Runs replicas on real threads, sockets and disks.
+//! Runs a validator's or a gateway's replicas on real threads, sockets and disks.
+//!
+//! Each partition has a thread, which owns its [`Replica`], its connections and a [`Hook`] through which the HTTP API
+//! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
+//! parcels of their [`Courier`]s.
 
 mod config;
+mod courier;
+mod data_dir;
+mod fate;
 mod files;
+mod handle;
+mod hook;
+mod launcher;
+mod metrics;
+mod node;
+mod partition;
+mod peers;
+mod report;
+mod storage;
 
+pub use chimera_consensus::{Now, Output};
 pub use config::{Config, Seed};
-pub use files::{generate_key, read_genesis, read_key, read_toml, write_genesis, write_key, write_private};
+pub use courier::{Courier, Parcel};
+pub use files::{Existing, PRIVATE, PUBLIC, random, read_genesis, read_key, read_toml, write_file, write_key};
+pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
+pub use hook::{Hook, Replica};
+pub use node::{Node, Role, initialize};

@@ -1,0 +1,220 @@
+//! Carries transfers, handovers and evidence between one validator's partitions. It is pure, like the replicas.
+//!
+//! Each partition has a courier. The driver shows it every output, calls [`Courier::turn`] after every tick, and gives
+//! each parcel that this returns to [`Courier::accept`] of the partition named with it. Nothing is stored: after a
+//! restart the couriers derive the same parcels from the replicas' state.
+
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::{Output, Refusal, Replica};
+use chimera_inventory::{Export, Inventory};
+use chimera_types::{Application, Disk, Entry, Evidence, Handover, Identity, LedgerId, PartitionId, Sets, VoteKey};
+
+/// Each export repeats what the last one had until that is acknowledged, so they are spaced out.
+const EXPORT_GAP: Duration = Duration::from_millis(100);
+/// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
+const EXPORTS_CARRIED_MAX: usize = 8;
+const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
+
+/// News for another partition. It makes any earlier parcel of the same slot needless.
+#[derive(Debug, Clone)]
+pub struct Parcel(Content);
+
+#[derive(Debug, Clone)]
+enum Content {
+    Export(Box<Export>),
+    /// All of a base chain's.
+    Handovers(LedgerId, Vec<Arc<Handover>>),
+    Evidence(LedgerId, Arc<Evidence>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Slot {
+    Export(LedgerId, PartitionId),
+    Handovers(LedgerId),
+    Evidence(VoteKey),
+}
+
+impl Parcel {
+    pub(crate) fn slot(&self) -> Slot {
+        match &self.0 {
+            Content::Export(export) => Slot::Export(export.ledger, export.from),
+            Content::Handovers(ledger, _) => Slot::Handovers(*ledger),
+            Content::Evidence(_, evidence) => Slot::Evidence(evidence.offender),
+        }
+    }
+
+    /// Whose business it is.
+    fn ledger(&self) -> LedgerId {
+        match &self.0 {
+            Content::Export(export) => export.ledger,
+            Content::Handovers(ledger, _) | Content::Evidence(ledger, _) => *ledger,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Exported {
+    version: u64,
+    next_at: Duration,
+    /// A newer version waits for `next_at`.
+    overdue: bool,
+}
+
+pub struct Courier {
+    validator: Identity,
+    exported: BTreeMap<LedgerId, Exported>,
+    handovers_sent: usize,
+    evidence: Vec<Arc<Evidence>>,
+    /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
+    waiting: BTreeMap<Slot, Parcel>,
+    retry: bool,
+    /// Exports that the replica took and may not have ordered yet, with the size of their entries.
+    carried: BTreeMap<Slot, Vec<(Export, usize)>>,
+}
+
+impl Courier {
+    pub fn new(validator: Identity) -> Courier {
+        Courier {
+            validator,
+            exported: BTreeMap::new(),
+            handovers_sent: 0,
+            evidence: Vec::new(),
+            waiting: BTreeMap::new(),
+            retry: false,
+            carried: BTreeMap::new(),
+        }
+    }
+
+    pub fn accept(&mut self, parcel: Parcel) {
+        self.waiting.insert(parcel.slot(), parcel);
+        self.retry = true;
+    }
+
+    pub fn observe(&mut self, output: &Output) {
+        match output {
+            Output::Evidence(evidence) => self.evidence.push(evidence.clone()),
+            Output::Decided { .. } | Output::Restored | Output::Changed | Output::Dropped(_) => self.retry = true,
+            _ => {}
+        }
+    }
+
+    /// When the next turn is due even if nothing happens.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.exported.values().filter(|exported| exported.overdue).map(|exported| exported.next_at).min()
+    }
+
+    /// Hands the replica what has come for it, and returns what it has for other partitions.
+    pub fn turn<A, D>(&mut self, replica: &mut Replica<A, D>, now: Duration) -> Vec<(PartitionId, Parcel)>
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        if std::mem::take(&mut self.retry) {
+            let mut waiting = std::mem::take(&mut self.waiting);
+            waiting.retain(|_, parcel| !self.deliver(replica, parcel));
+            self.waiting = waiting;
+        }
+        let mut parcels = self.announcements(replica.sets());
+        for &ledger in replica.sets().ledgers() {
+            let exports = self.exports(replica, ledger, now).into_iter();
+            parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
+        }
+        parcels
+    }
+
+    fn announcements(&mut self, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
+        let (network, mut parcels) = (sets.network(), Vec::new());
+        for evidence in self.evidence.drain(..) {
+            // Each base chain knows best whether the offender is one of its own.
+            let bases = network.partitions().filter_map(|to| Some((to, only(network.ledgers_of(to))?)));
+            parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
+        }
+        if let Some(ledger) = only(sets.ledgers()).filter(|&l| sets.handovers(l).len() > self.handovers_sent) {
+            self.handovers_sent = sets.handovers(ledger).len();
+            let parcel = Parcel(Content::Handovers(ledger, sets.handovers(ledger).to_vec()));
+            let shared = |&to: &PartitionId| to != sets.partition() && network.ledgers_of(to).contains(&ledger);
+            parcels.extend(network.partitions().filter(shared).map(|to| (to, parcel.clone())));
+        }
+        parcels
+    }
+
+    fn exports<A, D>(&mut self, replica: &Replica<A, D>, ledger: LedgerId, now: Duration) -> Vec<Export>
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        let (inventory, exported): (&Inventory, _) = (replica.app().borrow(), self.exported.entry(ledger).or_default());
+        let version = inventory.channel_version(ledger);
+        exported.overdue = version != exported.version && now < exported.next_at;
+        if version == exported.version || exported.overdue {
+            return Vec::new();
+        }
+        // A block that came as a snapshot has no proof. The next one will.
+        let (_, block) = replica.decided(ledger);
+        let exports =
+            replica.proof(&block).map_or(Vec::new(), |proof| inventory.exports(ledger, &proof, replica.sets()));
+        if !exports.is_empty() {
+            (exported.version, exported.next_at) = (version, now + EXPORT_GAP);
+        }
+        exports
+    }
+
+    /// Returns whether the parcel is done with. Only the ledger's validators in this partition carry its business,
+    /// and others keep the parcel for when they are.
+    fn deliver<A, D>(&mut self, replica: &mut Replica<A, D>, parcel: &Parcel) -> bool
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        let set = replica.sets().latest(parcel.ledger());
+        let epoch = set.id.epoch as usize;
+        if set.weight_of(&self.validator) == 0 {
+            return false;
+        }
+        match &parcel.0 {
+            Content::Evidence(_, evidence) => {
+                replica.carry(Entry::Evidence(evidence.clone())) != Err(Refusal::Overloaded)
+            }
+            // One at a time, since each is decided by the set that the one before brings in.
+            Content::Handovers(_, handovers) => {
+                handovers.get(epoch).map(|next| replica.carry(Entry::Handover(next.clone()))).is_none()
+            }
+            Content::Export(export) => import(replica, export, self.carried.entry(parcel.slot()).or_default()),
+        }
+    }
+}
+
+/// Returns whether the replica has all that the export holds for it.
+fn import<A, D>(replica: &mut Replica<A, D>, export: &Export, carried: &mut Vec<(Export, usize)>) -> bool
+where
+    A: Application + Borrow<Inventory>,
+    D: Disk,
+{
+    let inventory: &Inventory = replica.app().borrow();
+    while carried.first().is_some_and(|(oldest, _)| inventory.imports(oldest).is_empty()) {
+        carried.remove(0);
+    }
+    let bytes: usize = carried.iter().map(|(_, bytes)| bytes).sum();
+    if carried.len() >= EXPORTS_CARRIED_MAX || bytes >= EXPORT_BYTES_CARRIED_MAX {
+        return false;
+    }
+    let mut bytes = 0;
+    for entry in inventory.imports(export) {
+        let size = entry.size();
+        match replica.carry(entry) {
+            Ok(_) => bytes += size,
+            Err(Refusal::Overloaded) => return false,
+            Err(Refusal::Rejected(_)) => {}
+        }
+    }
+    carried.extend((bytes > 0).then(|| (export.clone(), bytes)));
+    true
+}
+
+fn only(ledgers: &[LedgerId]) -> Option<LedgerId> {
+    ledgers.first().copied().filter(|_| ledgers.len() == 1)
+}

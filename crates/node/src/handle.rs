@@ -1,0 +1,83 @@
+//! How other threads reach a running node.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{SyncSender, TrySendError};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use anyhow::Result;
+use chimera_net::Waker;
+use chimera_types::{Identity, Network, PartitionId};
+use prometheus_client::registry::Registry;
+
+use crate::fate::Fate;
+use crate::metrics::Metrics;
+
+/// The most requests that wait for one partition's hook.
+pub const REQUESTS_QUEUED_MAX: usize = 16_384;
+
+/// A request that no hook will see, handed back.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Refused<R> {
+    Full(R),
+    NotRunning(R),
+}
+
+/// Reaches a running node from any thread.
+pub struct Handle<R>(pub(crate) Arc<Shared<R>>);
+
+pub(crate) struct Shared<R> {
+    pub network: Arc<Network>,
+    pub identity: Identity,
+    pub metrics: Metrics,
+    pub fate: Arc<Fate>,
+    /// The partitions that take requests.
+    pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
+}
+
+impl<R> Clone for Handle<R> {
+    fn clone(&self) -> Self {
+        Handle(self.0.clone())
+    }
+}
+
+impl<R> Handle<R> {
+    /// Queues a request for a partition's hook. It never blocks.
+    pub fn send(&self, partition: PartitionId, request: R) -> Result<(), Refused<R>> {
+        let doors = self.0.doors.read().unwrap_or_else(PoisonError::into_inner);
+        let Some((requests, waker)) = doors.get(&partition) else { return Err(Refused::NotRunning(request)) };
+        match requests.try_send(request) {
+            Ok(()) => {
+                waker.wake();
+                Ok(())
+            }
+            Err(TrySendError::Full(request)) => Err(Refused::Full(request)),
+            Err(TrySendError::Disconnected(request)) => Err(Refused::NotRunning(request)),
+        }
+    }
+
+    /// The partitions that take requests. A validator gains more when it joins a ledger.
+    pub fn running(&self) -> Vec<PartitionId> {
+        self.0.doors.read().unwrap_or_else(PoisonError::into_inner).keys().copied().collect()
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.0.network
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.0.identity
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.0.metrics.register(registry);
+    }
+
+    /// Blocks until the node is told to stop, or fails. After a failure the process should exit.
+    pub fn wait(&self) -> Result<()> {
+        self.0.fate.wait()
+    }
+
+    pub fn stop(&self) {
+        self.0.fate.end(Ok(()));
+    }
+}

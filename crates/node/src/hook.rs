@@ -1,0 +1,24 @@
+use std::time::Duration;
+
+use chimera_consensus::{Now, Output};
+use chimera_inventory::Inventory;
+use chimera_store::Store;
+
+pub type Replica = chimera_consensus::Replica<Inventory, Store>;
+
+/// What serves clients on one partition's thread. Consensus waits while it runs, so it must not block.
+pub trait Hook: 'static {
+    /// What other threads hand it through [`crate::Handle::send`].
+    type Request: Send + 'static;
+
+    fn request(&mut self, replica: &mut Replica, request: Self::Request, now: Now);
+
+    /// Sees every output, in order, except messages and snapshot jobs.
+    fn output(&mut self, replica: &mut Replica, output: &Output, now: Now);
+
+    /// Runs after each turn's outputs and requests.
+    fn turn(&mut self, replica: &mut Replica, now: Now);
+
+    /// The latest time for the next turn, on the clock of [`Now::monotonic`].
+    fn deadline(&self) -> Option<Duration>;
+}

@@ -1,0 +1,135 @@
+//! Decides which partitions run, starts their threads, and keeps the parcels between them.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use chimera_net::{Transport, Waker};
+use chimera_types::{PartitionId, Secret, Sets};
+
+use crate::courier::Slot;
+use crate::data_dir::DataDir;
+use crate::handle::Shared;
+use crate::partition::Partition;
+use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica};
+
+type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
+
+pub(crate) struct Launcher<H: Hook> {
+    pub shared: Arc<Shared<H::Request>>,
+    pub config: Config,
+    pub secret: Secret,
+    /// Whom a follower acts for. A validator has none.
+    pub account: Option<Secret>,
+    /// The partitions that the configuration lets this process run.
+    pub allowed: Vec<PartitionId>,
+    pub data: DataDir,
+    pub transport: Transport,
+    pub make_hook: MakeHook<H>,
+    pub threads: Mutex<BTreeMap<PartitionId, Thread<H::Request>>>,
+    /// The newest parcel of each slot, for partitions that may not be running yet.
+    pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
+}
+
+pub(crate) struct Thread<R> {
+    handle: JoinHandle<()>,
+    requests: SyncSender<R>,
+    waker: Waker,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl<H: Hook> Launcher<H> {
+    pub fn validates(&self) -> bool {
+        self.account.is_none()
+    }
+
+    /// A gateway runs every partition, and a validator those of the ledgers that it is or was in.
+    pub fn is_wanted(&self, partition: PartitionId) -> bool {
+        !self.validates()
+            || self.shared.network.ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
+    }
+
+    /// Starts the wanted partitions, and opens them to requests.
+    pub fn start_wanted(self: &Arc<Self>) -> Result<()> {
+        for &partition in self.allowed.iter().filter(|&&partition| self.is_wanted(partition)) {
+            self.start(partition)?;
+            if let Some(Thread { requests, waker, .. }) = lock(&self.threads).get(&partition) {
+                let mut doors = self.shared.doors.write().unwrap_or_else(PoisonError::into_inner);
+                doors.insert(partition, (requests.clone(), waker.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// A peer has asked for a partition, perhaps because this validator has joined one of its ledgers. Only the
+    /// partition's replica can check that, so it runs on probation, unseen by clients.
+    pub fn wake(self: &Arc<Self>, partition: PartitionId) {
+        if self.allowed.contains(&partition)
+            && let Err(error) = self.start(partition)
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    /// Records any ledger that these sets show this validator to have joined, and starts its partitions.
+    pub fn notice_membership(self: &Arc<Self>, sets: &Sets) -> Result<()> {
+        for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
+            if sets.handovers(ledger).iter().any(|handover| handover.set.weight_of(&self.shared.identity) > 0) {
+                ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
+                tracing::info!(ledger = self.shared.network.ledger(ledger).name, "this validator has joined a ledger");
+                self.data.mark_joined(ledger)?;
+                self.start_wanted()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
+        let (mut threads, fate) = (lock(&self.threads), &self.shared.fate);
+        if threads.contains_key(&partition) || fate.has_ended() {
+            return Ok(());
+        }
+        let name = self.shared.network.partition_name(partition);
+        let failed = || format!("cannot start partition {name}");
+        let endpoint = self.transport.endpoint(partition).with_context(failed)?;
+        let (waker, (requests, queue)) = (endpoint.waker(), sync_channel(REQUESTS_QUEUED_MAX));
+        fate.wake_at_end(partition, waker.clone());
+        let launcher = self.clone();
+        let work = move || {
+            Partition::open(launcher.clone(), partition, endpoint, queue)?.run()?;
+            if launcher.shared.fate.has_ended() {
+                return Ok(());
+            }
+            lock(&launcher.threads).remove(&partition);
+            // The validator may have joined just as the probation ran out.
+            launcher.start_wanted()
+        };
+        // The level makes warnings name their partition even when the log shows nothing less.
+        let span = tracing::error_span!(parent: None, "partition", name);
+        let handle = span.in_scope(|| fate.spawn(name.into(), work)).with_context(failed)?;
+        threads.insert(partition, Thread { handle, requests, waker });
+        Ok(())
+    }
+
+    pub fn leave_parcel(&self, to: PartitionId, parcel: Parcel) {
+        lock(&self.parcels).entry(to).or_default().insert(parcel.slot(), parcel);
+        lock(&self.threads).get(&to).inspect(|thread| thread.waker.wake());
+    }
+
+    pub fn take_parcels(&self, partition: PartitionId) -> impl Iterator<Item = Parcel> + use<H> {
+        lock(&self.parcels).remove(&partition).unwrap_or_default().into_values()
+    }
+
+    /// Waits for the partitions' threads, once the node has ended.
+    pub fn join(&self) {
+        let threads = std::mem::take(&mut *lock(&self.threads));
+        for thread in threads.into_values() {
+            let _ = thread.handle.join();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A node's Prometheus metrics, each labelled with its partition.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+type Labels = [(&'static str, String); 1];
+
+fn seconds() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_25, 2.0, 14))
+}
+
+/// Lists each metric once, for the families, for one partition's members of them, and for the registry.
+macro_rules! metrics {
+    ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
+        pub(crate) struct Metrics {
+            $($name: Family<Labels, $kind>,)*
+        }
+
+        #[derive(Clone)]
+        pub(crate) struct Meters {
+            $(pub $name: $kind,)*
+        }
+
+        impl Metrics {
+            pub fn new() -> Metrics {
+                Metrics { $($name: Family::new_with_constructor($new),)* }
+            }
+
+            pub fn register(&self, registry: &mut Registry) {
+                $(registry.register(concat!("chimera_", stringify!($name)), $help, self.$name.clone());)*
+            }
+
+            pub fn of(&self, partition: &str) -> Meters {
+                let labels = [("partition", partition.to_owned())];
+                Meters { $($name: self.$name.get_or_create_owned(&labels),)* }
+            }
+        }
+    };
+}
+
+metrics! {
+    committed_height: Gauge = Gauge::default, "The highest block that every ledger has decided";
+    joint: Gauge = Gauge::default, "1 while all of the partition's ledgers are in one joint ballot";
+    ready: Gauge = Gauge::default, "1 once the replica has caught up with every ledger";
+    leader_changes: Counter = Counter::default, "New ballots, counted for each ledger";
+    blocks_executed: Counter = Counter::default, "Blocks executed, decided or not";
+    double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";
+    log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
+    snapshots: Counter = Counter::default, "Snapshots written";
+    peer_connections: Gauge = Gauge::default, "Connections, including those that are being made";
+    peer_failures: Counter = Counter::default, "Broken connections and failed dials";
+    peer_messages_sent: Counter = Counter::default, "Messages sent to peers";
+    peer_messages_received: Counter = Counter::default, "Messages received from peers";
+    peer_messages_malformed: Counter = Counter::default, "Messages that could not be decoded";
+    peer_sent_bytes: Counter = Counter::default, "Bytes of messages sent to peers";
+    peer_received_bytes: Counter = Counter::default, "Bytes of messages received from peers";
+}

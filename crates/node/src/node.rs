@@ -1,0 +1,139 @@
+//! Starting and stopping a node, and a key's first start.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use chimera_consensus::Record;
+use chimera_net::{Acceptor, Settings, Transport};
+use chimera_store::{Durability, Store};
+use chimera_types::{Card, Identity, Network, PartitionId, Secret};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::data_dir::DataDir;
+use crate::handle::Shared;
+use crate::launcher::Launcher;
+use crate::metrics::Metrics;
+use crate::{Config, Handle, Hook, Replica, read_genesis, read_key};
+
+#[expect(clippy::large_enum_variant, reason = "a process has one")]
+pub enum Role {
+    Validator,
+    /// Follows without voting, on behalf of an admitted account or an operator.
+    Follower {
+        account: Secret,
+    },
+}
+
+/// A running validator or follower. Dropping it stops it, and waits for its threads.
+pub struct Node<R> {
+    handle: Handle<R>,
+    acceptor: Option<Acceptor>,
+    join: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Prepares an empty data directory for a validator's key that has never voted, so that it may vote at once.
+///
+/// Without this step an empty directory is taken for a lost disk, which is always safe. With it, a key that *has* voted
+/// could contradict itself, and no disk can tell: the caller must make sure that it happens once for each key.
+pub fn initialize(config: &Config) -> Result<()> {
+    let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
+    let partitions = config.check(&network)?;
+    let data = DataDir::lock(&config.data_dir, network, secret.identity())?;
+    ensure!(data.is_empty()?, "{} is not empty, so this is not the key's first start", config.data_dir.display());
+    // Those of other ledgers too, which the validator may join later.
+    for partition in partitions {
+        let mut store = Store::open(&data.store(partition), Durability::Synced)?;
+        Record::Born.append_to(&mut store);
+        store.close()?;
+    }
+    data.write_label()
+}
+
+impl<R: Send + 'static> Node<R> {
+    /// Returns before the logs are replayed. `make_hook` runs on each partition's thread, once its log has been.
+    pub fn start<H: Hook<Request = R>>(
+        config: &Config,
+        role: Role,
+        make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
+    ) -> Result<Node<R>> {
+        let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
+        let (identity, allowed, mut config) = (secret.identity(), config.check(&network)?, config.clone());
+        let account = match role {
+            Role::Validator => None,
+            Role::Follower { account } => Some(account),
+        };
+        let (validates, card) = (account.is_none(), genesis_card(&network, &identity));
+        // A follower doesn't sync its log, and a replica votes wherever its key has weight.
+        ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
+        config.region = config.region.or(card.map(|card| card.region.clone()));
+
+        raise_file_limit();
+        let transport = Transport::new(Settings {
+            conditions: config.conditions.clone(),
+            ..Settings::new(network.id(), secret.clone())
+        })?;
+        let data = DataDir::lock(&config.data_dir, network.clone(), identity)?;
+        let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
+        let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
+        claim(&data, validates)?;
+
+        let (fate, doors) = Default::default();
+        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), fate, doors });
+        let launcher = Arc::new(Launcher {
+            shared: shared.clone(),
+            config,
+            secret,
+            account,
+            allowed,
+            data,
+            transport,
+            make_hook: Box::new(make_hook),
+            threads: Default::default(),
+            parcels: Default::default(),
+        });
+        let (joined, woken) = (launcher.clone(), launcher.clone());
+        let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
+        launcher.start_wanted()?;
+        let listen = |listener| launcher.transport.listen(listener, move |partition| woken.wake(partition));
+        node.acceptor = listener.map(listen).transpose()?;
+        Ok(node)
+    }
+
+    pub fn handle(&self) -> Handle<R> {
+        self.handle.clone()
+    }
+}
+
+impl<R> Drop for Node<R> {
+    fn drop(&mut self) {
+        self.handle.stop();
+        self.acceptor = None;
+        (self.join)();
+    }
+}
+
+fn genesis_card<'a>(network: &'a Network, identity: &Identity) -> Option<&'a Card> {
+    let validators = network.genesis().ledgers.iter().flat_map(|ledger| &ledger.set.validators);
+    validators.map(|validator| &validator.card).find(|card| card.identity == *identity)
+}
+
+fn claim(data: &DataDir, validates: bool) -> Result<()> {
+    if !data.is_empty()? {
+        return data.check_label();
+    }
+    if validates {
+        tracing::warn!(
+            "the data directory is empty: taking it for a lost disk, and abstaining until peers have vouched"
+        );
+    }
+    data.write_label()
+}
+
+/// A hub of several large partitions needs more than the usual soft limit of 1,024 descriptors.
+fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}

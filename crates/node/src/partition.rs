@@ -1,0 +1,239 @@
+//! The loop of one partition's thread.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use bytes::Bytes;
+use chimera_consensus::{Message, Now, Output, Timing};
+use chimera_inventory::{Inventory, SNAPSHOT_WORK_DEFAULT};
+use chimera_net::{Endpoint, Event};
+use chimera_store::{Durability, Store};
+use chimera_types::{Hash, Identity, PartitionId, encode};
+
+use crate::launcher::Launcher;
+use crate::peers::Peers;
+use crate::report::Report;
+use crate::storage::{Letter, Storage};
+use crate::{Courier, Hook, Replica, random};
+
+const REQUESTS_PER_TURN_MAX: usize = 1_024;
+/// How long a partition that a peer woke may take to learn that this validator is one of its members.
+const PROBATION: Duration = Duration::from_secs(60);
+
+pub(crate) struct Partition<H: Hook> {
+    id: PartitionId,
+    launcher: Arc<Launcher<H>>,
+    identity: Identity,
+    started: Instant,
+    replica: Replica,
+    endpoint: Endpoint,
+    peers: Peers,
+    storage: Storage,
+    /// Only a validator has one.
+    courier: Option<Courier>,
+    hook: H,
+    requests: Receiver<H::Request>,
+    report: Report,
+    /// Messages from the replica to itself.
+    own_messages: Vec<Message>,
+}
+
+fn read_clocks(started: Instant) -> Now {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { monotonic: started.elapsed(), wall_ms: wall.as_millis() as u64 }
+}
+
+fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
+    let (network, config) = (launcher.shared.network.clone(), &launcher.config);
+    let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
+    let store = Store::open(&launcher.data.store(partition), durability)?;
+    let seed = random()?;
+    let inventory = chimera_inventory::Config {
+        seed: std::array::from_fn(|i| seed[i]),
+        keep_receipts: !launcher.validates(),
+        snapshot_work: SNAPSHOT_WORK_DEFAULT,
+    };
+    let app = Inventory::new(network.clone(), partition, inventory);
+    let mut timing = Timing::default();
+    timing.block_interval = config.block_interval_ms.map_or(timing.block_interval, Duration::from_millis);
+    let config = chimera_consensus::Config {
+        network,
+        partition,
+        secret: launcher.secret.clone(),
+        account: launcher.account.clone(),
+        region: config.region.clone().unwrap_or_default(),
+        nonce: Hash(random()?),
+        seeds: config.seeds.iter().map(|seed| seed.identity).collect(),
+        timing,
+    };
+    Ok(Replica::open(config, app, store, read_clocks(started)))
+}
+
+impl<H: Hook> Partition<H> {
+    pub fn open(
+        launcher: Arc<Launcher<H>>,
+        id: PartitionId,
+        endpoint: Endpoint,
+        requests: Receiver<H::Request>,
+    ) -> Result<Partition<H>> {
+        let (shared, started) = (&launcher.shared, Instant::now());
+        let mut replica = open_replica(&launcher, id, started)?;
+        tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
+        let meters = shared.metrics.of(shared.network.partition_name(id));
+        Ok(Partition {
+            id,
+            identity: shared.identity,
+            started,
+            hook: (launcher.make_hook)(id, &mut replica),
+            replica,
+            peers: Peers::new(launcher.config.seeds.clone()),
+            storage: Storage::start(shared.fate.clone(), endpoint.waker(), meters.clone())?,
+            endpoint,
+            courier: launcher.validates().then(|| Courier::new(shared.identity)),
+            requests,
+            report: Report::new(meters),
+            own_messages: Vec::new(),
+            launcher,
+        })
+    }
+
+    /// Runs until the node ends, or until it turns out that this validator has no business here.
+    pub fn run(mut self) -> Result<()> {
+        let outcome = self.repeat_turns();
+        self.storage.finish();
+        outcome?;
+        // After a failed write the store hands out no more jobs, so this then writes nothing.
+        Ok(self.replica.into_disk().close()?)
+    }
+
+    fn repeat_turns(&mut self) -> Result<()> {
+        let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
+        while !self.launcher.shared.fate.has_ended() {
+            let unfinished = self.turn(&mut events)?;
+            let now = self.started.elapsed();
+            if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
+                tracing::info!("stopping: this validator is in none of the partition's ledgers");
+                break;
+            }
+            let timeout = if unfinished { Duration::ZERO } else { self.deadline().saturating_sub(now) };
+            self.endpoint.poll(Some(timeout), &mut events)?;
+        }
+        Ok(())
+    }
+
+    fn now(&self) -> Now {
+        read_clocks(self.started)
+    }
+
+    fn deadline(&mut self) -> Duration {
+        let courier = self.courier.as_ref().and_then(Courier::deadline);
+        let others = [self.hook.deadline(), courier, self.storage.deadline(self.replica.disk_mut())];
+        others.into_iter().flatten().fold(self.replica.deadline(), Duration::min)
+    }
+
+    /// Returns whether work is left for another turn at once.
+    ///
+    /// Outputs are handled after each of the three steps, so that a relayed block doesn't wait for its execution, nor
+    /// a vote for the clients' requests.
+    fn turn(&mut self, events: &mut Vec<Event>) -> Result<bool> {
+        self.release_synced();
+        self.endpoint.flush();
+        self.take_inputs(events);
+        self.handle_outputs()?;
+
+        self.replica.tick(self.now());
+        self.handle_outputs()?;
+
+        let now = self.now();
+        self.exchange_parcels(now);
+        let mut served = 0;
+        for request in self.requests.try_iter().take(REQUESTS_PER_TURN_MAX) {
+            self.hook.request(&mut self.replica, request, now);
+            served += 1;
+        }
+        self.hook.turn(&mut self.replica, now);
+        let news = self.handle_outputs()?;
+
+        self.report.turn(&self.replica, &self.endpoint, now.monotonic);
+        Ok(news || served == REQUESTS_PER_TURN_MAX || !self.own_messages.is_empty())
+    }
+
+    fn take_inputs(&mut self, events: &mut Vec<Event>) {
+        let now = self.now();
+        for message in self.own_messages.drain(..) {
+            self.replica.receive(self.identity, message, now);
+        }
+        for event in events.drain(..) {
+            match event {
+                Event::Frame(from, frame) => self.receive(from, &frame, now),
+                Event::Down(peer) => self.replica.peer_down(peer, now),
+            }
+        }
+        if let Some(manifest) = self.storage.finished_snapshot() {
+            self.replica.snapshot_written(manifest, now);
+        }
+    }
+
+    fn receive(&mut self, from: Identity, frame: &[u8], now: Now) {
+        match borsh::from_slice(frame) {
+            Ok(message) => self.replica.receive(from, message, now),
+            Err(error) => {
+                self.report.meters.peer_messages_malformed.inc();
+                tracing::debug!(peer = %from, %error, "cannot decode a message");
+            }
+        }
+        self.peers.heard(from, &self.replica, &mut self.endpoint);
+    }
+
+    /// Sends first, and then tells the hook. Returns whether there was anything to tell.
+    fn handle_outputs(&mut self) -> Result<bool> {
+        if self.peers.update(self.replica.sets(), &mut self.endpoint) {
+            self.launcher.notice_membership(self.replica.sets())?;
+        }
+        let mut news = Vec::new();
+        for output in self.replica.outputs() {
+            match output {
+                Output::Send { to, message, durable: true } => {
+                    self.storage.hold(self.replica.disk_mut(), (to, message))
+                }
+                Output::Send { to, message, durable: false } => self.send((to, message)),
+                Output::Snapshot(job) => self.storage.start_snapshot(job, self.replica.disk_mut().pieces())?,
+                other => news.push(other),
+            }
+        }
+        let now = self.now();
+        self.storage.write(self.replica.disk_mut(), now.monotonic);
+        self.release_synced();
+        self.endpoint.flush();
+        for output in &news {
+            self.report.observe(&self.replica, output);
+            self.courier.iter_mut().for_each(|courier| courier.observe(output));
+            self.hook.output(&mut self.replica, output, now);
+        }
+        Ok(!news.is_empty())
+    }
+
+    fn release_synced(&mut self) {
+        while let Some(letter) = self.storage.release(self.replica.disk_mut()) {
+            self.send(letter);
+        }
+    }
+
+    fn send(&mut self, (to, message): Letter) {
+        let mut frame = None;
+        for &peer in to.iter().filter(|peer| **peer != self.identity) {
+            self.endpoint.send(peer, frame.get_or_insert_with(|| Bytes::from(encode(&message))).clone());
+        }
+        self.own_messages.extend(to.contains(&self.identity).then_some(message));
+    }
+
+    fn exchange_parcels(&mut self, now: Now) {
+        let Some(courier) = &mut self.courier else { return };
+        self.launcher.take_parcels(self.id).for_each(|parcel| courier.accept(parcel));
+        for (to, parcel) in courier.turn(&mut self.replica, now.monotonic) {
+            self.launcher.leave_parcel(to, parcel);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Tells operators what a partition is doing, in the log and in metrics.
+
+use std::time::Duration;
+
+use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus};
+use chimera_net::Endpoint;
+use tracing::{error, info, warn};
+
+use crate::Replica;
+use crate::metrics::Meters;
+
+const PERIOD: Duration = Duration::from_millis(200);
+
+pub(crate) struct Report {
+    pub meters: Meters,
+    last: Option<PartitionStatus>,
+    next_at: Duration,
+}
+
+impl Report {
+    pub fn new(meters: Meters) -> Report {
+        Report { meters, last: None, next_at: Duration::ZERO }
+    }
+
+    pub fn observe(&mut self, replica: &Replica, output: &Output) {
+        let name = |ledger| replica.sets().network().ledger(ledger).name.as_str();
+        match output {
+            Output::Executed { .. } => _ = self.meters.blocks_executed.inc(),
+            Output::Changed => self.next_at = Duration::ZERO,
+            Output::Restored => info!("caught up from a snapshot"),
+            Output::Evidence(evidence) => {
+                self.meters.double_signings.inc();
+                warn!(offender = %evidence.offender, "a validator signed two blocks of one height");
+            }
+            Output::Noted(Note::Wished(reason)) => info!(reason, "asked for another ballot"),
+            Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
+            Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote that a peer has; abstaining"),
+            Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
+            Output::Noted(Note::BadSnapshot(problem)) => warn!(problem, "cannot restore a snapshot"),
+            Output::Noted(Note::LedgerForked(ledger)) => {
+                error!(ledger = name(*ledger), "a ledger decided two conflicting blocks: it is beyond its fault bound");
+            }
+            Output::Noted(note) => tracing::debug!(?note),
+            _ => {}
+        }
+    }
+
+    pub fn turn(&mut self, replica: &Replica, endpoint: &Endpoint, now: Duration) {
+        if now < self.next_at {
+            return;
+        }
+        self.next_at = now + PERIOD;
+        let (status, traffic, meters) = (replica.status(), endpoint.traffic(), &self.meters);
+        meters.committed_height.set(status.committed as i64);
+        meters.joint.set(status.joint.into());
+        meters.ready.set(status.ledgers.iter().all(|ledger| ledger.ready).into());
+        meters.peer_connections.set(endpoint.connection_count() as i64);
+        for (counter, total) in [
+            (&meters.peer_failures, traffic.downs),
+            (&meters.peer_messages_sent, traffic.frames_sent),
+            (&meters.peer_messages_received, traffic.frames_received),
+            (&meters.peer_sent_bytes, traffic.bytes_sent),
+            (&meters.peer_received_bytes, traffic.bytes_received),
+        ] {
+            counter.inc_by(total.saturating_sub(counter.get()));
+        }
+
+        let last = self.last.take();
+        match (last.as_ref().map(|last| last.joint), status.joint) {
+            (Some(false), true) => info!("the partition is joint again"),
+            (None | Some(true), false) => warn!("the partition's ledgers are not in one joint ballot"),
+            _ => {}
+        }
+        for (index, side) in status.ledgers.iter().enumerate() {
+            let name = &replica.sets().network().ledger(side.set.ledger).name;
+            self.compare(name, last.as_ref().and_then(|last| last.ledgers.get(index)), side);
+        }
+        self.last = Some(status);
+    }
+
+    fn compare(&self, ledger: &str, old: Option<&LedgerStatus>, new: &LedgerStatus) {
+        if old.is_some_and(|old| old.set != new.set) {
+            info!(ledger, epoch = new.set.epoch, "a new validator set took over");
+        }
+        let ballot = |side: &LedgerStatus| (side.term, side.round, side.leader.identity);
+        if old.is_none_or(|old| ballot(old) != ballot(new)) {
+            self.meters.leader_changes.inc_by(old.is_some().into());
+            info!(ledger, leader = new.leader.name, term = new.term, round = new.round, "leader");
+        }
+        if old.is_none_or(|old| (old.standing, old.ready) != (new.standing, new.ready)) {
+            info!(ledger, standing = ?new.standing, ready = new.ready, height = new.decided, "standing");
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Runs a partition's log writes and snapshots on other threads, and holds back messages until their sync.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use chimera_consensus::{Manifest, Message, SnapshotJob};
+use chimera_net::Waker;
+use chimera_store::{Job, Pieces, Store, Ticket};
+use chimera_types::Identity;
+
+use crate::fate::Fate;
+use crate::metrics::Meters;
+
+/// Writes that no message waits for go out after this long, or at this size.
+const LAZY_WRITE_DELAY: Duration = Duration::from_millis(100);
+const LAZY_WRITE_BYTES: usize = 1 << 20;
+/// Beyond these, the partition stands still until its disk has caught up.
+const BUFFERED_BYTES_MAX: usize = 64 << 20;
+const HELD_MESSAGES_MAX: usize = 16_384;
+const STALL_CHECK_PERIOD: Duration = Duration::from_millis(2);
+
+pub(crate) type Letter = (Vec<Identity>, Message);
+
+pub(crate) struct Storage {
+    fate: Arc<Fate>,
+    waker: Waker,
+    meters: Meters,
+    jobs: SyncSender<Job>,
+    writer: JoinHandle<()>,
+    /// What the last job covers.
+    taken: Ticket,
+    write_at: Option<Duration>,
+    held: VecDeque<(Ticket, Letter)>,
+    snapshot: Option<(JoinHandle<()>, Receiver<Arc<Manifest>>)>,
+}
+
+impl Storage {
+    pub fn start(fate: Arc<Fate>, waker: Waker, meters: Meters) -> Result<Storage> {
+        let (jobs, queue) = sync_channel::<Job>(1);
+        let (done, counted) = (waker.clone(), meters.clone());
+        let writer = fate.spawn("log".into(), move || {
+            for job in queue {
+                let start = Instant::now();
+                job.run()?;
+                done.wake();
+                counted.log_write_seconds.observe(start.elapsed().as_secs_f64());
+            }
+            Ok(())
+        })?;
+        Ok(Storage {
+            fate,
+            waker,
+            meters,
+            jobs,
+            writer,
+            taken: 0,
+            write_at: None,
+            held: VecDeque::new(),
+            snapshot: None,
+        })
+    }
+
+    /// Keeps a message until everything appended so far is synced.
+    pub fn hold(&mut self, store: &Store, letter: Letter) {
+        self.held.push_back((store.ticket(), letter));
+    }
+
+    pub fn release(&mut self, store: &Store) -> Option<Letter> {
+        self.held.pop_front_if(|(ticket, _)| *ticket <= store.completed()).map(|(_, letter)| letter)
+    }
+
+    /// Starts a write if one is wanted and none is running. All that is appended during one write shares the next.
+    pub fn write(&mut self, store: &mut Store, now: Duration) {
+        if store.ticket() == self.taken {
+            return;
+        }
+        let bytes = store.buffered_bytes();
+        let overflowing = bytes > BUFFERED_BYTES_MAX || self.held.len() > HELD_MESSAGES_MAX;
+        while overflowing && store.completed() < self.taken && !self.fate.has_ended() {
+            std::thread::sleep(STALL_CHECK_PERIOD);
+        }
+        let awaited = self.held.back().is_some_and(|(ticket, _)| *ticket > self.taken);
+        let due = *self.write_at.get_or_insert(now + LAZY_WRITE_DELAY) <= now;
+        if (awaited || due || bytes >= LAZY_WRITE_BYTES)
+            && let Some(job) = store.take_job()
+        {
+            (self.taken, self.write_at) = (store.ticket(), None);
+            // The writer is gone only after a failure, which has ended the node.
+            let _ = self.jobs.send(job);
+        }
+    }
+
+    /// While a write is running there is none, since its end wakes the thread.
+    pub fn deadline(&self, store: &Store) -> Option<Duration> {
+        self.write_at.filter(|_| store.completed() >= self.taken)
+    }
+
+    pub fn start_snapshot(&mut self, job: SnapshotJob, pieces: Pieces) -> Result<()> {
+        let (finished, manifest) = sync_channel(1);
+        let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.meters.clone());
+        let thread = self.fate.spawn("snapshot".into(), move || {
+            // Linux keeps a priority for each thread. Failing to lower it harms nothing.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(10);
+            let start = Instant::now();
+            let written = job.run(|hash, piece| {
+                ensure!(!fate.has_ended(), Abandoned);
+                Ok(pieces.put(hash, &piece)?)
+            });
+            let manifest = match written {
+                Err(error) if error.is::<Abandoned>() => return Ok(()),
+                written => written?,
+            };
+            pieces.sync()?;
+            meters.snapshots.inc();
+            let (height, seconds) = (manifest.header.draft.height, start.elapsed().as_secs_f64());
+            tracing::info!(height, pieces = manifest.pieces.len(), seconds, "wrote a snapshot");
+            let _ = finished.send(manifest);
+            waker.wake();
+            Ok(())
+        })?;
+        self.snapshot = Some((thread, manifest));
+        Ok(())
+    }
+
+    pub fn finished_snapshot(&mut self) -> Option<Arc<Manifest>> {
+        self.snapshot.as_ref()?.1.try_recv().ok().inspect(|_| self.snapshot = None)
+    }
+
+    /// Waits for the running write and snapshot.
+    pub fn finish(self) {
+        drop(self.jobs);
+        for thread in self.snapshot.map(|(thread, _)| thread).into_iter().chain([self.writer]) {
+            let _ = thread.join();
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node is stopping")]
+struct Abandoned;
