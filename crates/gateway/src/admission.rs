@@ -1,0 +1,100 @@
+//! Bounds what is in flight. The HTTP side asks here before it hands an operation to a desk, so a refusal costs the
+//! partition's thread nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+/// About 40,000 ordinary bookings.
+pub const WORK_IN_FLIGHT_MAX: u64 = 500_000;
+/// What is admitted however slow the partition is: about 3,000 bookings, which rides out a change of leader.
+pub const WORK_IN_FLIGHT_MIN: u64 = 36_000;
+pub const BYTES_IN_FLIGHT_MAX: u64 = 32 << 20;
+/// Under overload, admission keeps operations from waiting much longer than this.
+const WAIT_TARGET_MS: u64 = 750;
+const PACE_WINDOW_MS: u64 = 500;
+/// How long admission stays tight after it last had to be.
+const CALM_AFTER_MS: u64 = 2_000;
+
+/// The operations of one kind that are in flight in one partition.
+pub struct Gate {
+    work_max: AtomicU64,
+    work: AtomicU64,
+    bytes: AtomicU64,
+    operations: AtomicU64,
+    refused: AtomicBool,
+}
+
+/// An operation's share of a gate, until it is dropped.
+pub struct Permit {
+    gate: Arc<Gate>,
+    work: u64,
+    bytes: u64,
+}
+
+impl Default for Gate {
+    fn default() -> Gate {
+        let (work, bytes, operations, refused) = Default::default();
+        Gate { work_max: WORK_IN_FLIGHT_MAX.into(), work, bytes, operations, refused }
+    }
+}
+
+impl Gate {
+    /// Admits while there is any room, so that the largest operation has the same chance as the smallest.
+    pub fn admit(self: &Arc<Gate>, work: u64, bytes: u64) -> Option<Permit> {
+        if self.work.load(Relaxed) >= self.work_max.load(Relaxed) || self.bytes.load(Relaxed) >= BYTES_IN_FLIGHT_MAX {
+            self.refused.store(true, Relaxed);
+            return None;
+        }
+        self.work.fetch_add(work, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
+        self.operations.fetch_add(1, Relaxed);
+        Some(Permit { gate: self.clone(), work, bytes })
+    }
+
+    pub fn in_flight(&self) -> u64 {
+        self.operations.load(Relaxed)
+    }
+}
+
+impl Permit {
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.gate.work.fetch_sub(self.work, Relaxed);
+        self.gate.bytes.fetch_sub(self.bytes, Relaxed);
+        self.gate.operations.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Narrows a gate to what the partition finishes within the target wait, for as long as it is overloaded.
+#[derive(Default)]
+pub struct Throttle {
+    window_start_ms: u64,
+    finished: u64,
+    work_per_s: u64,
+    tight_until_ms: u64,
+}
+
+impl Throttle {
+    pub fn finish(&mut self, work: u64) {
+        self.finished += work;
+    }
+
+    pub fn adjust(&mut self, gate: &Gate, oldest_wait_ms: u64, now_ms: u64) {
+        let elapsed_ms = now_ms.saturating_sub(self.window_start_ms);
+        if elapsed_ms >= PACE_WINDOW_MS {
+            self.work_per_s = std::mem::take(&mut self.finished) * 1_000 / elapsed_ms;
+            self.window_start_ms = now_ms;
+        }
+        if gate.refused.swap(false, Relaxed) || oldest_wait_ms > WAIT_TARGET_MS {
+            self.tight_until_ms = now_ms + CALM_AFTER_MS;
+        }
+        let paced = (self.work_per_s * WAIT_TARGET_MS / 1_000).clamp(WORK_IN_FLIGHT_MIN, WORK_IN_FLIGHT_MAX);
+        gate.work_max.store(if now_ms < self.tight_until_ms { paced } else { WORK_IN_FLIGHT_MAX }, Relaxed);
+    }
+}

@@ -1,0 +1,56 @@
+//! Whom a process acts for: the keys that it signs with, and the account whose bookings it shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use chimera_node::read_key;
+use chimera_ops::{Author, TravelerKey};
+use chimera_types::{Hash, Identity, LedgerId, Network, Secret};
+
+use crate::{GatewayConfig, ValidatorConfig};
+
+#[derive(Default)]
+pub struct Authority {
+    pub account: Option<String>,
+    /// By operated ledger, and under `None` the account's. A validator has none.
+    pub signers: BTreeMap<Option<LedgerId>, (Author, Secret)>,
+    pub travelers: Option<TravelerKey>,
+}
+
+impl Authority {
+    pub fn is_gateway(&self) -> bool {
+        !self.signers.is_empty()
+    }
+
+    pub fn of_validator(config: &ValidatorConfig, network: &Network) -> Authority {
+        let names: BTreeSet<_> = accounts(network).map(|(name, _)| name).collect();
+        let only = names.first().filter(|_| names.len() == 1).map(|name| name.to_string());
+        Authority { account: config.api.account.clone().or(only), ..Authority::default() }
+    }
+
+    pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
+        let mut authority = Authority::default();
+        for (name, path) in &config.operator_keys {
+            let ledger = network.ledger_named(name).with_context(|| format!("operator_keys: no ledger is {name:?}"))?;
+            authority.signers.insert(Some(ledger), (Author::Operator(ledger), read_key(path)?));
+        }
+        let Some(account_key) = &config.account_key else { return Ok(authority) };
+        let secret = read_key(account_key)?;
+        let founder = accounts(network).find(|(_, identity)| **identity == secret.identity()).map(|(name, _)| name);
+        let account = config.api.account.as_ref().or(founder);
+        let account = account.context("the genesis does not name the account key: set api.account to its account")?;
+        ensure!(
+            founder.is_some() || config.traveler_key.is_some(),
+            "the account key is not the genesis's: set traveler_key to the file of the account's first key"
+        );
+        let seed = *read_key(config.traveler_key.as_ref().unwrap_or(account_key))?.seed();
+        authority.travelers = Some(TravelerKey(Hash::of("chimera/1/traveler-key", &seed).0));
+        authority.signers.insert(None, (Author::Account(account.clone()), secret));
+        authority.account = Some(account.clone());
+        Ok(authority)
+    }
+}
+
+fn accounts(network: &Network) -> impl Iterator<Item = (&String, &Identity)> {
+    network.genesis().ledgers.iter().flat_map(|ledger| &ledger.accounts)
+}

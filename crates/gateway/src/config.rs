@@ -1,0 +1,98 @@
+//! The configuration files of gateways and validators. Relative paths start at the file's directory.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use chimera_node::read_toml;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorConfig {
+    pub node: chimera_node::Config,
+    pub api: ApiConfig,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The marketplace's key. An operator's own gateway has none.
+    #[serde(default)]
+    pub account_key: Option<PathBuf>,
+    /// The key that hides travelers' ids, if it isn't `account_key`. It must outlive rotations of that key, or a
+    /// repeated booking would have another body.
+    #[serde(default)]
+    pub traveler_key: Option<PathBuf>,
+    /// The keys of the operators that this gateway acts for, by ledger name.
+    #[serde(default)]
+    pub operator_keys: BTreeMap<String, PathBuf>,
+    pub node: chimera_node::Config,
+    pub api: ApiConfig,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    #[serde(default = "loopback")]
+    pub listen: SocketAddr,
+    /// A file of [`crate::Tokens`], with mode 0600.
+    pub tokens: PathBuf,
+    /// The account that the account tokens stand for. By default it is the one that the genesis names: a gateway's by
+    /// its key, and on a validator the only one.
+    #[serde(default)]
+    pub account: Option<String>,
+    #[serde(default)]
+    pub tls: Option<Tls>,
+    /// The threads that parse requests and write answers.
+    #[serde(default)]
+    pub workers: Option<NonZeroUsize>,
+}
+
+/// PEM files for HTTPS.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+fn loopback() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 8080).into()
+}
+
+fn directory_of(file: &Path) -> &Path {
+    file.parent().unwrap_or(Path::new("."))
+}
+
+impl ApiConfig {
+    pub fn new(listen: SocketAddr, tokens: PathBuf) -> ApiConfig {
+        ApiConfig { listen, tokens, account: None, tls: None, workers: None }
+    }
+
+    fn relative_to(self, dir: &Path) -> ApiConfig {
+        let tls = self.tls.map(|tls| Tls { certificate: dir.join(tls.certificate), key: dir.join(tls.key) });
+        ApiConfig { tokens: dir.join(self.tokens), tls, ..self }
+    }
+}
+
+impl ValidatorConfig {
+    pub fn read(path: &Path) -> anyhow::Result<ValidatorConfig> {
+        let (config, dir) = (read_toml::<ValidatorConfig>(path)?, directory_of(path));
+        Ok(ValidatorConfig { node: config.node.relative_to(dir), api: config.api.relative_to(dir) })
+    }
+}
+
+impl GatewayConfig {
+    pub fn read(path: &Path) -> anyhow::Result<GatewayConfig> {
+        let (config, dir) = (read_toml::<GatewayConfig>(path)?, directory_of(path));
+        Ok(GatewayConfig {
+            account_key: config.account_key.map(|key| dir.join(key)),
+            traveler_key: config.traveler_key.map(|key| dir.join(key)),
+            operator_keys: config.operator_keys.into_iter().map(|(ledger, key)| (ledger, dir.join(key))).collect(),
+            node: config.node.relative_to(dir),
+            api: config.api.relative_to(dir),
+        })
+    }
+}

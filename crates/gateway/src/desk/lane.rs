@@ -1,0 +1,301 @@
+//! One author's writes in one partition, from the queue through signed batches to their certificates.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_consensus::{Output, Refusal};
+use chimera_inventory::Receipts;
+use chimera_ops::{Assurance, Author, BatchSigner, ErrorCode, OpError};
+use chimera_types::{Block, Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
+
+use super::{Arrival, Context};
+use crate::admission::{Gate, Throttle};
+use crate::job::{self, Query, Task, Write};
+use crate::reply::{Answer, Certified, SharedProof};
+
+/// The least time between two batches. A write that comes after a longer pause leaves at once.
+const SEAL_INTERVAL_MS: u64 = 2;
+/// How often a lane with writes in flight looks at all of them.
+const REVIEW_INTERVAL_MS: u64 = 50;
+
+/// Once a write is in a lane, its `wait_ms` counts from the desk's time 0.
+type Writes = Vec<Box<Write>>;
+
+pub(super) struct Lane {
+    author: Author,
+    identity: Identity,
+    signer: BatchSigner,
+    gate: Arc<Gate>,
+    throttle: Throttle,
+    queued: Writes,
+    /// By the bytes of their entries.
+    batches: BTreeMap<Bytes, Batch>,
+    /// The executed blocks that hold some of the batches.
+    placements: BTreeMap<Hash, Placement>,
+    sealed: u64,
+    next_seal_ms: u64,
+    next_review_ms: u64,
+}
+
+struct Batch {
+    number: u64,
+    hash: Hash,
+    writes: Writes,
+    era: Height,
+    sealed_ms: u64,
+    /// The first time at which one of its clients stops waiting.
+    expires_ms: u64,
+    /// The ledgers whose chain has it, or may have it in blocks that this replica skipped.
+    on_chains: Vec<LedgerId>,
+    /// The replica no longer offers it.
+    abandoned: bool,
+}
+
+struct Placement {
+    receipts: Arc<Receipts>,
+    /// The batches, with their positions among the block's entries.
+    entries: Vec<(usize, Bytes)>,
+}
+
+impl Lane {
+    pub fn new(
+        network: &Arc<Network>,
+        partition: PartitionId,
+        author: Author,
+        secret: Secret,
+        gate: Arc<Gate>,
+    ) -> Lane {
+        Lane {
+            identity: secret.identity(),
+            signer: BatchSigner::new(network.clone(), partition, author.clone(), secret),
+            author,
+            gate,
+            throttle: Throttle::default(),
+            queued: Vec::new(),
+            batches: BTreeMap::new(),
+            placements: BTreeMap::new(),
+            sealed: 0,
+            next_seal_ms: 0,
+            next_review_ms: 0,
+        }
+    }
+
+    pub fn operator(&self) -> Option<LedgerId> {
+        self.author.operator()
+    }
+
+    pub fn enqueue(&mut self, mut write: Box<Write>, context: &Context) {
+        let app = context.replica.app();
+        write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
+        write.wait_ms += context.now_ms;
+        self.queued.push(write);
+    }
+
+    pub fn turn(&mut self, context: &mut Context) {
+        if !self.queued.is_empty() && context.now_ms >= self.next_seal_ms {
+            self.seal(context);
+        }
+        if !self.batches.is_empty() && context.now_ms >= self.next_review_ms {
+            self.review(context);
+        }
+    }
+
+    pub fn deadline_ms(&self) -> Option<u64> {
+        let seal = (!self.queued.is_empty()).then_some(self.next_seal_ms);
+        seal.into_iter().chain((!self.batches.is_empty()).then_some(self.next_review_ms)).min()
+    }
+
+    pub fn oldest_sealed_ms(&self) -> Option<u64> {
+        self.batches.values().map(|batch| batch.sealed_ms).min()
+    }
+
+    fn seal(&mut self, context: &mut Context) {
+        let (mut rest, sealed_ms) = (std::mem::take(&mut self.queued), context.now_ms);
+        if !context.replica.app().may_sign(&self.author, &self.identity) {
+            return fail(rest, &key_not_accepted(), context);
+        }
+        if self.operator().is_none() && !context.replica.is_joint() {
+            return fail(rest, &job::solo(), context);
+        }
+        self.next_seal_ms = sealed_ms + SEAL_INTERVAL_MS;
+        let era = context.replica.app().era();
+        while !rest.is_empty() {
+            let (entry, count) = self.signer.seal(era, rest.iter().map(|write| &write.command));
+            let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
+            let writes: Writes = rest.drain(..count).collect();
+            match context.replica.submit(entry) {
+                Ok(hash) => {
+                    let expires_ms = writes.iter().map(|write| write.wait_ms).min().unwrap_or(u64::MAX);
+                    self.next_review_ms = self.next_review_ms.min(expires_ms);
+                    self.sealed += 1;
+                    let (number, on_chains, abandoned) = (self.sealed, Vec::new(), false);
+                    self.batches.insert(
+                        bytes,
+                        Batch { number, hash, writes, era, sealed_ms, expires_ms, on_chains, abandoned },
+                    );
+                }
+                Err(Refusal::Overloaded) => fail(writes, &job::overloaded(), context),
+                Err(Refusal::Rejected(_)) => fail(writes, &key_not_accepted(), context),
+            }
+        }
+    }
+
+    /// Answers `pending` to those who have waited long enough, and paces admission.
+    fn review(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        self.next_review_ms = now_ms + REVIEW_INTERVAL_MS;
+        self.batches.retain(|_, batch| {
+            // An abandoned batch would take effect if its key were accepted again, so its answer is no error.
+            if batch.abandoned || now_ms >= batch.expires_ms {
+                batch.expire(if batch.abandoned { u64::MAX } else { now_ms }, context);
+            }
+            self.next_review_ms = self.next_review_ms.min(batch.expires_ms.max(now_ms + SEAL_INTERVAL_MS));
+            !batch.abandoned
+        });
+        let batches = &self.batches;
+        self.placements.retain(|_, placement| placement.entries.iter().any(|(_, bytes)| batches.contains_key(bytes)));
+        let oldest_wait_ms = self.oldest_sealed_ms().map_or(0, |sealed_ms| now_ms.saturating_sub(sealed_ms));
+        self.throttle.adjust(&self.gate, oldest_wait_ms, now_ms);
+    }
+
+    pub fn observe(&mut self, output: &Output, context: &mut Context) {
+        if self.batches.is_empty() {
+            return self.placements.clear();
+        }
+        match (output, self.operator()) {
+            (Output::Executed { hash, block }, _) => self.place(hash, block, context),
+            (Output::Decided { ledger, hash, .. }, Some(own)) if *ledger == own => self.finish(hash, context),
+            (Output::Decided { ledger, hash, block }, None) => self.follow(*ledger, hash, &block.header.draft, context),
+            (Output::Committed { hash, .. }, None) => self.finish(hash, context),
+            (Output::Overlap { hash, .. }, None) => self.assure(hash, context),
+            (Output::Dropped(hash), _) => self.batches.values_mut().for_each(|b| b.abandoned |= b.hash == *hash),
+            (Output::Restored, _) => self.lose_track(context),
+            _ => {}
+        }
+    }
+
+    fn place(&mut self, hash: &Hash, block: &Block, context: &Context) {
+        let ours = |(position, entry): (usize, &Entry)| match entry {
+            Entry::Application(bytes) => Some((position, self.batches.get_key_value(bytes)?.0.clone())),
+            _ => None,
+        };
+        let entries: Vec<_> = block.entries.iter().enumerate().filter_map(ours).collect();
+        match context.replica.app().receipts(hash) {
+            _ if entries.is_empty() => {}
+            Some(receipts) => drop(self.placements.insert(*hash, Placement { receipts, entries })),
+            None => self.lose_track(context),
+        }
+    }
+
+    /// Blocks went by unseen, so any batch may be on any chain.
+    fn lose_track(&mut self, context: &Context) {
+        self.batches.values_mut().for_each(|batch| batch.on_chains = context.ledgers().to_vec());
+    }
+
+    /// Notes which of the account's batches `ledger` has, and fails those that it never will.
+    fn follow(&mut self, ledger: LedgerId, hash: &Hash, draft: &Draft, context: &mut Context) {
+        if let Some(Placement { receipts, entries }) = self.placements.get(hash) {
+            for (_, bytes) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
+                self.batches.get_mut(bytes).into_iter().for_each(|batch| batch.on_chains.push(ledger));
+            }
+        }
+        // After a solo block only a merge, and so another era, brings this ledger's chain back to joint blocks.
+        if draft.links.len() < context.ledgers().len() {
+            let doomed = |batch: &Batch| batch.era < draft.height && !batch.on_chains.contains(&ledger);
+            for (_, batch) in self.batches.extract_if(.., |_, batch| doomed(batch)) {
+                fail(batch.writes, &job::solo(), context);
+            }
+        }
+    }
+
+    /// Queues the awaited writes of earlier eras again. Every commit before `era` must have been observed.
+    pub fn enter_era(&mut self, era: Height, context: &mut Context) {
+        if self.operator().is_some() {
+            return;
+        }
+        let mut stale: Vec<_> =
+            self.batches.extract_if(.., |_, batch| batch.era < era).map(|(_, batch)| batch).collect();
+        stale.sort_by_key(|batch| batch.number);
+        let mut writes = Writes::new();
+        for mut batch in stale {
+            // A write that may have been committed unseen must never go on to an error.
+            if context.ledgers().iter().all(|ledger| batch.on_chains.contains(ledger)) {
+                batch.expire(u64::MAX, context);
+            }
+            writes.extend(batch.writes.into_iter().filter(|write| write.reply.is_some()));
+        }
+        self.queued.splice(..0, writes);
+    }
+
+    /// Answers the writes in a block that is final for this author.
+    fn finish(&mut self, hash: &Hash, context: &mut Context) {
+        let Some(Placement { receipts, entries }) = self.placements.remove(hash) else { return };
+        let proof = context.replica.proof(hash).map(SharedProof::new);
+        for (entry, bytes) in entries {
+            let Some(proof) = proof.as_ref().filter(|_| receipts.had_effect(entry)) else {
+                self.batches.get_mut(&bytes).into_iter().for_each(|batch| batch.abandoned = true);
+                continue;
+            };
+            let writes = self.batches.remove(&bytes).map(|batch| batch.writes).unwrap_or_default();
+            for (command, write) in writes.into_iter().enumerate() {
+                let Write { op, salt, wait_ms, reply, permit, operator, .. } = *write;
+                self.throttle.finish(permit.work());
+                let Some(reply) = reply else { continue };
+                let certified = Certified::new(op, salt, Assurance::Full, (&receipts, entry, command), proof);
+                let Some(ledger) = operator else {
+                    context.answer(reply, Answer::Certified(certified));
+                    continue;
+                };
+                let task = Task::Arrival(Arrival::new(context.partition, ledger, certified));
+                let wait_ms = wait_ms.saturating_sub(context.now_ms);
+                context.forward(context.partition, Box::new(Query { task, wait_ms, reply, _permit: permit }));
+            }
+        }
+    }
+
+    /// Answers the writes in a block whose clients accept overlap assurance.
+    fn assure(&mut self, hash: &Hash, context: &mut Context) {
+        let Some(Placement { receipts, entries }) = self.placements.get(hash) else { return };
+        let mut proof = None;
+        for (entry, bytes) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
+            let writes = self.batches.get_mut(bytes).into_iter().flat_map(|batch| &mut batch.writes);
+            for (command, write) in writes.enumerate().filter(|(_, write)| write.assurance == Assurance::Overlap) {
+                let proof = proof.get_or_insert_with(|| context.replica.proof(hash).map(SharedProof::new));
+                if let Some(proof) = proof
+                    && let Some(reply) = write.reply.take()
+                {
+                    let (op, leaf) = (write.op.clone(), (receipts, *entry, command));
+                    context
+                        .answer(reply, Answer::Certified(Certified::new(op, write.salt, write.assurance, leaf, proof)));
+                }
+            }
+        }
+    }
+}
+
+impl Batch {
+    /// Answers `pending` to those whose time is up at `now_ms`.
+    fn expire(&mut self, now_ms: u64, context: &mut Context) {
+        self.expires_ms = u64::MAX;
+        for write in &mut self.writes {
+            if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= now_ms) {
+                context.answer(reply, job::pending(&context.office.network, context.partition, &write.op));
+            } else if write.reply.is_some() {
+                self.expires_ms = self.expires_ms.min(write.wait_ms);
+            }
+        }
+    }
+}
+
+fn key_not_accepted() -> OpError {
+    OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
+}
+
+fn fail(writes: Writes, error: &OpError, context: &mut Context) {
+    for write in writes {
+        if let Some(reply) = write.reply {
+            context.answer(reply, Answer::error(write.op.key(), error.clone()));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The API's part of a partition's thread. It has no clock, socket or task of its own.
+
+mod arrival;
+mod lane;
+mod queries;
+mod read;
+mod report;
+mod survey;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use chimera_consensus::{Now, Output};
+use chimera_node::{Hook, Replica};
+use chimera_types::{Height, LedgerId, PartitionId};
+
+pub use self::arrival::Arrival;
+use self::lane::Lane;
+use self::queries::Queries;
+pub use self::read::Read;
+pub use self::report::Report;
+use self::report::Reporter;
+pub use self::survey::Survey;
+use crate::job::{Job, Query};
+use crate::office::Office;
+use crate::reply::{Answer, Outbox, Reply};
+
+/// How often the signs on the door are checked, besides when the replica reports a change.
+const SIGNS_INTERVAL_MS: u64 = 100;
+/// A replica that has been fetching blocks for this long is catching up, and gives no local reads.
+const LAG_MAX_MS: u64 = 1_000;
+
+pub struct Desk {
+    office: Arc<Office>,
+    partition: PartitionId,
+    lanes: Vec<Lane>,
+    queries: Queries,
+    reporter: Reporter,
+    outgoing: Outgoing,
+    era: Height,
+    signs_due_ms: u64,
+}
+
+/// What the desk's parts leave for the end of the turn, and one thing that they all need to know.
+#[derive(Default)]
+struct Outgoing {
+    outbox: Outbox,
+    forwarded: Vec<(PartitionId, Box<Query>)>,
+    behind_since_ms: Option<u64>,
+}
+
+/// What each part of the desk works with.
+struct Context<'a> {
+    office: &'a Office,
+    partition: PartitionId,
+    replica: &'a mut Replica,
+    now_ms: u64,
+    outgoing: &'a mut Outgoing,
+}
+
+impl<'a> Context<'a> {
+    fn new(
+        office: &'a Office,
+        partition: PartitionId,
+        replica: &'a mut Replica,
+        outgoing: &'a mut Outgoing,
+        now: Now,
+    ) -> Context<'a> {
+        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64, outgoing }
+    }
+
+    fn ledgers(&self) -> &'a [LedgerId] {
+        self.office.network.ledgers_of(self.partition)
+    }
+
+    /// The ledger's other partitions.
+    fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        let network = &self.office.network;
+        network.partitions().filter(move |&peer| peer != self.partition && network.ledgers_of(peer).contains(&ledger))
+    }
+
+    /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
+    fn is_ready(&self, side: Option<LedgerId>) -> bool {
+        side.as_ref().map_or(self.ledgers(), std::slice::from_ref).iter().all(|&ledger| self.replica.is_ready(ledger))
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.outgoing.behind_since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAG_MAX_MS)
+    }
+
+    fn answer(&mut self, reply: Reply, answer: Answer) {
+        self.outgoing.outbox.post(reply, answer);
+    }
+
+    fn forward(&mut self, partition: PartitionId, query: Box<Query>) {
+        self.outgoing.forwarded.push((partition, query));
+    }
+
+    fn update_signs(&mut self) {
+        let (door, status) = (self.office.door(self.partition), self.replica.status());
+        door.solo.store(!status.joint, Relaxed);
+        door.lacks_overlap.store(self.replica.app().lacks_overlap(), Relaxed);
+        door.counters.iter().for_each(|(&side, counter)| counter.ready.store(self.is_ready(side), Relaxed));
+        // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
+        let since_ms = self.outgoing.behind_since_ms.unwrap_or(self.now_ms);
+        self.outgoing.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
+    }
+}
+
+impl Desk {
+    pub fn new(office: &Arc<Office>, partition: PartitionId, replica: &Replica) -> Desk {
+        let signers = office.authority.signers.iter();
+        let lanes = signers.filter_map(|(operator, (author, secret))| {
+            let gate = office.door(partition).counters.get(operator)?.writes.clone();
+            Some(Lane::new(&office.network, partition, author.clone(), secret.clone(), gate))
+        });
+        let (queries, reporter, outgoing) = Default::default();
+        let (lanes, era) = (lanes.collect(), replica.app().era());
+        Desk { office: office.clone(), partition, lanes, queries, reporter, outgoing, era, signs_due_ms: 0 }
+    }
+}
+
+impl Hook for Desk {
+    type Request = Vec<Job>;
+
+    fn request(&mut self, replica: &mut Replica, jobs: Vec<Job>, now: Now) {
+        let context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        for job in jobs {
+            match job {
+                Job::Write(write) => {
+                    let lane = self.lanes.iter_mut().find(|lane| lane.operator() == write.operator);
+                    lane.expect("only writes that this process can sign are admitted").enqueue(write, &context);
+                }
+                Job::Query(query) => self.queries.enqueue(query, context.now_ms),
+                Job::Report { sender, roll_call } => self.reporter.enqueue(sender, roll_call),
+            }
+        }
+    }
+
+    fn output(&mut self, replica: &mut Replica, output: &Output, now: Now) {
+        let mut context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        self.lanes.iter_mut().for_each(|lane| lane.observe(output, &mut context));
+        if matches!(output, Output::Decided { .. } | Output::Restored) {
+            self.queries.unblock();
+        }
+        if matches!(output, Output::Changed | Output::Restored) {
+            self.signs_due_ms = 0;
+        }
+    }
+
+    fn turn(&mut self, replica: &mut Replica, now: Now) {
+        let mut context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        if context.now_ms >= self.signs_due_ms {
+            self.signs_due_ms = context.now_ms + SIGNS_INTERVAL_MS;
+            context.update_signs();
+        }
+        // Certificates leave before anything else is done.
+        context.outgoing.outbox.flush();
+        let era = context.replica.app().era();
+        for lane in &mut self.lanes {
+            if era != self.era {
+                lane.enter_era(era, &mut context);
+            }
+            lane.turn(&mut context);
+        }
+        self.era = era;
+        self.queries.turn(&mut context);
+        self.reporter.turn(&self.lanes, &mut context);
+
+        let Outgoing { outbox, forwarded, .. } = &mut self.outgoing;
+        while let Some(&(partition, _)) = forwarded.first() {
+            let jobs = forwarded.extract_if(.., |(to, _)| *to == partition).map(|(_, query)| Job::Query(query));
+            self.office.send(partition, jobs.collect(), outbox);
+        }
+        outbox.flush();
+    }
+
+    fn deadline(&self) -> Option<Duration> {
+        let others = [self.queries.deadline_ms(), self.reporter.deadline_ms()];
+        self.lanes.iter().map(Lane::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)
+    }
+}

@@ -1,0 +1,148 @@
+//! The queries that wait on one partition: first for a read barrier, then for its state.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use chimera_ops::{ErrorCode, OpError};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::Context;
+use super::survey::CATCH_UP_WAIT_MS;
+use crate::job::{self, Query, Task};
+use crate::reply::Answer;
+
+/// Queries time out up to this late, so that many short waits cost one pass.
+const EXPIRY_INTERVAL_MS: u64 = 10;
+/// The queries that one turn runs. Consensus gets its turn before the rest.
+const RUN_PER_TURN_MAX: usize = 256;
+
+pub enum Step {
+    Answer(Answer),
+    /// Goes on at another partition's desk.
+    Forward(PartitionId, Task),
+    /// Tries again when the partition has advanced.
+    Wait(Task),
+}
+
+struct Waiting {
+    deadline_ms: u64,
+    query: Box<Query>,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    /// Linearizable reads that came in this turn, and will share one barrier.
+    arrived: Vec<(Option<LedgerId>, Waiting)>,
+    /// By side, or `None` for the book, and oldest first.
+    barriers: BTreeMap<Option<LedgerId>, VecDeque<(u64, Vec<Waiting>)>>,
+    runnable: VecDeque<Waiting>,
+    blocked: Vec<Waiting>,
+    next_expiry_ms: Option<u64>,
+}
+
+impl Queries {
+    pub fn enqueue(&mut self, query: Box<Query>, now_ms: u64) {
+        let waiting = Waiting { deadline_ms: now_ms + query.wait_ms, query };
+        match &waiting.query.task {
+            Task::Read(read) if read.needs_barrier() => {
+                self.expire_by(waiting.deadline_ms);
+                self.arrived.push((read.side, waiting));
+            }
+            // These need not queue behind the reads that a barrier has just let through.
+            _ => self.runnable.push_front(waiting),
+        }
+    }
+
+    /// The partition's state has changed.
+    pub fn unblock(&mut self) {
+        self.runnable.extend(self.blocked.drain(..));
+    }
+
+    pub fn turn(&mut self, context: &mut Context) {
+        self.pass_barriers(context);
+        for _ in 0..RUN_PER_TURN_MAX {
+            let Some(waiting) = self.runnable.pop_front() else { break };
+            self.run(waiting, context);
+        }
+        if self.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= context.now_ms) {
+            self.expire(context);
+        }
+    }
+
+    pub fn deadline_ms(&self) -> Option<u64> {
+        if self.runnable.is_empty() { self.next_expiry_ms } else { Some(0) }
+    }
+
+    fn pass_barriers(&mut self, context: &mut Context) {
+        if !self.arrived.is_empty() {
+            let barrier = context.replica.begin_read();
+            for (side, waiting) in self.arrived.drain(..) {
+                let groups = self.barriers.entry(side).or_default();
+                match groups.back_mut() {
+                    Some((last, group)) if *last == barrier => group.push(waiting),
+                    _ => groups.push_back((barrier, vec![waiting])),
+                }
+            }
+        }
+        for (side, groups) in &mut self.barriers {
+            let ledgers = side.as_ref().map_or(context.ledgers(), std::slice::from_ref);
+            let fresh = |barrier| ledgers.iter().all(|&ledger| context.replica.read_is_fresh(barrier, ledger));
+            while let Some((_, group)) = groups.pop_front_if(|(barrier, _)| fresh(*barrier)) {
+                self.runnable.extend(group);
+            }
+        }
+    }
+
+    fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting, context: &mut Context) {
+        let patient = context.now_ms < deadline_ms;
+        let step = match query.task {
+            Task::Read(_) if query.reply.mailbox.is_congested() => {
+                let error =
+                    OpError::new(ErrorCode::Overloaded, "take the answers that are waiting on this stream first");
+                Step::Answer(Answer::error(None, error))
+            }
+            Task::Read(read) => read.step(patient, context),
+            Task::Survey(survey) => survey.step(context),
+            Task::Arrival(arrival) => arrival.step(context),
+        };
+        match step {
+            Step::Answer(answer) => context.answer(query.reply, answer),
+            Step::Wait(task) if !patient => {
+                context.answer(query.reply, task.give_up(&context.office.network, job::behind()))
+            }
+            Step::Wait(task) => {
+                let deadline_ms = match task {
+                    Task::Survey(_) => deadline_ms.min(context.now_ms + CATCH_UP_WAIT_MS),
+                    _ => deadline_ms,
+                };
+                query.task = task;
+                self.expire_by(deadline_ms);
+                self.blocked.push(Waiting { deadline_ms, query });
+            }
+            Step::Forward(partition, task) => {
+                (query.task, query.wait_ms) = (task, deadline_ms.saturating_sub(context.now_ms));
+                context.forward(partition, query);
+            }
+        }
+    }
+
+    fn expire_by(&mut self, deadline_ms: u64) {
+        self.next_expiry_ms = Some(self.next_expiry_ms.map_or(deadline_ms, |next_ms| next_ms.min(deadline_ms)));
+    }
+
+    /// Fails the reads whose barrier is late, and gives the other late queries a last try.
+    fn expire(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        let late = |waiting: &mut Waiting| waiting.deadline_ms <= now_ms;
+        self.runnable.extend(self.blocked.extract_if(.., late));
+        let error =
+            OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms");
+        for groups in self.barriers.values_mut() {
+            for waiting in groups.iter_mut().flat_map(|(_, group)| group.extract_if(.., late)) {
+                context.answer(waiting.query.reply, Answer::error(None, error.clone()));
+            }
+            groups.retain(|(_, group)| !group.is_empty());
+        }
+        let left = self.barriers.values().flatten().flat_map(|(_, group)| group).chain(&self.blocked);
+        self.next_expiry_ms = left.map(|waiting| waiting.deadline_ms.max(now_ms + EXPIRY_INTERVAL_MS)).min();
+    }
+}

@@ -1,0 +1,162 @@
+//! From a client's JSON to a job for a desk: parsing, permission and admission.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use chimera_ops::limits::{OPERATION_BYTES_MAX, PAGE_DEFAULT};
+use chimera_ops::{ErrorCode, Feed, OpError, Operation, Request, Search, ledger_named};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::Api;
+use crate::desk::Read;
+use crate::job::{self, Job, Query, Task, Write};
+use crate::metrics::Class;
+use crate::office::Office;
+use crate::reply::{Answer, Label, Mailbox, Outbox, Reply};
+use crate::tokens::Roles;
+
+/// The work of reading one pool or booking.
+const READ_WORK: u64 = 5;
+
+/// Takes some requests of one client, and hands them over together.
+pub struct Intake<'a> {
+    office: &'a Office,
+    roles: &'a Roles,
+    mailbox: &'a Arc<Mailbox>,
+    received: Instant,
+    jobs: BTreeMap<PartitionId, Vec<Job>>,
+    outbox: Outbox,
+}
+
+impl<'a> Intake<'a> {
+    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>) -> Intake<'a> {
+        let (jobs, outbox) = Default::default();
+        Intake { office: &api.office, roles, mailbox, received: Instant::now(), jobs, outbox }
+    }
+
+    pub fn take(&mut self, line: u64, json: &[u8]) {
+        let request = match Request::parse(json) {
+            Ok(request) => request,
+            Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
+        };
+        let (class, key) = (Class::of(&request.op), request.op.key().map(str::to_owned));
+        let (reply, bytes) = (self.reply(line, class), json.len() as u64);
+        let job = request.op.partition(&self.office.network).and_then(|partition| match class {
+            Class::Read => Ok((partition, self.read(partition, request, bytes, reply)?)),
+            _ => Ok((partition, self.write(partition, request, bytes, reply)?)),
+        });
+        match job {
+            Ok((partition, job)) => self.jobs.entry(partition).or_default().push(job),
+            Err(error) => self.refuse(line, class, key.as_deref(), error),
+        }
+    }
+
+    pub fn refuse_too_large(&mut self, line: u64) {
+        let message = format!("an operation takes at most {OPERATION_BYTES_MAX} bytes");
+        self.refuse(line, Class::Unparsed, None, OpError::new(ErrorCode::TooLarge, message));
+    }
+
+    pub fn refuse(&mut self, line: u64, class: Class, key: Option<&str>, error: OpError) {
+        self.outbox.post(self.reply(line, class), Answer::error(key, error));
+    }
+
+    pub fn dispatch(mut self) {
+        for (partition, jobs) in self.jobs {
+            self.office.send(partition, jobs, &mut self.outbox);
+        }
+        self.outbox.flush();
+    }
+
+    fn reply(&self, line: u64, class: Class) -> Reply {
+        Reply { mailbox: self.mailbox.clone(), label: Label { line, class, received: self.received } }
+    }
+
+    fn write(&self, partition: PartitionId, request: Request, bytes: u64, reply: Reply) -> Result<Job, OpError> {
+        let Office { network, authority, .. } = self.office;
+        let (wait_ms, assurance, op) = (request.wait_ms(), request.assurance.unwrap_or_default(), request.op);
+        let operator = self.ledger(op.operator())?;
+        self.require(operator)?;
+        if !authority.signers.contains_key(&operator) {
+            return Err(unauthorized("this node holds no key for that; send it to a gateway that does"));
+        }
+        let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(&op));
+        let command = op.compile(network, salt)?;
+        if !command.body.is_valid(network, partition, operator) {
+            return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
+        }
+
+        let door = self.office.door(partition);
+        if operator.is_none() && door.solo.load(Relaxed) {
+            return Err(job::solo());
+        }
+        if matches!(op, Operation::Book(_)) && door.lacks_overlap.load(Relaxed) {
+            let message = "a ledger of this partition requires more overlap than it has";
+            return Err(OpError::new(ErrorCode::PartitionUnavailable, message));
+        }
+        let gate = &self.office.counter(partition, operator)?.writes;
+        let permit = gate.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
+        Ok(Job::Write(Box::new(Write { op, command, salt, operator, assurance, wait_ms, reply: Some(reply), permit })))
+    }
+
+    fn read(&self, partition: PartitionId, request: Request, bytes: u64, reply: Reply) -> Result<Job, OpError> {
+        let (side, items) = match &request.op {
+            Operation::ReadPool(read) => (Some(&read.ledger), 1),
+            Operation::Search(Search { ledger, pools, limit, .. }) if !pools.is_empty() => {
+                (Some(ledger), limit.unwrap_or(u32::MAX).min(pools.len() as u32))
+            }
+            Operation::Search(search) => (Some(&search.ledger), search.limit.unwrap_or(PAGE_DEFAULT)),
+            Operation::Feed(feed) => (None, feed.limit.unwrap_or(PAGE_DEFAULT)),
+            _ => (None, 1),
+        };
+        let side = self.ledger(side.map(String::as_str))?;
+        match &request.op {
+            Operation::Feed(Feed { ledger: Some(ledger), .. }) => self.require(self.ledger(Some(ledger))?)?,
+            Operation::Feed(_) | Operation::ReadBooking(_) => {
+                self.require(None)?;
+                self.office.authority.account.as_ref().ok_or_else(|| unauthorized("this node serves no account"))?;
+            }
+            _ if *self.roles == Roles::default() => return Err(unauthorized("the token is no longer valid")),
+            _ => {}
+        }
+        let mut places = request.places(&self.office.network)?;
+        places.retain(|place| place.partition == partition);
+
+        let gate = &self.office.counter(partition, side)?.reads;
+        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(job::overloaded)?;
+        let wait_ms = request.wait_ms();
+        let task = Task::Read(Read::new(request.op, side, request.consistency.unwrap_or_default(), places));
+        Ok(Job::Query(Box::new(Query { task, wait_ms, reply, _permit: permit })))
+    }
+
+    fn ledger(&self, name: Option<&str>) -> Result<Option<LedgerId>, OpError> {
+        name.map(|name| ledger_named(&self.office.network, "ledger", name)).transpose()
+    }
+
+    /// Checks that the token is that of a ledger's operator, or for `None` the account's.
+    fn require(&self, operator: Option<LedgerId>) -> Result<(), OpError> {
+        match operator {
+            None if !self.roles.account => Err(unauthorized("this takes an account's token")),
+            Some(ledger) if !self.roles.operator_of.contains(&ledger) => Err(unauthorized(format!(
+                "this takes the token of {}'s operator",
+                self.office.network.ledger(ledger).name
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub fn unauthorized(message: impl Into<String>) -> OpError {
+    OpError::new(ErrorCode::Unauthorized, message)
+}
+
+/// The key of an operation that is invalid in some other way.
+fn key_of(json: &[u8]) -> Option<String> {
+    #[derive(serde::Deserialize)]
+    struct Keyed {
+        key: String,
+    }
+    let keyed: Keyed = serde_json::from_slice(json).ok()?;
+    (keyed.key.len() <= chimera_ops::limits::KEY_BYTES_MAX).then_some(keyed.key)
+}

@@ -1,0 +1,82 @@
+//! Accepts connections, plain or TLS, and serves HTTP/1.1 and HTTP/2 on them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::Tls;
+
+/// Further connections wait in the kernel's queue.
+const CONNECTIONS_MAX: usize = 8_192;
+const HTTP2_STREAMS_MAX: u32 = 1_024;
+/// For a handshake, for a request's headers, and between the requests of a connection.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// Accepting fails when the process has run out of descriptors, which takes a while to pass.
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+pub fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(&tls.certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("reading the certificate {}", tls.certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(&tls.key).with_context(|| format!("reading {}", tls.key.display()))?;
+    let mut config =
+        rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("the API's certificate and key do not fit")?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}
+
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let (tls, router) = (tls.clone(), router.clone());
+        tokio::spawn(async move {
+            if let Err(error) = greet(socket, tls, router).await {
+                tracing::debug!(%error, "a client's connection failed");
+            }
+            drop(place);
+        });
+    }
+}
+
+async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> Result<(), axum::BoxError> {
+    socket.set_nodelay(true)?;
+    timeout(SILENCE_MAX, socket.readable()).await??;
+    match tls {
+        Some(tls) => converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, router).await,
+        None => converse(socket, router).await,
+    }
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+) -> Result<(), axum::BoxError> {
+    let mut http = Builder::new(TokioExecutor::new());
+    http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE_MAX);
+    http.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE_MAX).max_concurrent_streams(HTTP2_STREAMS_MAX);
+    http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router)).await
+}

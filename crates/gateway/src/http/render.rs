@@ -1,0 +1,73 @@
+//! Turns answers into JSON, away from the partitions' threads.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use chimera_ops::{Outcome, Token};
+use chimera_types::Hash;
+
+use super::Api;
+use crate::reply::{Answer, Certified, Letter, SharedProof};
+
+/// A stream that shares proofs refers only to the last this many that it carried.
+const PROOFS_CARRIED_MAX: usize = 256;
+
+pub struct Renderer {
+    api: Arc<Api>,
+    numbered: bool,
+    carried: Option<VecDeque<(Hash, Arc<SharedProof>)>>,
+}
+
+impl Renderer {
+    pub fn for_one(api: Arc<Api>) -> Renderer {
+        Renderer { api, numbered: false, carried: None }
+    }
+
+    pub fn for_stream(api: Arc<Api>, share_proofs: bool) -> Renderer {
+        Renderer { api, numbered: true, carried: share_proofs.then(VecDeque::new) }
+    }
+
+    /// Appends one line, and returns the outcome's HTTP status.
+    pub fn write(&mut self, Letter { label, answer }: Letter, json: &mut Vec<u8>) -> u16 {
+        let (mut outcome, proof) = match answer {
+            Answer::Ready(outcome) => (*outcome, None),
+            Answer::Certified(certified) => (self.outcome(&certified), Some(certified.proof)),
+        };
+        outcome.line = self.numbered.then_some(label.line);
+        serde_json::to_writer(&mut *json, &outcome).expect("an outcome has a JSON form");
+        if let Some((certificate, proof)) = outcome.certificate.as_ref().zip(proof)
+            && self.must_carry(certificate.block, &proof)
+        {
+            // The certificate is the outcome's last field, so the proof goes before the last two braces.
+            json.truncate(json.len() - 2);
+            for part in [br#","proof":"#, proof.json(), b"}}"] {
+                json.extend_from_slice(part);
+            }
+        }
+        json.push(b'\n');
+        self.api.metrics.count(label.class, &outcome, label.received.elapsed());
+        outcome.http_status()
+    }
+
+    /// The outcome, with all of its certificate but the proof.
+    fn outcome(&self, certified: &Certified) -> Outcome {
+        let Certified { op, salt, assurance, receipts, entry, command, arrivals, .. } = certified;
+        let receipt = receipts.receipt(*entry, *command).expect("the desk saw that the entry had effect");
+        let mut outcome = receipt.outcome(&self.api.office.network, op, *salt, *assurance, None);
+        outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
+        outcome
+    }
+
+    fn must_carry(&mut self, block: Hash, proof: &Arc<SharedProof>) -> bool {
+        let Some(carried) = &mut self.carried else { return true };
+        let last = carried.iter().rev().find(|(known, _)| *known == block);
+        if last.is_some_and(|(_, last)| Arc::ptr_eq(last, proof)) {
+            return false;
+        }
+        if carried.len() == PROOFS_CARRIED_MAX {
+            carried.pop_front();
+        }
+        carried.push_back((block, proof.clone()));
+        true
+    }
+}

@@ -1,0 +1,237 @@
+//! The routes. The OpenAPI document is generated from them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequestParts, Query, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::{ErrorCode, OpError, Outcome, Request, SetHistory};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::Deserialize;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoParams, OpenApi};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::intake::{Intake, unauthorized};
+use super::render::Renderer;
+use super::{Api, stream};
+use crate::metrics::{Class, exposition};
+use crate::reply::Mailbox;
+use crate::status::{self, Status};
+use crate::tokens::{Credential, Roles};
+
+const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
+const JSON: &str = "application/json";
+const JSON_LINES: &str = "application/x-ndjson";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Chimera", description = "Books items on separate ledgers as one atomic bundle."))]
+struct Document;
+
+fn documented() -> OpenApiRouter<Arc<Api>> {
+    let mut document = Document::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("bearer", bearer);
+    OpenApiRouter::with_openapi(document)
+        .routes(routes!(operate))
+        .routes(routes!(operate_many))
+        .routes(routes!(get_status))
+        .routes(routes!(get_sets))
+        .routes(routes!(healthz))
+        .routes(routes!(readyz))
+        .routes(routes!(metrics))
+        .routes(routes!(openapi))
+}
+
+pub fn router(api: Arc<Api>) -> Router {
+    let missing = async || respond(404, error_json(OpError::new(ErrorCode::Invalid, "there is no such route")));
+    Router::from(documented()).fallback(missing).with_state(api)
+}
+
+/// A request that failed before it became an operation.
+struct Failure(OpError);
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        respond(self.0.code.http_status(), error_json(self.0))
+    }
+}
+
+impl From<QueryRejection> for Failure {
+    fn from(rejection: QueryRejection) -> Failure {
+        Failure(OpError::invalid("query", rejection.body_text()))
+    }
+}
+
+fn error_json(error: OpError) -> Vec<u8> {
+    serde_json::to_vec(&Outcome::error(None, error)).expect("an outcome has a JSON form")
+}
+
+fn respond(status: u16, json: Vec<u8>) -> Response {
+    let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    let mut response = (status, [(header::CONTENT_TYPE, HeaderValue::from_static(JSON))], json).into_response();
+    let (name, value) = match status {
+        StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+        _ => return response,
+    };
+    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+}
+
+/// A client whose token this process knows.
+struct Caller {
+    credential: Credential,
+    roles: Roles,
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Caller, Failure> {
+        let caller = || {
+            let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+            let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
+            Some(Caller { roles: api.keyring.roles(&credential)?, credential })
+        };
+        caller().ok_or_else(|| Failure(unauthorized("send a token of this node as `Authorization: Bearer TOKEN`")))
+    }
+}
+
+/// Runs one operation.
+#[utoipa::path(post, path = "/v1/ops", security(("bearer" = [])), request_body = Request, responses(
+    (status = 200, description = "A write is committed, or a read is answered", body = Outcome),
+    (status = 202, description = "Not known within `wait_ms`: repeat the same request", body = Outcome),
+    (status = 400, description = "`invalid`", body = Outcome),
+    (status = 401, description = "`unauthorized`", body = Outcome),
+    (status = 409, description = "Refused, with a certificate", body = Outcome),
+    (status = 413, description = "`too_large`", body = Outcome),
+    (status = 422, description = "`key_reused`", body = Outcome),
+    (status = 429, description = "`overloaded`", body = Outcome, headers(("Retry-After" = u32))),
+    (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome, headers(("Retry-After" = u32))),
+))]
+async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
+    let body = tokio::time::timeout(BODY_WAIT_MAX, Limited::new(body, OPERATION_BYTES_MAX).collect()).await;
+    let mailbox = Arc::<Mailbox>::default();
+    let mut intake = Intake::new(&api, &caller.roles, &mailbox);
+    match body {
+        Ok(Ok(body)) => intake.take(0, &body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
+        _ => intake.refuse(0, Class::Unparsed, None, OpError::new(ErrorCode::Invalid, "the body did not arrive whole")),
+    }
+    intake.dispatch();
+    loop {
+        mailbox.arrival().await;
+        if let Some(letter) = mailbox.take().pop() {
+            let mut json = Vec::new();
+            let status = Renderer::for_one(api).write(letter, &mut json);
+            return respond(status, json);
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct StreamOptions {
+    /// Leaves `proof` out of a certificate when the last proof that the stream carried for its `block` serves.
+    #[serde(default)]
+    share_proofs: bool,
+}
+
+/// Runs one operation for each line, and sends each outcome when it is ready.
+#[utoipa::path(post, path = "/v1/stream", security(("bearer" = [])), params(StreamOptions),
+    request_body(content = String, content_type = "application/x-ndjson"),
+    responses(
+        (status = 200, description = "An outcome on each line", body = String, content_type = "application/x-ndjson"),
+        (status = 400, description = "`invalid`", body = Outcome),
+        (status = 401, description = "`unauthorized`", body = Outcome),
+))]
+async fn operate_many(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    options: Result<Query<StreamOptions>, QueryRejection>,
+    body: Body,
+) -> Result<impl IntoResponse, Failure> {
+    Ok(([(header::CONTENT_TYPE, JSON_LINES)], stream::open(api, caller.credential, body, options?.share_proofs)))
+}
+
+/// The partitions and ledgers, as this node sees them.
+#[utoipa::path(get, path = "/v1/status", security(("bearer" = [])), responses(
+    (status = 200, description = "The status", body = Status),
+    (status = 401, description = "`unauthorized`", body = Outcome),
+))]
+async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
+    Json(status::gather(&api.office, true).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SetsOptions {
+    /// Only this partition.
+    partition: Option<String>,
+}
+
+/// The certified handovers that a verifier needs besides the genesis.
+#[utoipa::path(get, path = "/v1/sets", security(("bearer" = [])), params(SetsOptions), responses(
+    (status = 200, description = "The handovers of each partition that this node replicates", body = SetHistory),
+    (status = 400, description = "`invalid`", body = Outcome),
+    (status = 401, description = "`unauthorized`", body = Outcome),
+    (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome),
+))]
+async fn get_sets(
+    State(api): State<Arc<Api>>,
+    _: Caller,
+    options: Result<Query<SetsOptions>, QueryRejection>,
+) -> Result<Json<SetHistory>, Failure> {
+    let named = |name: String| api.office.network.partition_named(&name);
+    let unknown = || Failure(OpError::invalid("partition", "there is no such partition"));
+    let only = options?.0.partition.map(|name| named(name).ok_or_else(unknown)).transpose()?;
+    status::handovers(&api.office, only).await.map(Json).map_err(Failure)
+}
+
+/// Whether the process is alive.
+#[utoipa::path(get, path = "/healthz", responses((status = 200, description = "Alive", body = String)))]
+async fn healthz() -> &'static str {
+    "ok\n"
+}
+
+/// Whether the node has caught up with every partition that it replicates.
+#[utoipa::path(get, path = "/readyz", responses(
+    (status = 200, description = "Ready", body = String),
+    (status = 503, description = "Catching up", body = String),
+))]
+async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
+    let running = api.office.running();
+    let behind = running.iter().filter(|&&partition| api.office.counter(partition, None).is_err());
+    let names: Vec<_> = behind.map(|&partition| api.office.network.partition_name(partition)).collect();
+    match (running.is_empty(), names.is_empty()) {
+        (false, true) => (StatusCode::OK, "ready\n".into()),
+        (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "replicating no partition yet\n".into()),
+        (false, false) => (StatusCode::SERVICE_UNAVAILABLE, format!("catching up with {}\n", names.join(", "))),
+    }
+}
+
+/// Metrics for Prometheus.
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
+))]
+async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
+    // If every validator called the roll at every scrape, each would have to connect to all the others.
+    let status = status::gather(&api.office, api.office.authority.is_gateway()).await;
+    let text = exposition(&api.registry, &status);
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
+}
+
+/// This document.
+#[utoipa::path(get, path = "/openapi.json", responses((status = 200, description = "The document", body = Object)))]
+async fn openapi() -> Json<utoipa::openapi::OpenApi> {
+    Json(documented().into_openapi())
+}

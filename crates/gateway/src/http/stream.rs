@@ -1,0 +1,121 @@
+//! `/v1/stream`: one task for each stream reads lines, hands them to the desks in batches, and writes the answers.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use bytes::Bytes;
+use chimera_ops::limits::OPERATION_BYTES_MAX;
+use futures_util::StreamExt;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::Api;
+use super::intake::Intake;
+use super::lines::{Line, Lines};
+use super::render::Renderer;
+use crate::reply::Mailbox;
+use crate::tokens::Credential;
+
+/// A stream is not read while it has this many lines unanswered, or this many bytes of answers that the client
+/// hasn't taken.
+const UNANSWERED_MAX: u64 = 1 << 17;
+const UNSENT_BYTES_MAX: usize = 4 << 20;
+/// Input is parsed in slices of this size, so that answers and other clients get their turn in between.
+const SLICE_BYTES_MAX: usize = 32 << 10;
+/// A client that takes no answer for this long loses its stream.
+const STALL_MAX: Duration = Duration::from_secs(60);
+
+struct Stream {
+    api: Arc<Api>,
+    credential: Credential,
+    mailbox: Arc<Mailbox>,
+    renderer: Renderer,
+    lines: Lines,
+    received: u64,
+    answered: u64,
+    unparsed: Bytes,
+    unsent: Vec<u8>,
+}
+
+/// Starts serving `input`, and returns the body of the response.
+pub fn open(api: Arc<Api>, credential: Credential, input: Body, share_proofs: bool) -> Body {
+    let (output, mut chunks) = mpsc::channel(1);
+    let stream = Stream {
+        renderer: Renderer::for_stream(api.clone(), share_proofs),
+        api,
+        credential,
+        mailbox: Arc::default(),
+        lines: Lines::new(OPERATION_BYTES_MAX),
+        received: 0,
+        answered: 0,
+        unparsed: Bytes::new(),
+        unsent: Vec::new(),
+    };
+    tokio::spawn(stream.run(input.into_data_stream(), output));
+    Body::from_stream(futures_util::stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok::<_, Infallible>))
+}
+
+impl Stream {
+    async fn run(mut self, mut input: BodyDataStream, output: mpsc::Sender<Bytes>) {
+        let (mailbox, mut ended, mut drained_at) = (self.mailbox.clone(), false, Instant::now());
+        let mut watchdog = tokio::time::interval(STALL_MAX / 4);
+        watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while !(ended && self.unparsed.is_empty() && self.answered == self.received && self.unsent.is_empty()) {
+            if self.unsent.is_empty() {
+                drained_at = Instant::now();
+            }
+            let has_room = self.received - self.answered < UNANSWERED_MAX && self.unsent.len() < UNSENT_BYTES_MAX;
+            let idle = self.unsent.is_empty();
+            tokio::select! {
+                biased;
+                slot = output.reserve(), if !idle => {
+                    let Ok(slot) = slot else { break };
+                    slot.send(std::mem::take(&mut self.unsent).into());
+                    // Lets the connection write before more is parsed.
+                    tokio::task::yield_now().await;
+                }
+                () = mailbox.arrival() => self.render(),
+                () = std::future::ready(()), if has_room && !self.unparsed.is_empty() => {}
+                chunk = input.next(), if has_room && !ended && self.unparsed.is_empty() => match chunk {
+                    Some(Ok(chunk)) => self.unparsed = chunk,
+                    Some(Err(_)) => break,
+                    // The last line needs no ending.
+                    None => (self.unparsed, ended) = (Bytes::from_static(b"\n"), true),
+                },
+                () = output.closed() => break,
+                _ = watchdog.tick() => if !idle && drained_at.elapsed() > STALL_MAX { break },
+            }
+            if has_room && !self.unparsed.is_empty() {
+                self.parse_slice();
+                tokio::task::yield_now().await;
+            }
+            mailbox.set_unsent(self.unsent.len());
+        }
+        mailbox.close();
+    }
+
+    fn parse_slice(&mut self) {
+        let slice = self.unparsed.split_to(self.unparsed.len().min(SLICE_BYTES_MAX));
+        // Asking again for each slice makes a revoked token useless on streams that are already open.
+        let roles = self.api.keyring.roles(&self.credential).unwrap_or_default();
+        let mut intake = Intake::new(&self.api, &roles, &self.mailbox);
+        self.lines.feed(&slice, |line| {
+            match line {
+                Line::Whole(json) => intake.take(self.received, json),
+                Line::TooLong => intake.refuse_too_large(self.received),
+            }
+            self.received += 1;
+        });
+        intake.dispatch();
+    }
+
+    fn render(&mut self) {
+        let letters = self.mailbox.take();
+        self.answered += letters.len() as u64;
+        for letter in letters {
+            self.renderer.write(letter, &mut self.unsent);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The API's Prometheus metrics.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use chimera_ops::{ErrorCode, Operation, Outcome, Status};
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use crate::status::{self, Mode};
+
+const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
+
+/// The kinds of operation that are counted apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Book,
+    Amend,
+    Operator,
+    Read,
+    Unparsed,
+}
+
+const CLASS_NAMES: [&str; 5] = ["book", "amend", "operator", "read", "unparsed"];
+const RESULT_NAMES: [&str; 8] =
+    ["committed", "refused", "pending", "ok", "overloaded", "partition_unavailable", "behind", "rejected"];
+
+impl Class {
+    pub fn of(op: &Operation) -> Class {
+        match op {
+            Operation::Book(_) => Class::Book,
+            Operation::Cancel(_) | Operation::Confirm(_) => Class::Amend,
+            _ if op.is_read() => Class::Read,
+            _ => Class::Operator,
+        }
+    }
+}
+
+/// Every series is made at the start, so that counting an outcome needs no look-up.
+pub struct Metrics {
+    outcomes: [[Counter; RESULT_NAMES.len()]; CLASS_NAMES.len()],
+    waits: [Histogram; CLASS_NAMES.len()],
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Metrics {
+        let outcomes = Family::<[(&str, &str); 2], Counter>::default();
+        let waits = Family::<[(&str, &str); 1], Histogram>::new_with_constructor(|| Histogram::new(WAIT_BUCKETS_S));
+        let counter = |class, result| outcomes.get_or_create_owned(&[("class", class), ("result", result)]);
+        let metrics = Metrics {
+            outcomes: CLASS_NAMES.map(|class| RESULT_NAMES.map(|result| counter(class, result))),
+            waits: CLASS_NAMES.map(|class| waits.get_or_create_owned(&[("class", class)])),
+        };
+        registry.register("chimera_api_outcomes", "Answers given", outcomes);
+        registry.register("chimera_api_wait_seconds", "Time from a request to its answer, errors apart", waits);
+        metrics
+    }
+
+    pub fn count(&self, class: Class, outcome: &Outcome, wait: Duration) {
+        let result = match (outcome.status, outcome.error.as_ref().map(|error| error.code)) {
+            (Status::Committed, _) => 0,
+            (Status::Refused, _) => 1,
+            (Status::Pending, _) => 2,
+            (Status::Ok, _) => 3,
+            (Status::Error, Some(ErrorCode::Overloaded)) => 4,
+            (Status::Error, Some(ErrorCode::PartitionUnavailable)) => 5,
+            (Status::Error, Some(ErrorCode::Behind)) => 6,
+            (Status::Error, _) => 7,
+        };
+        self.outcomes[class as usize][result].inc();
+        if outcome.status != Status::Error {
+            self.waits[class as usize].observe(wait.as_secs_f64());
+        }
+    }
+}
+
+/// The text of `/metrics`: the registry's series, and gauges from the status.
+pub fn exposition(registry: &Registry, status: &status::Status) -> Result<String, std::fmt::Error> {
+    type Labels = Vec<(&'static str, String)>;
+    let mut gauges = Registry::with_prefix("chimera_status");
+    let mut family = |name: &str, help: &str| {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        gauges.register(name, help, family.clone());
+        move |labels: &[(&'static str, &str)], value: f64| {
+            family.get_or_create(&labels.iter().map(|&(name, text)| (name, text.into())).collect()).set(value);
+        }
+    };
+    let ready = family("ready", "1 if this node has caught up with the partition");
+    let solo = family("solo", "1 while the partition's ledgers work apart");
+    let in_flight = family("in_flight", "Writes that await their outcome");
+    let oldest = family("oldest_pending_seconds", "The age of the oldest write that awaits its outcome");
+    let margin = family("margin_percent", "A ledger's margin toward another");
+    let connected = family("connected", "1 if two ledgers overlap as much as both require");
+    for partition in &status.partitions {
+        let name = ("partition", partition.name.as_str());
+        ready(&[name], partition.ready.into());
+        solo(&[name], (partition.mode == Mode::Solo).into());
+        in_flight(&[name], partition.in_flight as f64);
+        oldest(&[name], partition.oldest_pending_ms.unwrap_or(0) as f64 / 1e3);
+        for pair in &partition.margins {
+            let labels = [name, ("ledger", &pair.ledger), ("toward", &pair.toward)];
+            margin(&labels, pair.percent);
+            connected(&labels, pair.connected.into());
+        }
+    }
+    let spare = family("spare_weight", "A ledger's reachable weight, less its quorum");
+    let missing = family("missing_validators", "A ledger's validators that are not reachable");
+    for ledger in &status.ledgers {
+        if let Some(reachable) = ledger.reachable_weight {
+            spare(&[("ledger", &ledger.name)], reachable as f64 - ledger.quorum as f64);
+            missing(&[("ledger", &ledger.name)], ledger.missing.len() as f64);
+        }
+    }
+    family("unfinished_moves", "Transfers that have not arrived")(
+        &[],
+        status.moves.iter().map(|m| m.unfinished as f64).sum(),
+    );
+    family("unfinished_handovers", "Sides still on an older validator set")(&[], status.handovers.len() as f64);
+
+    let mut text = String::new();
+    encode_registry(&mut text, registry)?;
+    encode(&mut text, &gauges)?;
+    Ok(text)
+}

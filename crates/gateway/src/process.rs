@@ -1,0 +1,128 @@
+//! Starts a node together with its API.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use chimera_node::{Node, Role, read_genesis};
+use prometheus_client::registry::Registry;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::authority::Authority;
+use crate::desk::Desk;
+use crate::http::{Api, listen, routes};
+use crate::job::Job;
+use crate::metrics::Metrics;
+use crate::office::Office;
+use crate::tokens::Keyring;
+use crate::{ApiConfig, GatewayConfig, ValidatorConfig};
+
+const VALIDATOR_WORKERS: usize = 1;
+const GATEWAY_WORKERS_MAX: usize = 4;
+const BACKLOG: u32 = 4_096;
+
+/// Runs a gateway until the process is interrupted or terminated, or fails.
+pub fn run_gateway(config: &Path) -> Result<()> {
+    Server::gateway(&GatewayConfig::read(config)?)?.run()
+}
+
+/// Runs a validator until the process is interrupted or terminated, or fails.
+pub fn run_validator(config: &Path) -> Result<()> {
+    Server::validator(&ValidatorConfig::read(config)?)?.run()
+}
+
+/// A running node and its API. Dropping it stops both, and must not happen inside an async runtime.
+pub struct Server {
+    runtime: Runtime,
+    node: Node<Vec<Job>>,
+    address: SocketAddr,
+}
+
+impl Server {
+    pub fn gateway(config: &GatewayConfig) -> Result<Server> {
+        let network = read_genesis(&config.node.genesis)?;
+        let authority = Authority::of_gateway(config, &network)?;
+        let (_, account) = authority.signers.values().next().context("a gateway needs account_key or operator_keys")?;
+        let role = Role::Follower { account: account.clone() };
+        let mut node = config.node.clone();
+        if config.account_key.is_none() {
+            // Only a ledger's own partitions let its operator follow.
+            let operator = authority.signers.keys().flatten().next();
+            let own = network.partitions().filter(|&p| operator.is_some_and(|own| network.ledgers_of(p).contains(own)));
+            node.partitions.get_or_insert_with(|| own.map(|p| network.partition_name(p).into()).collect());
+        }
+        let workers = std::thread::available_parallelism().map_or(1, usize::from).min(GATEWAY_WORKERS_MAX);
+        Server::start(&node, role, &config.api, workers, Office::new(network, authority))
+    }
+
+    pub fn validator(config: &ValidatorConfig) -> Result<Server> {
+        let network = read_genesis(&config.node.genesis)?;
+        let authority = Authority::of_validator(config, &network);
+        Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Office::new(network, authority))
+    }
+
+    fn start(
+        node: &chimera_node::Config,
+        role: Role,
+        api: &ApiConfig,
+        workers: usize,
+        office: Office,
+    ) -> Result<Server> {
+        let office = Arc::new(office);
+        let keyring = Keyring::open(&api.tokens, office.network.clone())?;
+        let tls = api.tls.as_ref().map(listen::acceptor).transpose()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(api.workers.map_or(workers, NonZeroUsize::get))
+            .thread_name("api")
+            .enable_all()
+            .build()?;
+        let listener = runtime.block_on(async { bind(api.listen) });
+        let listener = listener.with_context(|| format!("the API cannot listen on {}", api.listen))?;
+        let address = listener.local_addr()?;
+        if tls.is_none() && !address.ip().is_loopback() {
+            tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
+        }
+
+        let shared = office.clone();
+        let node = Node::start(node, role, move |partition, replica: &mut _| Desk::new(&shared, partition, replica))?;
+        office.connect(node.handle());
+        let mut registry = Registry::default();
+        node.handle().register_metrics(&mut registry);
+        let metrics = Metrics::register(&mut registry);
+        runtime.spawn(listen::serve(
+            listener,
+            tls,
+            routes::router(Arc::new(Api { office, keyring, metrics, registry })),
+        ));
+        tracing::info!(%address, "serving the API");
+        Ok(Server { runtime, node, address })
+    }
+
+    /// Where the API listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the process is interrupted or terminated, or the node fails.
+    pub fn run(self) -> Result<()> {
+        let _entered = self.runtime.enter();
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+            let (mut signals, node) = (signal(kind)?, self.node.handle());
+            self.runtime.spawn(async move {
+                signals.recv().await;
+                node.stop();
+            });
+        }
+        self.node.handle().wait()
+    }
+}
+
+fn bind(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

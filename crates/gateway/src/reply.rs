@@ -1,0 +1,172 @@
+//! The way back from a desk to a client. Answers cross threads in batches, and become JSON only on arrival.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use chimera_inventory::Receipts;
+use chimera_ops::{Assurance, OpError, Operation, Outcome, Place, Salt, Tally};
+use chimera_types::Proof;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::metrics::Class;
+
+/// A client with this many bytes of answers waiting gets no more reads, whose answers can be far larger than they are.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
+
+/// A block's proof, which is serialized once for all its outcomes.
+pub struct SharedProof {
+    proof: Proof,
+    json: OnceLock<Vec<u8>>,
+}
+
+/// A write whose block is proven.
+pub struct Certified {
+    pub op: Operation,
+    pub salt: Option<Salt>,
+    pub assurance: Assurance,
+    pub receipts: Arc<Receipts>,
+    pub entry: usize,
+    pub command: usize,
+    pub proof: Arc<SharedProof>,
+    /// Where what it sent to other partitions has arrived.
+    pub arrivals: Vec<Place>,
+}
+
+pub enum Answer {
+    Ready(Box<Outcome>),
+    Certified(Box<Certified>),
+}
+
+/// Which request an answer is for.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub line: u64,
+    pub class: Class,
+    pub received: Instant,
+}
+
+pub struct Letter {
+    pub label: Label,
+    pub answer: Answer,
+}
+
+/// Collects the answers for one HTTP request or stream.
+#[derive(Default)]
+pub struct Mailbox {
+    letters: Mutex<Vec<Letter>>,
+    arrived: Notify,
+    /// An estimate of the JSON that the posted answers will become.
+    posted_bytes: AtomicUsize,
+    unsent_bytes: AtomicUsize,
+    closed: AtomicBool,
+}
+
+/// The duty to answer one request, once.
+pub struct Reply {
+    pub mailbox: Arc<Mailbox>,
+    pub label: Label,
+}
+
+/// Posts answers, and wakes each mailbox once when flushed.
+#[derive(Default)]
+pub struct Outbox {
+    to_wake: Vec<Arc<Mailbox>>,
+}
+
+impl SharedProof {
+    pub fn new(proof: Proof) -> Arc<SharedProof> {
+        Arc::new(SharedProof { proof, json: OnceLock::new() })
+    }
+
+    pub fn json(&self) -> &[u8] {
+        self.json.get_or_init(|| serde_json::to_vec(&self.proof).expect("a proof has a JSON form"))
+    }
+}
+
+impl Certified {
+    /// For the command at this position of the batch at that position in the block.
+    pub fn new(
+        op: Operation,
+        salt: Option<Salt>,
+        assurance: Assurance,
+        (receipts, entry, command): (&Arc<Receipts>, usize, usize),
+        proof: &Arc<SharedProof>,
+    ) -> Box<Certified> {
+        let (receipts, proof) = (receipts.clone(), proof.clone());
+        Box::new(Certified { op, salt, assurance, receipts, entry, command, proof, arrivals: Vec::new() })
+    }
+}
+
+impl Answer {
+    pub fn error(key: Option<&str>, error: OpError) -> Answer {
+        Outcome::error(key, error).into()
+    }
+
+    fn estimated_bytes(&self) -> usize {
+        let Answer::Ready(outcome) = self else { return 0 };
+        let listed = |tally: &Option<Tally>| if let Some(Tally::Units(units)) = tally { units.len() } else { 0 };
+        let holds = outcome.changes.iter().flatten().map(|change| 1 + change.holds.len()).sum::<usize>()
+            + outcome.booking.as_ref().map_or(0, |booking| booking.holds.len());
+        6 * (listed(&outcome.free) + listed(&outcome.booked) + listed(&outcome.pending))
+            + 150 * (outcome.pools.as_ref().map_or(0, Vec::len) + holds)
+    }
+}
+
+impl From<Outcome> for Answer {
+    fn from(outcome: Outcome) -> Answer {
+        Answer::Ready(Box::new(outcome))
+    }
+}
+
+impl Mailbox {
+    /// Waits until there may be letters.
+    pub async fn arrival(&self) {
+        self.arrived.notified().await;
+    }
+
+    pub fn take(&self) -> Vec<Letter> {
+        let mut letters = self.letters.lock();
+        self.unsent_bytes.fetch_add(self.posted_bytes.swap(0, Relaxed), Relaxed);
+        std::mem::take(&mut letters)
+    }
+
+    pub fn set_unsent(&self, bytes: usize) {
+        self.unsent_bytes.store(bytes, Relaxed);
+    }
+
+    /// Says that nobody will take the letters.
+    pub fn close(&self) {
+        self.closed.store(true, Relaxed);
+        self.take();
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.closed.load(Relaxed)
+            || self.posted_bytes.load(Relaxed) + self.unsent_bytes.load(Relaxed) > BACKLOG_BYTES_MAX
+    }
+}
+
+impl Outbox {
+    pub fn post(&mut self, Reply { mailbox, label }: Reply, answer: Answer) {
+        if mailbox.closed.load(Relaxed) {
+            return;
+        }
+        let bytes = answer.estimated_bytes();
+        let mut letters = mailbox.letters.lock();
+        mailbox.posted_bytes.fetch_add(bytes, Relaxed);
+        letters.push(Letter { label, answer });
+        // Whoever posted an earlier letter wakes the mailbox for this one too.
+        let first = letters.len() == 1;
+        drop(letters);
+        if first {
+            self.to_wake.push(mailbox);
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.to_wake.drain(..).for_each(|mailbox| mailbox.arrived.notify_one());
+    }
+}

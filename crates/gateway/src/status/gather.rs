@@ -1,0 +1,236 @@
+//! Asks each desk for its report, and works out the status from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_ops::{OpError, SetHistory};
+use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, ValidatorSet};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::*;
+use crate::desk::Report;
+use crate::job::Job;
+use crate::office::Office;
+use crate::reply::Outbox;
+
+const REPORT_WAIT_MAX: Duration = Duration::from_secs(3);
+const PENDING_WARNING_MS: u64 = 5_000;
+
+type Reports = BTreeMap<PartitionId, Report>;
+
+async fn reports(office: &Office, partitions: &[PartitionId], roll_call: bool) -> Reports {
+    let ask = |&partition| {
+        let (sender, report) = oneshot::channel();
+        office.send(partition, vec![Job::Report { sender, roll_call }], &mut Outbox::default());
+        (partition, report)
+    };
+    let (asked, deadline) = (partitions.iter().map(ask).collect::<Vec<_>>(), Instant::now() + REPORT_WAIT_MAX);
+    let mut reports = Reports::new();
+    for (partition, report) in asked {
+        if let Ok(Ok(report)) = timeout_at(deadline, report).await {
+            reports.insert(partition, report);
+        }
+    }
+    reports
+}
+
+pub async fn handovers(office: &Office, only: Option<PartitionId>) -> Result<SetHistory, OpError> {
+    let partitions = only.map_or_else(|| office.running(), |partition| vec![partition]);
+    let reports = reports(office, &partitions, false).await;
+    let history = |&partition| match reports.get(&partition) {
+        Some(report) => Ok((office.network.partition_name(partition).into(), report.sets.history())),
+        None => Err(office.not_ready(partition)),
+    };
+    Ok(SetHistory { partitions: partitions.iter().map(history).collect::<Result<_, _>>()? })
+}
+
+pub async fn gather(office: &Office, roll_call: bool) -> Status {
+    let running = office.running();
+    let reports = reports(office, &running, roll_call).await;
+    let picture = Picture::new(&office.network, &reports);
+    let mut status = Status {
+        role: if office.authority.is_gateway() { Role::Gateway } else { Role::Validator },
+        ready: !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready)),
+        partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, office)).collect(),
+        ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
+        moves: picture.moves(),
+        handovers: picture.handovers(),
+        warnings: Vec::new(),
+    };
+    let silent = running.iter().filter(|id| !reports.contains_key(id));
+    let busy = silent.map(|&id| format!("{} is too busy on this node to report", office.network.partition_name(id)));
+    status.warnings = busy.chain(warnings(&status)).collect();
+    status
+}
+
+/// What the reports show together.
+struct Picture<'a> {
+    network: &'a Network,
+    reports: &'a Reports,
+    latest: BTreeMap<LedgerId, &'a Arc<ValidatorSet>>,
+    /// The validators that any partition has word of, and whether one of them reaches it.
+    reachable: BTreeMap<Identity, bool>,
+    /// The validators without which some set in service has no reachable quorum.
+    needed: BTreeSet<Identity>,
+}
+
+impl<'a> Picture<'a> {
+    fn new(network: &'a Network, reports: &'a Reports) -> Picture<'a> {
+        let (latest, reachable, needed) = Default::default();
+        let mut picture = Picture { network, reports, latest, reachable, needed };
+        for (identity, reached) in reports.values().flat_map(|report| &report.reachable) {
+            *picture.reachable.entry(*identity).or_default() |= reached;
+        }
+        let serving: BTreeMap<_, _> = reports.values().flat_map(Report::serving).map(|set| (set.id, set)).collect();
+        for set in serving.into_values() {
+            picture.latest.insert(set.id.ledger, set);
+            let (reachable, quorum) = (picture.reachable_weight(set).unwrap_or(0), quorum(set));
+            let needed = |v: &&Validator| reachable.saturating_sub(picture.weight_if_reachable(v)) < quorum;
+            let needed: Vec<_> = set.validators.iter().filter(needed).map(|v| v.card.identity).collect();
+            picture.needed.extend(needed);
+        }
+        picture
+    }
+
+    fn weight_if_reachable(&self, validator: &Validator) -> u64 {
+        if self.reachable.get(&validator.card.identity) == Some(&true) { validator.weight.into() } else { 0 }
+    }
+
+    fn reachable_weight(&self, set: &ValidatorSet) -> Option<u64> {
+        let known = set.validators.iter().any(|validator| self.reachable.contains_key(&validator.card.identity));
+        known.then(|| set.validators.iter().map(|validator| self.weight_if_reachable(validator)).sum())
+    }
+
+    fn name(&self, ledger: LedgerId) -> String {
+        self.network.ledger(ledger).name.clone()
+    }
+
+    fn partition(&self, id: PartitionId, report: &Report, office: &Office) -> PartitionStatus {
+        let pairs = report.serving().flat_map(|own| report.serving().map(move |other| (own, other)));
+        let margin = |(own, other): (&Arc<ValidatorSet>, &Arc<ValidatorSet>)| Margin {
+            ledger: self.name(own.id.ledger),
+            toward: self.name(other.id.ledger),
+            percent: percent(own.margin_toward(other)),
+            connected: own.connected_to(other),
+        };
+        let sides: Vec<_> = (report.status.ledgers.iter())
+            .map(|side| SideStatus {
+                ledger: self.name(side.set.ledger),
+                height: side.decided,
+                leader: Some(side.leader.name.clone()),
+                epoch: side.set.epoch,
+            })
+            .collect();
+        PartitionStatus {
+            name: self.network.partition_name(id).into(),
+            mode: if report.status.joint { Mode::Joint } else { Mode::Solo },
+            height: report.status.committed,
+            leader: sides.first().filter(|_| report.status.joint).and_then(|side| side.leader.clone()),
+            ready: report.ready,
+            margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
+            sides,
+            in_flight: office.door(id).counters.values().map(|counter| counter.writes.in_flight()).sum(),
+            oldest_pending_ms: report.oldest_pending_ms,
+        }
+    }
+
+    fn ledger(&self, set: &Arc<ValidatorSet>) -> LedgerStatus {
+        let validator = |validator: &Validator| ValidatorStatus {
+            name: validator.card.name.clone(),
+            region: validator.card.region.clone(),
+            weight: validator.weight,
+            reachable: self.weight_if_reachable(validator) > 0,
+            safe_to_stop: !self.needed.contains(&validator.card.identity),
+        };
+        let missing = set.validators.iter().filter(|v| self.reachable.get(&v.card.identity) == Some(&false));
+        LedgerStatus {
+            name: self.name(set.id.ledger),
+            epoch: set.id.epoch,
+            min_margin_percent: percent(set.min_margin),
+            require_overlap: set.require_overlap,
+            weight: weight(set),
+            quorum: quorum(set),
+            reachable_weight: self.reachable_weight(set),
+            validators: set.validators.iter().map(validator).collect(),
+            missing: missing.map(|validator| validator.card.name.clone()).collect(),
+            set: set.clone(),
+        }
+    }
+
+    fn moves(&self) -> Vec<UnfinishedMoves> {
+        let mut moves = Vec::new();
+        for (&from, report) in self.reports {
+            for (&(ledger, to), counts) in &report.channels {
+                let far_end = self.reports.get(&to).and_then(|report| report.channels.get(&(ledger, from)));
+                let unfinished = far_end.map_or(counts.unacknowledged, |end| counts.sent.saturating_sub(end.received));
+                if unfinished > 0 {
+                    let [from, to] = [from, to].map(|partition| self.network.partition_name(partition).into());
+                    moves.push(UnfinishedMoves { ledger: self.name(ledger), from, to, unfinished });
+                }
+            }
+        }
+        moves
+    }
+
+    fn handovers(&self) -> Vec<UnfinishedHandover> {
+        let sides = self.reports.iter().flat_map(|(&id, report)| report.serving().map(move |set| (id, set.id)));
+        let sides = sides.map(|(partition, set)| UnfinishedHandover {
+            ledger: self.name(set.ledger),
+            partition: self.network.partition_name(partition).into(),
+            epoch: set.epoch,
+            latest_epoch: self.latest[&set.ledger].id.epoch,
+        });
+        sides.filter(|side| side.epoch < side.latest_epoch).collect()
+    }
+}
+
+fn weight(set: &ValidatorSet) -> u64 {
+    set.validators.iter().map(|validator| u64::from(validator.weight)).sum()
+}
+
+fn quorum(set: &ValidatorSet) -> u64 {
+    chimera_trust::quorum(weight(set))
+}
+
+fn percent(hundredths: u32) -> f64 {
+    f64::from(hundredths) / 100.0
+}
+
+fn warnings(status: &Status) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for LedgerStatus { name, reachable_weight, weight, quorum, missing, .. } in &status.ledgers {
+        match reachable_weight {
+            Some(reachable) if reachable < quorum => warnings.push(format!(
+                "{name} has no quorum: weight {reachable} of {weight} is reachable, and it needs {quorum}"
+            )),
+            _ if !missing.is_empty() => warnings.push(format!("{name} is missing {}", missing.join(", "))),
+            _ => {}
+        }
+    }
+    let mut apart = BTreeSet::new();
+    for partition in &status.partitions {
+        let name = &partition.name;
+        if !partition.ready {
+            warnings.push(format!("this node is catching up with {name}"));
+        }
+        if partition.mode == Mode::Solo {
+            warnings.push(format!("{name} is solo, and takes no bundles"));
+        }
+        if let Some(age_ms) = partition.oldest_pending_ms.filter(|&age_ms| age_ms >= PENDING_WARNING_MS) {
+            warnings.push(format!("a write in {name} has been pending for {} s", age_ms / 1_000));
+        }
+        let unconnected = partition.margins.iter().filter(|margin| !margin.connected && margin.ledger < margin.toward);
+        apart.extend(unconnected.map(|margin| (&margin.ledger, &margin.toward)));
+    }
+    for (one, other) in apart {
+        let strict = |ledger: &LedgerStatus| ledger.require_overlap && [one, other].contains(&&ledger.name);
+        let effect = match status.ledgers.iter().any(strict) {
+            true => "their bundles are refused",
+            false => "if one goes dark, their bundles in flight stay pending",
+        };
+        warnings.push(format!("{one} and {other} overlap too little to be connected: {effect}"));
+    }
+    warnings
+}

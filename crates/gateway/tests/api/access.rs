@@ -1,0 +1,94 @@
+use std::os::unix::fs::PermissionsExt;
+
+use chimera_gateway::{Server, Tls};
+use chimera_ops::Request;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+#[test]
+fn each_token_has_only_its_role() {
+    let cluster = Cluster::start();
+    let stock =
+        json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "room", "units": "0-1", "partition": "hotel"});
+    let denied = [
+        ("gateway", "no-such-token-at-all", read_rooms(SHARED)),
+        ("gateway", ACCOUNT, stock.clone()),
+        ("gateway", RAIL, stock.clone()),
+        ("gateway", HOTEL, bundle("b")),
+        ("gateway", HOTEL, json!({"op": "read_booking", "partition": SHARED, "booking": "b"})),
+        ("gateway", HOTEL, json!({"op": "feed", "partition": SHARED})),
+        ("gateway", RAIL, json!({"op": "feed", "partition": SHARED, "ledger": "hotel"})),
+        ("gateway", ACCOUNT, json!({"op": "feed", "partition": SHARED, "ledger": "hotel"})),
+        ("h", HOTEL, stock),
+        ("h", ACCOUNT, bundle("b")),
+    ];
+    for (node, token, op) in denied {
+        assert_eq!(at(&cluster.post(node, token, &op), "/error/code"), "unauthorized", "{token} at {node}: {op}");
+    }
+    assert_eq!(at(&cluster.post("gateway", RAIL, &read_rooms(SHARED)), "/status"), "ok");
+    assert_eq!(at(&cluster.post("r", ACCOUNT, &read_rooms("hotel")), "/error/code"), "partition_unavailable");
+}
+
+#[test]
+fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let accepts = |token| cluster.call("gateway", token, "/v1/ops", Some("{}")).status() != 401;
+    let new = "the-next-account-token";
+    assert!(accepts(ACCOUNT) && !accepts(new));
+    cluster.set_account_tokens(&[ACCOUNT, new]);
+    eventually("both are good", || accepts(ACCOUNT) && accepts(new));
+    cluster.set_account_tokens(&[new]);
+    eventually("the old one is gone", || !accepts(ACCOUNT));
+
+    cluster.set_account_tokens(&["short"]);
+    std::thread::sleep(std::time::Duration::from_millis(1_200));
+    assert!(accepts(new) && !accepts("short"));
+
+    cluster.set_account_tokens(&[new]);
+    let config = cluster.gateway_config("other");
+    std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o644)).unwrap();
+    assert!(format!("{:#}", Server::gateway(&config).err().unwrap()).contains("0600"));
+}
+
+#[test]
+fn bad_requests_get_clear_errors_and_every_v1_route_is_guarded() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let invalid = cluster.send(&with(bundle("b"), json!({"colour": "red"})));
+    assert_eq!((at(&invalid, "/key"), at(&invalid, "/error/field")), (json!("b"), json!("colour")));
+    assert_eq!(cluster.call("gateway", ACCOUNT, "/v1/ops", Some("{")).status(), 400);
+    assert_eq!(cluster.call("gateway", ACCOUNT, "/v1/ops", Some(&" ".repeat((256 << 10) + 1))).status(), 413);
+    assert_eq!(cluster.call("gateway", ACCOUNT, "/v1/sets?partition=sea", None).status(), 400);
+
+    let text = cluster.call("gateway", "", "/openapi.json", None).into_body();
+    let document: Value = serde_json::from_str(&text).unwrap();
+    for reference in text.split("\"$ref\":\"#").skip(1).filter_map(|rest| rest.split('"').next()) {
+        assert!(document.pointer(reference).is_some(), "{reference} is not in the document");
+    }
+    let paths = document["paths"].as_object().unwrap();
+    assert_eq!(paths.len(), 8);
+    for (path, methods) in paths {
+        let status = cluster.call("gateway", "", path, methods.get("post").map(|_| "")).status();
+        assert_eq!(status == 401, path.starts_with("/v1/"), "{path}");
+    }
+}
+
+#[test]
+fn a_client_books_over_https() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-0");
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let tls = Tls { certificate: cluster.dir.path().join("chain.pem"), key: cluster.dir.path().join("key.pem") };
+    std::fs::write(&tls.certificate, issued.cert.pem()).unwrap();
+    std::fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
+    cluster.start_gateway("secure", |config| config.api.tls = Some(tls));
+
+    let urls = vec![format!("https://{}", cluster.address("secure"))];
+    let mut config = chimera_client::Config::new(cluster.network.clone(), urls, ACCOUNT.into());
+    config.ca_pem = Some(issued.cert.pem().into_bytes());
+    let request = Request::from_value(bundle("b")).unwrap();
+    let booking = async { chimera_client::Client::new(config).unwrap().send(request).await.unwrap() };
+    assert_eq!(at(&tokio::runtime::Runtime::new().unwrap().block_on(booking), "/status"), "committed");
+}

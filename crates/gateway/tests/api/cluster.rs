@@ -1,0 +1,233 @@
+//! Real validators and gateways of two ledgers, on loopback, in this process.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use chimera_gateway::{ApiConfig, GatewayConfig, Server, Tokens, ValidatorConfig};
+use chimera_node::{Existing, PRIVATE, write_file, write_key};
+use chimera_ops::{Outcome, Request, SetHistory, Status};
+use chimera_types::*;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+pub const ACCOUNT: &str = "the-account-token";
+pub const HOTEL: &str = "the-hotel-operator-token";
+pub const RAIL: &str = "the-rail-operator-token";
+pub const SHARED: &str = "hotel+rail";
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Each validator's weight in hotel and rail. Rail has no quorum without `r`, and the ledgers are connected.
+const VALIDATORS: [(&str, [u32; 2]); 5] =
+    [("s0", [1, 1]), ("s1", [1, 1]), ("s2", [1, 1]), ("h", [1, 0]), ("r", [0, 2])];
+
+/// One cluster runs at a time, so that the tests fit two cores.
+static TURN: Mutex<()> = Mutex::new(());
+
+pub struct Cluster {
+    servers: BTreeMap<String, Server>,
+    peers: BTreeMap<&'static str, SocketAddr>,
+    pub network: Arc<Network>,
+    pub dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+pub fn secret(name: &str) -> Secret {
+    Secret::from_seed(Hash::of("test", name).0)
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(25));
+    }
+}
+
+fn genesis(peers: &BTreeMap<&str, SocketAddr>) -> Genesis {
+    let ledger = |(name, id): (&str, LedgerId)| {
+        let validator = |(name, weights): (&str, [u32; 2])| Validator {
+            card: Card::new(name.into(), "here".into(), peers[name].to_string(), &secret(name)),
+            weight: weights[usize::from(id)],
+        };
+        let validators = VALIDATORS.into_iter().map(validator).filter(|validator| validator.weight > 0).collect();
+        let id = SetId { ledger: id, epoch: 0 };
+        let set = Arc::new(ValidatorSet { id, validators, min_margin: MIN_MARGIN_DEFAULT, require_overlap: false });
+        let accounts = [("market".into(), secret("market").identity())].into();
+        Ledger { name: name.into(), operator: secret(name).identity(), accounts, set }
+    };
+    Genesis {
+        format: GENESIS_FORMAT,
+        name: "test".into(),
+        ledgers: [("hotel", 0), ("rail", 1)].map(ledger).into(),
+        partitions: vec![vec![0], vec![1], vec![0, 1]],
+        round_trips_ms: BTreeMap::new(),
+    }
+}
+
+impl Cluster {
+    /// Five validators and a gateway named `gateway`, all ready.
+    pub fn start() -> Cluster {
+        let mut cluster = Cluster::unstarted();
+        for (name, _) in VALIDATORS {
+            cluster.start_validator(name);
+        }
+        cluster.start_gateway("gateway", |_| {});
+        cluster.servers.keys().for_each(|name| cluster.await_ready(name));
+        cluster
+    }
+
+    pub fn unstarted() -> Cluster {
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind("127.0.0.1:0").unwrap()));
+        let peers = listeners.iter().map(|(name, listener)| (*name, listener.local_addr().unwrap())).collect();
+        let (network, dir) = (Network::new(genesis(&peers)).unwrap(), tempfile::tempdir().unwrap());
+        std::fs::write(dir.path().join("genesis.json"), serde_json::to_vec(network.genesis()).unwrap()).unwrap();
+        let cluster = Cluster { servers: BTreeMap::new(), peers, network, dir, _turn };
+        cluster.set_account_tokens(&[ACCOUNT]);
+        VALIDATORS.iter().for_each(|(name, _)| chimera_node::initialize(&cluster.node(name)).unwrap());
+        cluster
+    }
+
+    pub fn set_account_tokens(&self, tokens: &[&str]) {
+        let operators = [("hotel", HOTEL), ("rail", RAIL)].map(|(name, token)| (name.into(), vec![token.into()]));
+        let tokens =
+            Tokens { account: tokens.iter().map(|&token| token.into()).collect(), operators: operators.into() };
+        let path = self.dir.path().join("tokens.toml");
+        write_file(&path, toml::to_string(&tokens).unwrap().as_bytes(), PRIVATE, Existing::Replace).unwrap();
+    }
+
+    pub fn key(&self, name: &str) -> PathBuf {
+        let path = self.dir.path().join(format!("{name}.key"));
+        if !path.exists() {
+            write_key(&path, &secret(name)).unwrap();
+        }
+        path
+    }
+
+    fn node(&self, name: &str) -> chimera_node::Config {
+        let dir = self.dir.path();
+        let mut node = chimera_node::Config::new(self.key(name), dir.join("genesis.json"), dir.join(name));
+        node.listen = self.peers.get(name).copied().unwrap_or(node.listen);
+        node
+    }
+
+    fn api(&self) -> ApiConfig {
+        ApiConfig::new("127.0.0.1:0".parse().unwrap(), self.dir.path().join("tokens.toml"))
+    }
+
+    pub fn start_validator(&mut self, name: &str) {
+        let server = Server::validator(&ValidatorConfig { node: self.node(name), api: self.api() }).unwrap();
+        self.servers.insert(name.into(), server);
+    }
+
+    pub fn gateway_config(&self, name: &str) -> GatewayConfig {
+        let operator_keys = ["hotel", "rail"].map(|ledger| (ledger.into(), self.key(ledger))).into();
+        let (account_key, node, api) = (Some(self.key("market")), self.node(name), self.api());
+        GatewayConfig { account_key, traveler_key: None, operator_keys, node, api }
+    }
+
+    pub fn start_gateway(&mut self, name: &str, adjust: impl FnOnce(&mut GatewayConfig)) {
+        let mut config = self.gateway_config(name);
+        adjust(&mut config);
+        self.servers.insert(name.into(), Server::gateway(&config).unwrap());
+    }
+
+    pub fn stop(&mut self, name: &str) {
+        self.servers.remove(name).unwrap();
+    }
+
+    pub fn await_ready(&self, name: &str) {
+        eventually(&format!("{name} is ready"), || self.call(name, "", "/readyz", None).status() == 200);
+    }
+
+    pub fn address(&self, name: &str) -> SocketAddr {
+        self.servers[name].address()
+    }
+
+    /// A GET, or with a body a POST.
+    pub fn call(&self, name: &str, token: &str, path: &str, body: Option<&str>) -> ureq::http::Response<String> {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = config.timeout_global(Some(2 * PATIENCE)).build().new_agent();
+        let (url, bearer) = (format!("http://{}{path}", self.address(name)), format!("Bearer {token}"));
+        let response = match body {
+            Some(body) => agent.post(url).header("authorization", bearer).send(body),
+            None => agent.get(url).header("authorization", bearer).call(),
+        };
+        response.unwrap().map(|mut body| body.with_config().read_to_string().unwrap())
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, name: &str, path: &str) -> T {
+        serde_json::from_str(self.call(name, ACCOUNT, path, None).body()).unwrap()
+    }
+
+    /// Posts one operation, and checks the HTTP status and any certificate.
+    pub fn post(&self, name: &str, token: &str, op: &Value) -> Outcome {
+        let mut op = op.clone();
+        op.as_object_mut().unwrap().entry("wait_ms").or_insert(json!(PATIENCE.as_millis() as u64));
+        let response = self.call(name, token, "/v1/ops", Some(&op.to_string()));
+        let outcome: Outcome = serde_json::from_str(response.body()).unwrap();
+        assert_eq!(response.status(), outcome.http_status());
+        let transient = outcome.error.as_ref().is_some_and(|error| error.code.is_transient());
+        assert_eq!(response.headers().contains_key("retry-after"), transient);
+        if outcome.is_final() {
+            let sets = self.sets(name, outcome.partition.as_deref().unwrap());
+            chimera_ops::verify(&outcome, Some(&Request::from_value(op).unwrap().op), &sets).unwrap();
+        }
+        outcome
+    }
+
+    pub fn sets(&self, name: &str, partition: &str) -> Sets {
+        let mut sets = Sets::new(self.network.clone(), self.network.partition_named(partition).unwrap());
+        for handover in &self.get::<SetHistory>(name, "/v1/sets").partitions[partition] {
+            sets.adopt(handover).unwrap();
+        }
+        sets
+    }
+
+    pub fn send(&self, op: &Value) -> Outcome {
+        self.post("gateway", ACCOUNT, op)
+    }
+
+    /// Commits a write, repeating it while the error is one that passes, as on a busy machine it may.
+    pub fn commit(&self, token: &str, op: &Value) -> Outcome {
+        let mut outcome = Outcome::default();
+        eventually("a write is answered", || {
+            outcome = self.post("gateway", token, op);
+            outcome.error.as_ref().is_none_or(|error| !error.code.is_transient())
+        });
+        assert_eq!(outcome.status, Status::Committed, "{op}: {outcome:?}");
+        outcome
+    }
+
+    /// Stocks `room` and `seat` in the shared partition.
+    pub fn stock(&self, units: &str) {
+        for (token, ledger, pool) in [(HOTEL, "hotel", "room"), (RAIL, "rail", "seat")] {
+            let op = json!({"op": "stock", "key": pool, "ledger": ledger, "pool": pool, "units": units, "partition": SHARED});
+            self.commit(token, &op);
+        }
+    }
+}
+
+pub fn bundle(key: &str) -> Value {
+    json!({"op": "book", "key": key, "traveler": "t-1", "legs": [
+        {"ledger": "rail", "pools": ["seat"], "count": 1}, {"ledger": "hotel", "pools": ["room"], "count": 1}]})
+}
+
+pub fn read_rooms(partition: &str) -> Value {
+    json!({"op": "read_pool", "partition": partition, "ledger": "hotel", "pool": "room"})
+}
+
+pub fn with(mut op: Value, more: Value) -> Value {
+    op.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    op
+}
+
+/// One part of an outcome's JSON.
+pub fn at(outcome: &Outcome, pointer: &str) -> Value {
+    let json = serde_json::to_value(outcome).unwrap();
+    json.pointer(pointer).unwrap_or_else(|| panic!("{json} has no {pointer}")).clone()
+}

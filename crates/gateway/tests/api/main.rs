@@ -1,0 +1,7 @@
+//! The HTTP API, against real nodes.
+
+mod access;
+mod cluster;
+mod operations;
+mod outages;
+mod streams;

@@ -1,0 +1,67 @@
+use chimera_gateway::status::{Mode, Status};
+use serde_json::json;
+
+use crate::cluster::*;
+
+#[test]
+fn a_node_without_a_quorum_says_behind() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_validator("h");
+    cluster.start_gateway("gateway", |_| {});
+    for node in ["h", "gateway"] {
+        assert_eq!(cluster.call(node, "", "/healthz", None).status(), 200);
+        assert_eq!(cluster.call(node, "", "/readyz", None).status(), 503);
+        let local = with(read_rooms(SHARED), json!({"consistency": "local"}));
+        eventually("it says so", || at(&cluster.post(node, ACCOUNT, &local), "/error/code") == "behind");
+    }
+    assert_eq!(at(&cluster.send(&bundle("early")), "/error/code"), "behind");
+}
+
+#[test]
+fn a_write_is_pending_without_quorums_and_takes_effect_once() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    let stopped = ["s0", "s1"];
+    stopped.iter().for_each(|name| cluster.stop(name));
+    let pending = cluster.send(&with(bundle("slow"), json!({"wait_ms": 200})));
+    assert_eq!(json!(pending), json!({"key": "slow", "partition": SHARED, "status": "pending"}));
+    let read = with(read_rooms(SHARED), json!({"wait_ms": 200}));
+    assert_eq!(at(&cluster.send(&read), "/error/code"), "partition_unavailable");
+    let status: Status = cluster.get("gateway", "/v1/status");
+    assert!(status.partitions[2].in_flight == 1 && status.partitions[2].oldest_pending_ms >= Some(200));
+
+    stopped.iter().for_each(|name| cluster.start_validator(name));
+    cluster.commit(ACCOUNT, &bundle("slow"));
+    assert_eq!(at(&cluster.send(&read_rooms(SHARED)), "/booked"), json!([0]));
+}
+
+#[test]
+fn the_hotel_goes_on_while_rail_is_dark() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    let status: Status = cluster.get("gateway", "/v1/status");
+    let safe = |name: &str| status.ledgers.iter().flat_map(|l| &l.validators).any(|v| v.name == name && v.safe_to_stop);
+    assert_eq!((safe("h"), safe("s0"), safe("r")), (true, true, false));
+
+    cluster.stop("r");
+    assert_eq!(at(&cluster.send(&bundle("doomed")), "/error/code"), "partition_unavailable");
+    assert_eq!(at(&cluster.send(&bundle("late")), "/error/code"), "partition_unavailable");
+    let status: Status = cluster.get("gateway", "/v1/status");
+    assert_eq!(status.partitions[2].mode, Mode::Solo);
+    assert_eq!((status.ledgers[1].reachable_weight, &status.ledgers[1].missing[..]), (Some(3), &["r".into()][..]));
+    let metrics = cluster.call("gateway", "", "/metrics", None).into_body();
+    assert!(metrics.contains("chimera_status_spare_weight{ledger=\"rail\"} -1"), "{metrics}");
+
+    let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "count": 4, "from": SHARED, "to": "hotel"});
+    cluster.commit(HOTEL, &home);
+    cluster.commit(
+        ACCOUNT,
+        &json!({"op": "book", "key": "room", "legs": [{"ledger": "hotel", "pools": ["room"], "count": 4}]}),
+    );
+    assert_eq!(at(&cluster.send(&with(read_rooms(SHARED), json!({"counts": true}))), "/free"), 6);
+
+    cluster.start_validator("r");
+    cluster.commit(ACCOUNT, &bundle("late"));
+    let doomed = json!({"op": "read_booking", "partition": SHARED, "booking": "doomed"});
+    assert_eq!(at(&cluster.send(&doomed), "/booking/state"), "unknown", "an error means that nothing changed");
+}

@@ -1,0 +1,113 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use chimera_ops::{ErrorCode, Outcome, ProvenBlock, Request};
+use serde_json::json;
+
+use crate::cluster::*;
+
+/// Sends all the lines on one stream, and returns the outcomes in the order in which they came.
+fn stream(cluster: &Cluster, query: &str, lines: &[String]) -> Vec<Outcome> {
+    let response = cluster.call("gateway", ACCOUNT, &format!("/v1/stream{query}"), Some(&lines.join("\n")));
+    response.body().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Opens a stream whose request never ends.
+fn open(cluster: &Cluster) -> TcpStream {
+    let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
+    let head = format!("POST /v1/stream HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {ACCOUNT}\r\n");
+    write!(socket, "{head}content-length: {}\r\n\r\n", 1u64 << 40).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+#[test]
+fn every_line_is_answered_once_and_bad_ones_harm_no_other() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    let lines = [bundle("a").to_string(), "{".into(), String::new(), "x".repeat(300 << 10), bundle("b").to_string()];
+    let mut outcomes = stream(&cluster, "", &lines);
+    outcomes.sort_by_key(|outcome| outcome.line);
+    let statuses: Vec<_> = outcomes.iter().map(|outcome| (outcome.line.unwrap(), outcome.http_status())).collect();
+    assert_eq!(statuses, [(0, 200), (1, 400), (2, 413), (3, 200)]);
+    for outcome in outcomes.iter().filter(|outcome| outcome.is_final()) {
+        chimera_ops::verify(outcome, None, &cluster.sets("gateway", SHARED)).unwrap();
+    }
+}
+
+#[test]
+fn outcomes_of_a_block_share_its_proof() {
+    let cluster = Cluster::start();
+    cluster.stock("0-999");
+    let book = |number| with(bundle(&format!("b-{number}")), json!({"wait_ms": 60_000})).to_string();
+    let lines: Vec<_> = (0..1_500).map(book).collect();
+    let (outcomes, sets) = (stream(&cluster, "?share_proofs=true", &lines), cluster.sets("gateway", SHARED));
+    let (mut blocks, mut rooms) = (BTreeMap::new(), BTreeSet::new());
+    for outcome in &outcomes {
+        let certificate = outcome.certificate.as_ref().unwrap();
+        if let Some(proof) = &certificate.proof {
+            assert!(blocks.insert(certificate.block, ProvenBlock::verify(proof, &sets).unwrap()).is_none());
+        }
+        let request = Request::parse(lines[outcome.line.unwrap() as usize].as_bytes()).unwrap();
+        blocks[&certificate.block].check(outcome, Some(&request.op)).unwrap();
+        assert!(outcome.holds.get(1).is_none_or(|room| rooms.insert(room.units[0])));
+    }
+    assert_eq!((outcomes.len(), rooms.len()), (1_500, 1_000));
+}
+
+#[test]
+fn a_stream_answers_while_it_is_open_and_follows_revocations() {
+    let cluster = Cluster::start();
+    let mut socket = open(&cluster);
+    let lines = BufReader::new(socket.try_clone().unwrap()).lines();
+    let mut outcomes = lines.filter_map(|line| serde_json::from_str::<Outcome>(&line.unwrap()).ok());
+    let mut read = || {
+        writeln!(socket, "{}", read_rooms(SHARED)).unwrap();
+        outcomes.next().unwrap()
+    };
+    assert_eq!([read(), read()].map(|outcome| (outcome.line, outcome.http_status())), [(Some(0), 200), (Some(1), 200)]);
+    cluster.set_account_tokens(&[]);
+    eventually("the stream's token is refused", || read().http_status() == 401);
+}
+
+#[test]
+fn a_client_that_never_reads_is_stopped_and_others_are_served() {
+    let cluster = Cluster::start();
+    cluster.stock("0-65535");
+    let mut socket = open(&cluster);
+    socket.set_write_timeout(Some(Duration::from_secs(3))).unwrap();
+    let burst = format!("{}\n", read_rooms(SHARED)).repeat(1_000);
+    // Each answer takes 380 kB, so a server that kept reading would need 380 GB.
+    assert!((0..1_000).any(|_| socket.write_all(burst.as_bytes()).is_err()));
+    cluster.commit(ACCOUNT, &bundle("served"));
+    assert_eq!(at(&cluster.send(&with(read_rooms(SHARED), json!({"counts": true}))), "/booked"), 1);
+}
+
+#[test]
+fn the_excess_is_turned_away_and_what_was_accepted_commits() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-65535");
+    let stopped = ["s0", "s1"];
+    stopped.iter().for_each(|name| cluster.stop(name));
+    let option = json!({"pools": vec!["room"; 31], "count": 1});
+    let large = |number| {
+        let legs = json!([{"ledger": "hotel", "any_of": vec![&option; 32]}]);
+        json!({"op": "book", "key": format!("b-{number}"), "legs": legs, "wait_ms": 0}).to_string()
+    };
+    let outcomes = stream(&cluster, "", &(0..1_000).map(large).collect::<Vec<_>>());
+    let (accepted, excess): (Vec<_>, Vec<_>) = outcomes.iter().partition(|outcome| outcome.http_status() == 202);
+    assert!(!accepted.is_empty() && !excess.is_empty());
+    assert!(excess.iter().all(|outcome| outcome.error.as_ref().unwrap().code == ErrorCode::Overloaded));
+
+    stopped.iter().for_each(|name| cluster.start_validator(name));
+    let state = |outcome: &Outcome| {
+        let read = json!({"op": "read_booking", "partition": "hotel", "booking": outcome.key});
+        at(&cluster.send(&read), "/booking/state")
+    };
+    for outcome in &accepted {
+        eventually("an accepted booking has its outcome", || state(outcome) == "refused");
+    }
+    assert_eq!(state(excess[0]), "unknown");
+}
