@@ -89,9 +89,7 @@ impl Inventory {
         }
         for part in &mut parts {
             let side = &mut self.sides[part.slot].state;
-            if !draft.is_merge() {
-                side.settle(draft.settled);
-            }
+            side.settle(draft.settled);
             part.journal = side.pools.mark().journal;
         }
         if trades {
@@ -124,7 +122,7 @@ impl Inventory {
             let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
             self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
             let height = self.book.height(&shared).unwrap_or_default();
-            self.sides.iter_mut().for_each(|side| side.state.void_above(height));
+            self.sides.iter_mut().for_each(|side| side.state.merge(height));
         }
         self.book.state.summary.time_ms = draft.time_ms;
         Ok(())

@@ -96,17 +96,22 @@ impl Side {
         Side { ledger, summary, pools, keys: Records::new(seed), sending: BTreeMap::new() }
     }
 
-    /// Reverses what marketplaces did in the joint blocks above `height`.
-    pub fn void_above(&mut self, height: Height) {
-        while let Some(block) = self.summary.unsettled.pop_if(|block| block.height > height) {
+    /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.
+    pub fn merge(&mut self, shared: Height) {
+        while let Some(block) = self.summary.unsettled.pop_if(|block| block.height > shared) {
             self.pools.void(block.effects);
         }
+        self.settle(shared);
     }
 
+    /// Settles the joint block at this height and those before it, if there is one.
+    ///
+    /// The height of a merge settles nothing. A side can inherit one, through a second merge, from a side that
+    /// voided blocks which this one still has.
     pub fn settle(&mut self, height: Height) {
-        let count = self.summary.unsettled.partition_point(|block| block.height <= height);
-        if let Some(last) = self.summary.unsettled.drain(..count).next_back() {
-            self.summary.settled = last.height;
+        if let Ok(last) = self.summary.unsettled.binary_search_by_key(&height, |block| block.height) {
+            self.summary.unsettled.drain(..=last);
+            self.summary.settled = height;
         }
     }
 

@@ -1,0 +1,13 @@
+//! The inventory, driven as consensus drives it, with every outcome verified as a client would.
+
+mod authority;
+mod booking;
+mod certificates;
+mod harness;
+mod holds;
+mod merging;
+mod moving;
+mod properties;
+mod reading;
+mod retention;
+mod validators;

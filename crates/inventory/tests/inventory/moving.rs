@@ -1,0 +1,116 @@
+use chimera_ops::*;
+use chimera_types::{Application, Entry, Rejection};
+use serde_json::json;
+
+use crate::harness::*;
+
+#[test]
+fn stock_is_refused_whole_if_the_ledger_has_any_of_it_anywhere() {
+    let mut world = World::stocked();
+    assert_eq!(world.stock("hotel", "room", "9-12", "air+hotel").reason, Some(Reason::AlreadyStocked));
+    let both = json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": ["new", "room"], "units": "0", "partition": "hotel"});
+    assert_eq!(world.send(both).reason, Some(Reason::AlreadyStocked));
+    assert_eq!(world.stock("hotel", "new", "0", "hotel").status, Status::Committed);
+    assert_eq!(world.stock("hotel", "room", "10-12", "air+hotel").status, Status::Committed);
+    assert_eq!(world.chain("air+hotel").pool(HOTEL, "room")[0], "10-12");
+    assert_eq!(world.chain("hotel").pool(HOTEL, "room"), ["", "", ""]);
+}
+
+#[test]
+fn a_move_takes_only_free_units_and_arrives_exactly_once() {
+    let mut world = World::stocked();
+    world.send(trip("a", 7));
+    let outcome = world.order(move_rooms("m", 5, "hotel+rail", "air+hotel"));
+    assert_eq!(units(&outcome), [[7, 8, 9]]);
+    let (source, to) = (world.main().id, world.chain("air+hotel").id);
+    assert_eq!(outcome.certificate.unwrap().sent, [Sent { to, count: 1 }]);
+    assert_eq!(world.main().app.channel(HOTEL, to).unacknowledged, 1);
+
+    let import = world.imports(HOTEL, "hotel+rail", "air+hotel").remove(0);
+    let chain = world.chain("air+hotel");
+    let block = chain.joint(vec![import.clone(), import.clone()]);
+    assert_eq!((chain.app.admit(&import), chain.app.channel(HOTEL, source).received), (Err(Rejection::Early), 0));
+    chain.decide(&[AIR, HOTEL], block);
+    assert_eq!((chain.app.admit(&import), chain.app.channel(HOTEL, source).received), (Err(Rejection::Stale), 1));
+
+    world.send(move_rooms("on", 1, "air+hotel", "hotel"));
+    world.chain("air+hotel").commit(vec![import]);
+    assert_eq!(world.chain("air+hotel").pool(HOTEL, "room"), ["8-9", "", ""]);
+    assert_eq!(world.main().app.channel(HOTEL, to).unacknowledged, 0);
+    assert_eq!(world.send(move_rooms("none", 1, "hotel+rail", "hotel")).reason, Some(Reason::SoldOut));
+    assert_eq!(units(&world.send(move_rooms("m", 5, "hotel+rail", "air+hotel"))), [[7, 8, 9]]);
+}
+
+#[test]
+fn an_import_needs_the_owning_ledgers_quorum_and_every_byte_intact() {
+    let mut world = World::stocked();
+    world.order(move_rooms("m", 5, "hotel+rail", "hotel"));
+    let source = world.main();
+    let by_rail = source.app.exports(HOTEL, &source.proof(source.tips[&HOTEL], &[RAIL]), &source.sets).remove(0);
+    let Entry::Application(genuine) = world.imports(HOTEL, "hotel+rail", "hotel").remove(0) else { panic!() };
+    let chain = world.chain("hotel");
+    let flip = |at: usize| genuine.iter().enumerate().map(|(i, byte)| byte ^ u8::from(i == at)).collect();
+    for forged in (0..genuine.len()).map(flip).map(Entry::Application).chain(chain.app.imports(&by_rail)) {
+        assert!(chain.app.admit(&forged).is_err());
+        if let Ok(block) = chain.try_extend(&[HOTEL], vec![forged]) {
+            chain.decide(&[HOTEL], block);
+        }
+        assert_eq!(chain.pool(HOTEL, "room")[0], "");
+    }
+    chain.commit(vec![Entry::Application(genuine)]);
+    assert_eq!(chain.pool(HOTEL, "room")[0], "0-4");
+}
+
+#[test]
+fn cancelled_units_can_be_booked_at_once_but_moved_only_when_settled() {
+    let mut world = World::stocked();
+    world.send(trip("a", 9));
+    let chain = world.main();
+    let early = move_rooms("early", 10, "hotel+rail", "hotel");
+    let block = chain.joint(vec![
+        chain.batch(&[amend("cancel", "c", "a"), trip("b", 2)]),
+        chain.batch(std::slice::from_ref(&early)),
+    ]);
+    chain.decide(&[HOTEL, RAIL], block);
+    assert_eq!(units(&chain.outcome(block, (1, 0), &early, &[HOTEL])), [[9]]);
+    assert_eq!(world.order(move_rooms("unsettled", 10, "hotel+rail", "hotel")).status, Status::Refused);
+    assert_eq!(units(&world.order(move_rooms("settled", 10, "hotel+rail", "hotel"))), [[2, 3, 4, 5, 6, 7, 8]]);
+}
+
+#[test]
+fn withdrawn_units_leave_the_ledger_and_can_be_stocked_again() {
+    let mut world = World::stocked();
+    world.send(trip("a", 2));
+    let withdraw = json!({"op": "withdraw", "key": "w", "ledger": "hotel", "pools": ["room"], "units": "1-3", "partition": "hotel+rail"});
+    assert_eq!(units(&world.send(withdraw)), [[2, 3]]);
+    assert_eq!(world.main().pool(HOTEL, "room"), ["4-9", "0-1", ""]);
+    assert_eq!(world.stock("hotel", "room", "1-3", "hotel").reason, Some(Reason::AlreadyStocked));
+    assert_eq!(world.stock("hotel", "room", "2-3", "hotel").status, Status::Committed);
+}
+
+#[test]
+fn a_backlog_crosses_in_several_imports_in_order_and_all_of_it_can_come_home() {
+    let mut world = World::new(u64::MAX);
+    for group in 0..20 {
+        let pools: Vec<_> = (0..1_000).map(|n| format!("{group}/{n}")).collect();
+        let stock = json!({"op": "stock", "key": pools[0], "ledger": "hotel", "pools": pools, "units": "0-99", "partition": "air+hotel"});
+        world.order(stock);
+    }
+    let imports = world.imports(HOTEL, "hotel", "air+hotel");
+    assert_eq!(imports.len(), 3);
+    assert_eq!(world.chain("air+hotel").app.admit(&imports[1]), Err(Rejection::Early));
+    world.carry();
+
+    let (mut page, mut pages, mut moved) = (0, 1, Vec::new());
+    while page < pages {
+        let all = json!({"op": "move", "key": page.to_string(), "ledger": "hotel", "all": true, "page": page, "from": "air+hotel", "to": "hotel"});
+        let outcome = world.send(all);
+        (page, pages) = (page + 1, outcome.pages.unwrap());
+        moved.extend(outcome.moved);
+    }
+    assert_eq!((pages, moved.len()), (20, 20_000));
+    for lot in moved {
+        assert_eq!(lot.units.to_string(), "0-99");
+        assert_eq!(["hotel", "air+hotel"].map(|at| world.chain(at).pool(HOTEL, &lot.pool)[0].clone()), ["0-99", ""]);
+    }
+}

@@ -1,0 +1,124 @@
+use std::collections::BTreeSet;
+
+use chimera_inventory::RETENTION_MS;
+use chimera_ops::*;
+use chimera_types::{Application, Hash, PIECE_BYTES_MAX};
+use serde_json::json;
+
+use crate::harness::*;
+
+fn retire(world: &mut World, ledger: &str, pool: &str) -> Outcome {
+    world.send(json!({"op": "retire", "key": pool, "ledger": ledger, "pools": [pool]}))
+}
+
+/// Lets time pass, and commits blocks for as long as the inventory asks for them.
+fn wait(chain: &mut Chain, ms: u64) {
+    chain.time_ms += ms;
+    while chain.app.due_ms().is_some_and(|due| due <= chain.time_ms) {
+        chain.commit(vec![]);
+    }
+}
+
+fn next_snapshot(chain: &mut Chain) -> Hash {
+    loop {
+        let block = chain.commit(vec![]);
+        if chain.snapshots.contains_key(&block) {
+            return block;
+        }
+    }
+}
+
+/// Two full chunks of records and more, of which only the booking `lasting` has the pool `future`.
+fn busy_world() -> World {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-19999", "hotel+rail");
+    world.stock("hotel", "future", "0", "hotel+rail");
+    world.stock("rail", "seat", "0-19999", "hotel+rail");
+    let mut lasting = trip("lasting", 1);
+    lasting["legs"][0]["pools"] = json!(["room", "future"]);
+    world.send(lasting);
+    world.send(amend("cancel", "give-up", "late"));
+    let chain = world.main();
+    for batch in 0..17 {
+        chain.commit(vec![chain.batch(&(0..1_000).map(|n| trip(&format!("{batch}-{n}"), 1)).collect::<Vec<_>>())]);
+        chain.commit(vec![chain.batch(&[amend("cancel", &format!("undo-{batch}"), "0-1")])]);
+    }
+    world
+}
+
+#[test]
+fn a_retired_pool_is_closed_everywhere_even_to_units_on_their_way() {
+    let mut world = World::stocked();
+    world.send(trip("a", 1));
+    world.order(move_rooms("m", 3, "hotel+rail", "air+hotel"));
+    world.order(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["room"]}));
+    let retirement = world.imports(HOTEL, "hotel", "air+hotel");
+    world.chain("air+hotel").commit(retirement);
+    world.carry();
+    assert_eq!(world.chain("air+hotel").pool(HOTEL, "room"), ["", "", ""]);
+    assert_eq!(world.main().pool(HOTEL, "room"), ["", "0", ""]);
+    assert_eq!(world.send(amend("cancel", "c", "a")).effect, Some(Effect::Released));
+    assert_eq!(world.send(trip("b", 1)).reason, Some(Reason::UnknownPool));
+    assert_eq!(world.stock("hotel", "room", "50", "hotel").reason, Some(Reason::Retired));
+    assert_eq!(retire(&mut world, "hotel", "misspelt").reason, Some(Reason::UnknownPool));
+}
+
+#[test]
+fn keys_are_pruned_seven_days_after_the_last_of_their_pools_is_retired() {
+    let mut world = busy_world();
+    retire(&mut world, "hotel", "room");
+    wait(world.main(), 2 * RETENTION_MS);
+    retire(&mut world, "rail", "seat");
+    let chain = world.main();
+    wait(chain, RETENTION_MS - 60_000);
+    assert_eq!([chain.state("0-0"), chain.state("0-1")], [BookingState::Booked, BookingState::Cancelled]);
+    let size = |chain: &mut Chain| {
+        let block = next_snapshot(chain);
+        chain.snapshots[&block].iter().map(|piece| piece.len()).sum::<usize>()
+    };
+    let before = size(chain);
+
+    // A pruning block that is dropped must leave no trace.
+    let (tips, time_ms) = (chain.tips.clone(), chain.time_ms);
+    chain.time_ms += RETENTION_MS;
+    let dropped = chain.joint(vec![]);
+    chain.app.discard(&dropped);
+    (chain.tips, chain.time_ms) = (tips, time_ms);
+    assert_eq!(chain.state("0-0"), BookingState::Booked);
+
+    wait(chain, RETENTION_MS / 7);
+    assert_eq!(["0-0", "0-1", "15-0"].map(|key| chain.state(key)), [BookingState::Unknown; 3]);
+    assert!(size(chain) * 10 < before);
+    assert_eq!(chain.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
+    assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::UnknownPool));
+    assert_eq!(world.send(trip("late", 1)).reason, Some(Reason::Cancelled));
+}
+
+#[test]
+fn full_chunks_repeat_between_snapshots_and_survive_undo_and_restore() {
+    let mut world = busy_world();
+    let chain = world.main();
+    let (root, tips) = (next_snapshot(chain), chain.tips.clone());
+    for batch in 0..9 {
+        chain.joint(vec![chain.batch(&(0..1_000).map(|n| trip(&format!("x{batch}-{n}"), 1)).collect::<Vec<_>>())]);
+    }
+    let long = std::mem::replace(&mut chain.tips, tips);
+    let fork = chain.joint(vec![chain.batch(&vec![trip("x0-0", 2); 1_000]); 2]);
+    let mut restored = inventory(chain.id, 9, 1);
+    assert!(
+        restored.restore(&chain.blocks[&root].header, &mut chain.snapshots[&root].iter().take(3).cloned()).is_err()
+    );
+    restored.restore(&chain.blocks[&root].header, &mut chain.snapshots[&root].iter().cloned()).unwrap();
+    let block = &chain.blocks[&fork];
+    let again = restored.execute(&block.header.draft, &block.entries).unwrap();
+    assert_eq!(again.frozen.unwrap().pieces().collect::<Vec<_>>(), chain.snapshots[&fork]);
+    assert_eq!(restored.read_booking(ACCOUNT, "9-9"), chain.app.read_booking(ACCOUNT, "9-9"));
+
+    chain.tips = long;
+    let last = chain.joint(vec![chain.batch(&[trip("x0-0", 2)])]);
+    assert_eq!(chain.outcome(last, (0, 0), &trip("x0-0", 2), &[HOTEL]).error.unwrap().code, ErrorCode::KeyReused);
+    let old: BTreeSet<_> = chain.snapshots[&root].iter().collect();
+    let new: usize = chain.snapshots[&fork].iter().filter(|piece| !old.contains(piece)).map(|piece| piece.len()).sum();
+    assert!(new * 10 < old.iter().map(|piece| piece.len()).sum());
+    assert!(old.iter().all(|piece| (1..=PIECE_BYTES_MAX).contains(&piece.len())));
+}
