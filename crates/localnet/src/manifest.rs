@@ -17,6 +17,8 @@ pub struct Manifest {
     pub operator_tokens: BTreeMap<String, String>,
     pub gateways: Vec<GatewayEntry>,
     pub validators: Vec<ValidatorEntry>,
+    /// By ledger, the number of the validator set that the weights are from.
+    pub epochs: BTreeMap<String, u32>,
     /// Where the supervisor takes [`crate::Request`]s.
     pub control: SocketAddr,
     pub supervisor_pid: u32,

@@ -1,0 +1,195 @@
+//! The command line: every command, and where it leads.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::{ExitCode, Termination};
+
+use anyhow::{Context, Result};
+use chimera_ops::Operation;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::{accounts, bookings, items, rebalance, status, stock, validators, verify};
+use crate::setup::{configure, first_start, genesis, keygen, tokens};
+use crate::{demo, localnet};
+
+/// Books items on separate ledgers as one atomic bundle
+#[derive(clap::Parser)]
+#[command(name = "chimera", version, max_term_width = 120)]
+#[command(after_help = "Exit codes: 0 done, 1 error, 2 wrong usage, 3 refused or not safe, 4 pending.\n\
+                        CHIMERA_LOG filters the log, as in `warn,chimera_node=debug`.")]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[arg(long, global = true, env = "CHIMERA_LOG_FORMAT", default_value = "text", hide_short_help = true)]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Starts a small network, books, verifies, kills a leader and cleans up
+    Demo,
+    /// Runs a whole network on this machine
+    #[command(subcommand)]
+    Localnet(localnet::Command),
+
+    /// Books every leg or none
+    Book(bookings::BookArgs),
+    /// Cancels a booking, even one that hasn't arrived
+    Cancel(bookings::AmendArgs),
+    /// Turns a hold into a booking
+    Confirm(bookings::AmendArgs),
+    /// Shows a booking
+    Booking(bookings::BookingArgs),
+    /// Shows a pool's units
+    Pool(items::PoolArgs),
+    /// Counts the units of many pools
+    Search(items::SearchArgs),
+    /// Sends any operation from a JSON file
+    Send(bookings::SendArgs),
+    /// Checks a certificate, or evidence of double signing, offline
+    Verify(verify::Args),
+
+    /// Loads inventory
+    #[command(subcommand)]
+    Stock(stock::Command),
+    /// Moves free units between a ledger's partitions
+    Move(items::MoveArgs),
+    /// Keeps moving free units to where they sell
+    Rebalance(rebalance::Args),
+    /// Takes free units out of sale
+    Withdraw(items::WithdrawArgs),
+    /// Closes past pools for good
+    Retire(items::RetireArgs),
+    /// Admits, limits and suspends marketplaces, and rotates their keys
+    #[command(subcommand)]
+    Account(accounts::AccountCommand),
+    /// Rotates an operator's keys
+    #[command(subcommand)]
+    Operator(accounts::OperatorCommand),
+    /// Changes a ledger's validators
+    #[command(subcommand)]
+    Validators(validators::Command),
+    /// Shows the network's health, and whether a validator is safe to stop
+    Status(status::Args),
+
+    /// Makes a private key and its public card
+    Keygen(keygen::Args),
+    /// Builds a network's genesis from public cards
+    Genesis(genesis::Args),
+    /// Adds and revokes the tokens of the HTTP API
+    #[command(subcommand)]
+    Token(tokens::Command),
+    /// Writes a config file
+    Configure(configure::Args),
+    /// Runs a validator
+    Validator(ValidatorArgs),
+    /// Runs a gateway
+    Gateway(ConfigFile),
+
+    /// Offers open-loop load through the HTTP API
+    Bench(chimera_bench::Args),
+    /// Injects faults under load, and checks what clients saw
+    Faults(chimera_faults::Args),
+    /// Checks a history against the promises
+    Check(chimera_check::Args),
+}
+
+#[derive(clap::Args)]
+struct ConfigFile {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+struct ValidatorArgs {
+    #[command(subcommand)]
+    step: Option<ValidatorStep>,
+    #[arg(long, required = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum ValidatorStep {
+    /// Prepares the disk of a key that has never run. Do this once, and never after a lost disk
+    Init(ConfigFile),
+}
+
+impl Cli {
+    pub fn run(self) -> Result<ExitCode> {
+        start_log(self.log_format);
+        raise_file_limit();
+        localnet::die_with_supervisor()?;
+        match self.command {
+            Command::Demo => block_on(demo::run()),
+            Command::Localnet(command) => block_on(localnet::run(command)),
+            Command::Book(args) => block_on(bookings::book(args)),
+            Command::Cancel(args) => block_on(bookings::amend(args, Operation::Cancel)),
+            Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
+            Command::Booking(args) => block_on(bookings::read(args)),
+            Command::Pool(args) => block_on(items::pool(args)),
+            Command::Search(args) => block_on(items::search(args)),
+            Command::Send(args) => block_on(bookings::send(args)),
+            Command::Verify(args) => verify::run(args).map(Termination::report),
+            Command::Stock(command) => block_on(stock::run(command)),
+            Command::Move(args) => block_on(items::move_items(args)),
+            Command::Rebalance(args) => block_on(rebalance::run(args)),
+            Command::Withdraw(args) => block_on(items::withdraw(args)),
+            Command::Retire(args) => block_on(items::retire(args)),
+            Command::Account(command) => block_on(accounts::account(command)),
+            Command::Operator(command) => block_on(accounts::operator(command)),
+            Command::Validators(command) => block_on(validators::run(command)),
+            Command::Status(args) => block_on(status::run(args)),
+            Command::Keygen(args) => keygen::run(args).map(Termination::report),
+            Command::Genesis(args) => genesis::run(args).map(Termination::report),
+            Command::Token(command) => tokens::run(command).map(Termination::report),
+            Command::Configure(args) => configure::run(args).map(Termination::report),
+            Command::Validator(args) => args.run().map(Termination::report),
+            Command::Bench(args) => chimera_bench::run(args),
+            Command::Faults(args) => chimera_faults::run(args),
+            Command::Check(args) => chimera_check::run(args),
+            Command::Gateway(file) => chimera_gateway::run_gateway(&file.config).map(Termination::report),
+        }
+    }
+}
+
+impl ValidatorArgs {
+    fn run(self) -> Result<()> {
+        let Some(ValidatorStep::Init(file)) = self.step else {
+            return chimera_gateway::run_validator(&self.config.context("give --config")?);
+        };
+        first_start::run(&file.config)?;
+        println!("The disk is ready. From now on, start with `chimera validator --config {}`.", file.config.display());
+        Ok(())
+    }
+}
+
+/// Runs on the main thread, which a localnet's processes must not outlive.
+fn block_on(command: impl Future<Output = Result<impl Termination>>) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    runtime.block_on(command).map(Termination::report)
+}
+
+fn start_log(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("CHIMERA_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}
+
+/// The usual soft limit of 1,024 is too low for a large network's connections.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!("keeping the limit on open files: {error}");
+    }
+}

@@ -1,0 +1,301 @@
+//! Commands about a ledger's items: `pool`, `search`, `move`, `withdraw` and `retire`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use chimera_ops::limits::{PAGE_MAX, UNITS_PER_POOL_MAX};
+use chimera_ops::*;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::output::{headline, print_json, print_table, show, succeeded};
+use super::stock::{OPERATIONS_IN_FLIGHT_MAX, POOLS_PER_CHUNK_MAX};
+use super::target::{Connection, Key, Target};
+use crate::files::{self, PUBLIC};
+use crate::progress;
+
+const RECORD_FORMAT: u32 = 1;
+
+#[derive(clap::Args)]
+pub struct PoolArgs {
+    pool: String,
+    #[arg(long)]
+    ledger: String,
+    /// [default: each of the ledger's partitions]
+    #[arg(long)]
+    partition: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Result<ExitCode> {
+    let connection = target.connect()?;
+    let (id, ledger) = connection.ledger(&ledger)?;
+    let partitions = match &partition {
+        Some(name) => vec![connection.partition(name)?],
+        None => connection.partitions_of(id),
+    };
+    let mut reads = Vec::new();
+    for partition in partitions {
+        let read = ReadPool { partition: partition.clone(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
+        let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;
+        reads.push(Outcome { partition: Some(partition), ..outcome });
+    }
+    let cell = |tally: &Option<Tally>| match units_in(tally) {
+        units if units.is_empty() => "0".into(),
+        units => format!("{} ({units})", units.len()),
+    };
+    let row = |read: &Outcome| {
+        [read.partition.clone().unwrap_or_default(), cell(&read.free), cell(&read.booked), cell(&read.pending)]
+    };
+    match target.json {
+        true => reads.iter().try_for_each(print_json)?,
+        false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING"], reads.iter().map(row)),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn units_in(tally: &Option<Tally>) -> Units {
+    match tally {
+        Some(Tally::Units(units)) => units.iter().copied().collect(),
+        _ => Units::default(),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SearchArgs {
+    /// [default: every pool with the prefix]
+    #[arg(value_name = "POOL", conflicts_with = "prefix")]
+    pools: Vec<String>,
+    #[arg(long)]
+    ledger: String,
+    #[arg(long)]
+    partition: String,
+    #[arg(long)]
+    prefix: Option<String>,
+    /// The most pools to show
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=i64::from(PAGE_MAX)))]
+    limit: u32,
+    /// Continues an earlier search
+    #[arg(long)]
+    cursor: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn search(args: SearchArgs) -> Result<ExitCode> {
+    let SearchArgs { pools, ledger, partition, prefix, limit, cursor, target } = args;
+    let connection = target.connect()?;
+    let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
+    let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
+    let search = Search { partition, ledger, pools, prefix, cursor, limit: Some(limit) };
+    let outcome = connection.send(Operation::Search(search)).await?;
+    let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
+    let row = |PoolCounts { pool, free, booked, pending, elsewhere }: &PoolCounts| {
+        let elsewhere: Vec<_> = elsewhere.iter().map(|(partition, free)| format!("{free} in {partition}")).collect();
+        [pool.clone(), free.to_string(), booked.to_string(), pending.to_string(), elsewhere.join(", ")]
+    };
+    print_table(["POOL", "FREE", "BOOKED", "PENDING", "FREE ELSEWHERE"], pools.iter().map(row));
+    if let Some(cursor) = &outcome.next {
+        println!("There are more. The next page's --cursor is {cursor:?}");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Which free units to take from each pool. With neither flag, all of them.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct Amount {
+    /// Up to this many from each pool [default: every free unit]
+    #[arg(long)]
+    count: Option<u32>,
+    /// These from each pool, such as 0-19,25
+    #[arg(long, value_name = "RANGES")]
+    units: Option<String>,
+}
+
+impl Amount {
+    fn split(self) -> (Option<u32>, Option<UnitList>) {
+        let all = self.units.is_none().then_some(UNITS_PER_POOL_MAX as u32);
+        (self.count.or(all), self.units.map(UnitList::Ranges))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    #[arg(value_name = "POOL", required_unless_present_any = ["all", "back"])]
+    pools: Vec<String>,
+    #[arg(long, required_unless_present = "back")]
+    ledger: Option<String>,
+    #[arg(long, value_name = "PARTITION", required_unless_present = "back")]
+    from: Option<String>,
+    /// [default: home, to the ledger's base chain]
+    #[arg(long, value_name = "PARTITION")]
+    to: Option<String>,
+    #[command(flatten)]
+    amount: Amount,
+    /// Every free unit of every pool
+    #[arg(long, conflicts_with_all = ["pools", "count", "units"])]
+    all: bool,
+    /// With --all: a new file that lists what moved
+    #[arg(long, value_name = "FILE", conflicts_with = "pools")]
+    record: Option<PathBuf>,
+    /// Sends back what that file lists, as far as it is still free
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["pools", "ledger", "from", "to", "count", "units", "all", "record"])]
+    back: Option<PathBuf>,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// What `move --all` moved.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record {
+    format: u32,
+    ledger: String,
+    from: String,
+    to: String,
+    moved: Vec<Lot>,
+}
+
+pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
+    let MoveArgs { pools, ledger, from, to, amount, all, record, back, key, target } = args;
+    let (connection, key) = (target.connect()?, key.or_random()?);
+    let Some((ledger, from)) = ledger.zip(from) else {
+        return move_back(&connection, &back.context("give --ledger and --from")?, &key, target.json).await;
+    };
+    let ledger = connection.ledger(&ledger)?.1;
+    let (from, to) = (connection.partition(&from)?, connection.partition(to.as_ref().unwrap_or(&ledger))?);
+    let route = Move { key, ledger, from, to, ..Move::default() };
+    if all {
+        return move_all(&connection, route, record.as_deref(), target.json).await;
+    }
+    let (count, units) = amount.split();
+    show(&connection.send(Operation::Move(Move { pools, count, units, ..route })).await?, target.json)
+}
+
+async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, json: bool) -> Result<ExitCode> {
+    let Move { key, ledger, from, to, .. } = route.clone();
+    let mut record = Record { format: RECORD_FORMAT, ledger, from, to, moved: Vec::new() };
+    if let Some(path) = path {
+        // Finds a bad path before anything moves, and keeps an earlier record from being lost.
+        files::create(path, &files::json_text(&record)?, PUBLIC)?;
+    }
+    let page = |page: u32| Move { key: format!("{key}/{page}"), all: true, page: Some(page), ..route.clone() };
+    let mut pages = 0;
+    let mut result = send_moves(connection, vec![page(0)], |outcome| {
+        pages = outcome.pages.unwrap_or(0);
+        record.moved = outcome.moved;
+    })
+    .await;
+    if result.is_ok() {
+        result = send_moves(connection, (1..pages).map(page).collect(), |rest| record.moved.extend(rest.moved)).await;
+    }
+    path.map(|path| files::replace(path, &files::json_text(&record)?, PUBLIC)).transpose()?;
+    result.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
+    let units = record.moved.iter().map(|lot| lot.units.len()).sum();
+    report_moved(&route, record.moved.len(), units, json)
+}
+
+async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) -> Result<ExitCode> {
+    let Record { format, ledger, from, to, moved } = files::read_json(path)?;
+    ensure!(format == RECORD_FORMAT, "{} has format {format}, and not {RECORD_FORMAT}", path.display());
+    let route = Move { ledger, from: to, to: from, ..Move::default() };
+    let mut pools_by_units = BTreeMap::<(String, usize), Vec<String>>::new();
+    for Lot { pool, units } in moved {
+        for runs in units.runs().chunks(limits::RANGES_MAX) {
+            let part: Units = runs.iter().copied().collect();
+            pools_by_units.entry((part.to_string(), part.len())).or_default().push(pool.clone());
+        }
+    }
+    let mut moves = Vec::new();
+    for ((units, count), pools) in &pools_by_units {
+        for pools in pools.chunks(POOLS_PER_CHUNK_MAX.min(limits::UNITS_PER_MOVE_MAX / count)) {
+            let (key, units) = (format!("{key}/{}", moves.len()), Some(UnitList::Ranges(units.clone())));
+            moves.push(Move { key, pools: pools.to_vec(), units, ..route.clone() });
+        }
+    }
+    let (mut pools, mut units) = (0, 0);
+    let sent = send_moves(connection, moves, |outcome| {
+        pools += outcome.holds.len();
+        units += outcome.holds.iter().map(|hold| hold.units.len()).sum::<usize>();
+    });
+    sent.await.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
+    report_moved(&route, pools, units, json)
+}
+
+/// Sends one ledger's moves side by side. A refusal only says that nothing was free, and is no failure.
+pub async fn send_moves(connection: &Connection, moves: Vec<Move>, mut done: impl FnMut(Outcome)) -> Result<()> {
+    let Some(first) = moves.first() else { return Ok(()) };
+    let (client, bar) = (connection.operator(&first.ledger), progress::bar("Moving", moves.len()));
+    let mut result = Ok(());
+    let operations = moves.into_iter().map(Operation::Move);
+    let sent = client.send_all(operations, OPERATIONS_IN_FLIGHT_MAX, |_, answer| {
+        bar.inc(1);
+        match answer {
+            Ok(outcome) if outcome.is_final() => done(outcome),
+            Ok(outcome) if outcome.status == Status::Pending => {
+                result = Err(anyhow::anyhow!("a move is still pending"))
+            }
+            Ok(outcome) => result = Err(anyhow::Error::msg(headline(&outcome))),
+            Err(error) => result = Err(error.into()),
+        }
+    });
+    sent.await;
+    result
+}
+
+fn report_moved(Move { ledger, from, to, .. }: &Move, pools: usize, units: usize, json: bool) -> Result<ExitCode> {
+    match json {
+        true => print_json(&json!({ "ledger": ledger, "from": from, "to": to, "pools": pools, "units": units }))?,
+        false => println!("Moved {units} units of {pools} pools from {from} to {to}."),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[derive(clap::Args)]
+pub struct WithdrawArgs {
+    #[arg(required = true, value_name = "POOL")]
+    pools: Vec<String>,
+    #[arg(long)]
+    ledger: String,
+    #[arg(long)]
+    partition: String,
+    #[command(flatten)]
+    amount: Amount,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn withdraw(args: WithdrawArgs) -> Result<ExitCode> {
+    let WithdrawArgs { pools, ledger, partition, amount, key, target } = args;
+    let (connection, (count, units)) = (target.connect()?, amount.split());
+    let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
+    let withdraw = Withdraw { key: key.or_random()?, ledger, pools, count, units, partition };
+    show(&connection.send(Operation::Withdraw(withdraw)).await?, target.json)
+}
+
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    #[arg(required = true, value_name = "POOL")]
+    pools: Vec<String>,
+    #[arg(long)]
+    ledger: String,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn retire(RetireArgs { pools, ledger, key, target }: RetireArgs) -> Result<ExitCode> {
+    let connection = target.connect()?;
+    let retire = Retire { key: key.or_random()?, ledger: connection.ledger(&ledger)?.1, pools };
+    show(&connection.send(Operation::Retire(retire)).await?, target.json)
+}

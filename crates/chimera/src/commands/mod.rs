@@ -1,0 +1,12 @@
+//! The commands that talk to a running network, or check what it answered.
+
+pub mod accounts;
+pub mod bookings;
+pub mod items;
+pub mod output;
+pub mod rebalance;
+pub mod status;
+pub mod stock;
+pub mod target;
+pub mod validators;
+pub mod verify;

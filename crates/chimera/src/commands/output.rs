@@ -1,0 +1,108 @@
+//! Outcomes and tables, for people.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use chimera_ops::{Hold, Operation, Outcome, Status, Units};
+use serde::Serialize;
+
+use super::target::Target;
+
+pub const EXIT_REFUSED: u8 = 3;
+pub const EXIT_PENDING: u8 = 4;
+
+/// Sends one operation and prints its outcome.
+pub async fn send_and_show(target: &Target, op: Operation) -> Result<ExitCode> {
+    show(&target.connect()?.send(op).await?, target.json)
+}
+
+pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
+    match (json, outcome.status) {
+        (true, _) => print_json(outcome)?,
+        (false, Status::Error) => bail!("{}", headline(outcome)),
+        (false, _) => println!("{}", describe(outcome)),
+    }
+    Ok(match outcome.status {
+        Status::Committed | Status::Ok => ExitCode::SUCCESS,
+        Status::Refused => EXIT_REFUSED.into(),
+        Status::Pending => EXIT_PENDING.into(),
+        Status::Error => ExitCode::FAILURE,
+    })
+}
+
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    println!("{}", serde_json::to_string(value)?);
+    Ok(())
+}
+
+/// Turns anything but a commit or an answered read into an error.
+pub fn succeeded(outcome: Outcome) -> Result<Outcome> {
+    match outcome.status {
+        Status::Committed | Status::Ok => Ok(outcome),
+        _ => bail!("{}", headline(&outcome)),
+    }
+}
+
+pub fn describe(outcome: &Outcome) -> String {
+    let mut lines = vec![headline(outcome)];
+    let holds = outcome.booking.as_ref().map_or(&outcome.holds, |booking| &booking.holds);
+    let hold = |Hold { ledger, pool, units, .. }: &Hold| format!("  {ledger}: {}, {}", printable(pool), ranges(units));
+    lines.extend(holds.iter().map(hold));
+    let expiry = outcome.booking.as_ref().map_or(outcome.expires_ms, |booking| booking.expires_ms);
+    lines.extend(
+        expiry.and_then(|ms| jiff::Timestamp::from_millisecond(ms as i64).ok()).map(|at| format!("  held until {at}")),
+    );
+    lines.join("\n")
+}
+
+pub fn headline(outcome: &Outcome) -> String {
+    let key = printable(outcome.key.as_deref().unwrap_or(""));
+    let partition = outcome.partition.as_deref().unwrap_or("");
+    let place = format!("key {key}, in {partition} at height {}", outcome.height.unwrap_or(0));
+    match outcome.status {
+        Status::Committed => match outcome.effect {
+            Some(effect) => format!("Committed, {}: {place}", words(effect)),
+            None => format!("Committed: {place}"),
+        },
+        Status::Refused => {
+            let leg = outcome.leg.map(|leg| format!(" in leg {leg}")).unwrap_or_default();
+            format!("Refused, {}{leg}: {place}", words(outcome.reason))
+        }
+        Status::Pending => format!("Pending: to learn the outcome, repeat the command with the key {key}"),
+        Status::Error => match &outcome.error {
+            Some(error) => format!("{}: {}", words(error.code), printable(&error.message)),
+            None => "the gateway gave no reason".into(),
+        },
+        Status::Ok => match &outcome.booking {
+            Some(booking) => format!("The booking is {}", words(booking.state)),
+            None => format!("Read at height {}", outcome.height.unwrap_or(0)),
+        },
+    }
+}
+
+/// An enumeration's JSON name, with spaces.
+pub fn words(value: impl Serialize) -> String {
+    serde_json::to_value(value).ok().and_then(|value| Some(value.as_str()?.replace('_', " "))).unwrap_or_default()
+}
+
+/// Keeps other people's text from steering the terminal.
+pub fn printable(text: &str) -> String {
+    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
+}
+
+fn ranges(units: &[u16]) -> String {
+    let noun = if units.len() == 1 { "unit" } else { "units" };
+    format!("{noun} {}", units.iter().copied().collect::<Units>())
+}
+
+/// Prints rows under headings, in aligned columns.
+pub fn print_table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) {
+    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell)));
+    let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: [usize; N] = std::array::from_fn(width);
+    for row in &rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        println!("{}", line.trim_end());
+    }
+}

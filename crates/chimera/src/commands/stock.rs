@@ -1,0 +1,209 @@
+//! `chimera stock import`: loads an inventory file, however often it is run.
+//!
+//! Rows with the same ledger, units and partition go as one operation for each chunk of pools, under a key that is the
+//! digest of its contents. So the same file again repeats the same keys. Where a changed file gives a chunk that the
+//! ledger has in part, its rows are taken one by one.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use chimera_ops::{Operation, Outcome, ReadPool, Reason, Status, Stock, Units};
+use chimera_types::{Hash, LedgerId, Network};
+use serde::Serialize;
+
+use super::items::units_in;
+use super::output::{headline, print_json, succeeded};
+use super::target::{Connection, Target};
+use crate::progress::{self, Progress};
+use crate::tables::{Source, StockRow, parse_inventory};
+
+/// This many of the longest names, with every byte escaped, fit in an operation.
+pub const POOLS_PER_CHUNK_MAX: usize = 256;
+pub const OPERATIONS_IN_FLIGHT_MAX: usize = 128;
+const ROWS_IN_FLIGHT_MAX: usize = 4_096;
+const FAILURES_SHOWN_MAX: usize = 100;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Loads CSV with the columns ledger, pool, units and partition. It checks the whole file first, and is safe to
+    /// run again
+    Import {
+        file: PathBuf,
+        /// Only checks the file
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Default, Serialize)]
+pub struct Summary {
+    rows: usize,
+    units: usize,
+    loaded: usize,
+    already_loaded: usize,
+    /// By row.
+    failed: BTreeMap<usize, String>,
+}
+
+pub async fn run(Command::Import { file, dry_run, target }: Command) -> Result<()> {
+    let connection = target.connect()?;
+    let rows = parse_inventory(&Source::read(&file)?, &connection.network)?;
+    let summary = if dry_run { Summary::of(&rows) } else { load(&connection, &rows).await };
+    let Summary { rows, units, loaded, already_loaded, .. } = &summary;
+    match (target.json, dry_run) {
+        (true, _) => print_json(&summary)?,
+        (false, true) => println!("The file is sound: {rows} rows, with {units} units. Nothing was loaded."),
+        (false, false) => println!("Of {rows} rows, {loaded} were loaded and {already_loaded} were there already."),
+    }
+    summary.ensure_complete()
+}
+
+impl Summary {
+    fn of(rows: &[StockRow]) -> Summary {
+        Summary { rows: rows.len(), units: rows.iter().map(|row| row.units.len()).sum(), ..Summary::default() }
+    }
+
+    pub fn ensure_complete(&self) -> Result<()> {
+        if self.failed.is_empty() {
+            return Ok(());
+        }
+        let shown = self.failed.iter().take(FAILURES_SHOWN_MAX).map(|(row, why)| format!("\n  row {row}: {why}"));
+        bail!("{} rows failed. It is safe to run the import again{}", self.failed.len(), shown.collect::<String>())
+    }
+}
+
+/// `rows` are sorted as [`parse_inventory`] leaves them.
+pub async fn load(connection: &Connection, rows: &[StockRow]) -> Summary {
+    let mut import = Import { connection, summary: Summary::of(rows), bar: progress::bar("Stocking rows", rows.len()) };
+    for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
+        import.load_ledger(rows[0].ledger, rows).await;
+    }
+    import.summary
+}
+
+type Rows<'a> = Vec<&'a StockRow>;
+
+struct Import<'a> {
+    connection: &'a Connection,
+    summary: Summary,
+    bar: Progress,
+}
+
+impl Import<'_> {
+    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow]) {
+        let mixed = self.stock(ledger, chunks(rows), OPERATIONS_IN_FLIGHT_MAX).await;
+        let network = self.connection.network.clone();
+        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
+        let not_in_place = self.drop_present(ledger, mixed, own_partition).await;
+        let singly = not_in_place.into_iter().map(|(row, _)| vec![row]).collect();
+        let refused = self.stock(ledger, singly, ROWS_IN_FLIGHT_MAX).await;
+        let everywhere = self.connection.partitions_of(ledger);
+        for (row, missing) in self.drop_present(ledger, refused, |_| everywhere.clone()).await {
+            let why = format!("the ledger has these units but for {missing}; to add those, give them their own row");
+            self.fail(&[row], why);
+        }
+    }
+
+    /// Returns the rows of each chunk that was refused because the ledger has some of its units.
+    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, window: usize) -> Rows<'r> {
+        let Connection { network, .. } = self.connection;
+        let client = self.connection.operator(&network.ledger(ledger).name);
+        let mut mixed = Vec::new();
+        let operations = chunks.iter().map(|chunk| operation(network, chunk));
+        let sent = client.send_all(operations, window, |index, answer| {
+            let chunk = &chunks[index];
+            match answer {
+                Ok(outcome) if outcome.status == Status::Committed => self.succeed(chunk.len(), !is_repeat(&outcome)),
+                Ok(Outcome { reason: Some(Reason::AlreadyStocked), .. }) => mixed.extend(chunk),
+                Ok(Outcome { reason: Some(Reason::Retired), .. }) if chunk.len() > 1 => mixed.extend(chunk),
+                Ok(Outcome { reason: Some(Reason::Retired), .. }) => self.fail(chunk, "the pool is retired".into()),
+                Ok(Outcome { status: Status::Pending, .. }) => self.fail(chunk, "no answer in time".into()),
+                Ok(outcome) => self.fail(chunk, headline(&outcome)),
+                Err(error) => self.fail(chunk, error.to_string()),
+            }
+        });
+        sent.await;
+        mixed
+    }
+
+    /// Counts the rows whose units are all in the given partitions, and returns the others with what they lack.
+    async fn drop_present<'r>(
+        &mut self,
+        ledger: LedgerId,
+        rows: Rows<'r>,
+        partitions: impl Fn(&StockRow) -> Vec<String>,
+    ) -> Vec<(&'r StockRow, Units)> {
+        let ledger = &self.connection.network.ledger(ledger).name;
+        let places = rows.iter().enumerate().flat_map(|(at, row)| partitions(row).into_iter().map(move |p| (at, p)));
+        let places: Vec<(usize, String)> = places.collect();
+        let reads = places.iter().map(|(at, partition)| {
+            let (partition, ledger, pool) = (partition.clone(), ledger.clone(), rows[*at].pool.clone());
+            Operation::ReadPool(ReadPool { partition, ledger, pool, counts: false })
+        });
+        let mut lacking: Vec<Result<Units>> = rows.iter().map(|row| Ok(row.units.clone())).collect();
+        let read = self.connection.operator(ledger).send_all(reads, ROWS_IN_FLIGHT_MAX, |index, answer| {
+            self.bar.inc(0);
+            let lacks = &mut lacking[places[index].0];
+            match (answer.map_err(anyhow::Error::from).and_then(succeeded), lacks.as_mut()) {
+                (Ok(Outcome { free, booked, pending, .. }), Ok(units)) => {
+                    *units = units.without(&units_in(&free)).without(&units_in(&booked)).without(&units_in(&pending));
+                }
+                (Err(error), _) => *lacks = Err(error),
+                (Ok(_), Err(_)) => {}
+            }
+        });
+        read.await;
+
+        let mut absent = Vec::new();
+        for (row, lacks) in rows.into_iter().zip(lacking) {
+            match lacks {
+                Ok(units) if units.is_empty() => self.succeed(1, false),
+                Ok(units) => absent.push((row, units)),
+                Err(error) => self.fail(&[row], format!("{error:#}")),
+            }
+        }
+        absent
+    }
+
+    fn succeed(&mut self, rows: usize, new: bool) {
+        *(if new { &mut self.summary.loaded } else { &mut self.summary.already_loaded }) += rows;
+        self.bar.inc(rows as u64);
+    }
+
+    fn fail(&mut self, rows: &[&StockRow], why: String) {
+        self.summary.failed.extend(rows.iter().map(|row| (row.number, why.clone())));
+        self.bar.inc(rows.len() as u64);
+    }
+}
+
+/// A chunk ends after any pool whose digest starts with a zero byte, so a new row shifts no chunk far from its own.
+fn chunks(rows: &[StockRow]) -> Vec<Rows<'_>> {
+    let mut alike = BTreeMap::<_, Rows>::new();
+    rows.iter().for_each(|row| alike.entry((row.partition, row.units.to_string())).or_default().push(row));
+    let stretches =
+        alike.values().flat_map(|rows| rows.split_inclusive(|row| Hash::of_bulk(row.pool.as_bytes()).0[0] == 0));
+    stretches.flat_map(|stretch| stretch.chunks(POOLS_PER_CHUNK_MAX)).map(<[_]>::to_vec).collect()
+}
+
+fn operation(network: &Network, chunk: &[&StockRow]) -> Operation {
+    let StockRow { ledger, units, partition, .. } = chunk[0];
+    let pools: Vec<String> = chunk.iter().map(|row| row.pool.clone()).collect();
+    let digest = Hash::of("chimera/1/import", &(ledger, partition, units, &pools));
+    Operation::Stock(Stock {
+        key: format!("import-{}", hex::encode(&digest.0[..16])),
+        ledger: network.ledger(*ledger).name.clone(),
+        pool: None,
+        pools,
+        units: units.to_string(),
+        partition: network.partition_name(*partition).into(),
+    })
+}
+
+/// A repeated key is proven by a later block than the one in which it took effect.
+fn is_repeat(outcome: &Outcome) -> bool {
+    let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
+    proof.is_some_and(|proof| outcome.height < Some(proof.header.draft.height))
+}

@@ -1,0 +1,176 @@
+//! Which network a command talks to, and as whom.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use chimera_client::{Client, Config};
+use chimera_gateway::status::Status;
+use chimera_localnet::Manifest;
+use chimera_ops::{Outcome, Request};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use crate::files;
+use crate::tables::{ledger_named, partition_named};
+
+const PATIENCE_S_DEFAULT: u64 = 30;
+const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Network")]
+pub struct Target {
+    /// A localnet's directory, in place of the URL, genesis and token
+    #[arg(long, env = "CHIMERA_DIR")]
+    pub dir: Option<PathBuf>,
+    /// A gateway. With several, a request moves on when one fails
+    #[arg(long, env = "CHIMERA_URL", value_delimiter = ',')]
+    url: Vec<String>,
+    /// The genesis that certificates are verified against
+    #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The bearer token. Other users can see a command line, so prefer the variable or --token-file
+    #[arg(long, env = "CHIMERA_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    #[arg(long, env = "CHIMERA_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The PEM certificates to trust for HTTPS, in place of the usual ones
+    #[arg(long, env = "CHIMERA_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to keep trying for an answer
+    #[arg(long, default_value_t = PATIENCE_S_DEFAULT, value_name = "SECONDS")]
+    timeout: u64,
+    /// Prints JSON
+    #[arg(long, help_heading = None)]
+    pub json: bool,
+}
+
+impl Target {
+    /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
+    pub fn connect(&self) -> Result<Connection> {
+        let manifest = self.dir.as_deref().map(Manifest::read).transpose()?;
+        let manifest = manifest.as_ref();
+        let urls = Some(self.url.clone()).filter(|urls| !urls.is_empty()).or(manifest.map(gateway_urls));
+        let urls = urls.context("give --dir for a localnet, or --url, --genesis and a token")?;
+        let genesis = self.genesis.as_ref().or(manifest.map(|m| &m.genesis)).context("--url needs --genesis")?;
+        let from_file = self.token_file.as_deref().map(files::read_text).transpose()?;
+        let (token, operator_tokens) = match (from_file.or(self.token.clone()), manifest) {
+            (Some(token), _) => (token.trim().to_owned(), BTreeMap::new()),
+            (None, Some(manifest)) => (manifest.token.clone(), manifest.operator_tokens.clone()),
+            (None, None) => bail!("--url needs a token: set CHIMERA_TOKEN, or give --token-file"),
+        };
+        let mut config = Config::new(chimera_node::read_genesis(genesis)?, urls, token);
+        config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
+        config.patience = Duration::from_secs(self.timeout);
+        Connection::new(config, operator_tokens)
+    }
+}
+
+fn gateway_urls(manifest: &Manifest) -> Vec<String> {
+    manifest.gateways.iter().map(|gateway| gateway.url.clone()).collect()
+}
+
+#[derive(Clone)]
+pub struct Connection {
+    pub network: Arc<Network>,
+    pub client: Client,
+    config: Config,
+    /// On a localnet, a client with each ledger's operator token.
+    operators: BTreeMap<String, Client>,
+}
+
+impl Connection {
+    fn new(config: Config, operator_tokens: BTreeMap<String, String>) -> Result<Connection> {
+        let client = Client::new(config.clone())?;
+        let operator = |(ledger, token): (String, String)| Ok((ledger, client.with_token(&token)?));
+        let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
+        Ok(Connection { network: client.network().clone(), client, config, operators })
+    }
+
+    pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
+        let network = chimera_node::read_genesis(&manifest.genesis)?;
+        let mut config = Config::new(network, gateway_urls(manifest), manifest.token.clone());
+        config.patience = Duration::from_secs(PATIENCE_S_DEFAULT);
+        Connection::new(config, manifest.operator_tokens.clone())
+    }
+
+    pub fn urls(&self) -> &[String] {
+        &self.config.gateways
+    }
+
+    /// A client of one process, which gives up at the first failure.
+    pub fn probe(&self, url: &str) -> Result<Client> {
+        let mut config = self.config.clone();
+        (config.gateways, config.patience) = (vec![url.into()], Duration::ZERO);
+        Ok(Client::new(config)?)
+    }
+
+    pub fn operator(&self, ledger: &str) -> &Client {
+        self.operators.get(ledger).unwrap_or(&self.client)
+    }
+
+    pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome> {
+        let request = request.into();
+        let op = &request.op;
+        op.validate()?;
+        let client = op.operator().map_or(&self.client, |ledger| self.operator(ledger));
+        let key = op.key().map(str::to_owned);
+        client.send(request).await.with_context(|| match key {
+            Some(key) => format!("the outcome is unknown; to learn it, repeat the command with the key {key}"),
+            None => "the read failed".into(),
+        })
+    }
+
+    /// The status from whichever gateway sees the most of the network, since one may be cut off.
+    pub async fn status(&self) -> Result<Status> {
+        let mut asked = tokio::task::JoinSet::new();
+        for url in self.urls() {
+            let probe = self.probe(url)?;
+            asked.spawn(async move { status_of(&probe).await });
+        }
+        let sight = |status: &Status| {
+            let epochs: u64 = status.ledgers.iter().map(|ledger| u64::from(ledger.epoch)).sum();
+            let reachable: u64 = status.ledgers.iter().filter_map(|ledger| ledger.reachable_weight).sum();
+            (epochs, reachable, status.partitions.iter().map(|partition| partition.height).sum::<u64>())
+        };
+        let answers = asked.join_all().await.into_iter();
+        answers.max_by_key(|answer| answer.as_ref().ok().map(sight)).context("no gateway is given")?
+    }
+
+    pub fn ledger(&self, name: &str) -> Result<(LedgerId, String)> {
+        ledger_named(&self.network, name).map(|id| (id, self.network.ledger(id).name.clone()))
+    }
+
+    /// The partition's own spelling of its name.
+    pub fn partition(&self, name: &str) -> Result<String> {
+        partition_named(&self.network, name).map(|id| self.network.partition_name(id).into())
+    }
+
+    pub fn partitions_of(&self, ledger: LedgerId) -> Vec<String> {
+        let holds = |partition: &PartitionId| self.network.ledgers_of(*partition).contains(&ledger);
+        self.network.partitions().filter(holds).map(|id| self.network.partition_name(id).into()).collect()
+    }
+}
+
+pub async fn status_of(probe: &Client) -> Result<Status> {
+    Ok(tokio::time::timeout(STATUS_WAIT_MAX, probe.get("/v1/status")).await.context("no answer for /v1/status")??)
+}
+
+/// The idempotency key of a write.
+#[derive(clap::Args)]
+pub struct Key {
+    /// Repeating a command with the same key gives the first result [default: a random one]
+    #[arg(long, help_heading = None)]
+    key: Option<String>,
+}
+
+impl Key {
+    pub fn or_random(&self) -> Result<String> {
+        self.key.clone().map_or_else(random_key, Ok)
+    }
+}
+
+pub fn random_key() -> Result<String> {
+    Ok(hex::encode(&chimera_node::random()?[..12]))
+}

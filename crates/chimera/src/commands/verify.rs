@@ -1,0 +1,86 @@
+//! `chimera verify`: checks an outcome, or evidence of double signing, with no network at hand.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use chimera_client::Verifier;
+use chimera_ops::{Operation, Outcome};
+use chimera_types::Evidence;
+use serde_json::{Map, Value, json};
+
+use super::bookings::read_request;
+use super::output::{describe, print_json, printable, words};
+use crate::files;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An outcome with its certificate, or evidence of double signing
+    #[arg(value_name = "OUTCOME.json")]
+    file: PathBuf,
+    #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+    /// The answer of /v1/sets, which is needed once validators have changed
+    #[arg(long, value_name = "FILE")]
+    sets: Option<PathBuf>,
+    /// The operation that the outcome must answer
+    #[arg(long, value_name = "FILE")]
+    op: Option<PathBuf>,
+    /// Prints JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let verdict = args.check();
+    match (&verdict, args.json) {
+        (Ok(_), true) => print_json(&json!({ "valid": true }))?,
+        (Err(error), true) => print_json(&json!({ "valid": false, "reason": format!("{error:#}") }))?,
+        (Ok(text), false) => println!("{text}"),
+        (Err(_), false) => {}
+    }
+    verdict.map(drop).context("not verified")
+}
+
+impl Args {
+    fn check(&self) -> Result<String> {
+        let verifier = Verifier::new(chimera_node::read_genesis(&self.genesis)?);
+        let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
+        verifier.adopt(&handovers).context("--sets")?;
+        let op = self.op.as_deref().map(read_request).transpose()?.map(|request| request.op);
+        let fields: Map<String, Value> = files::read_json(&self.file)?;
+        if fields.contains_key("offender") {
+            ensure!(op.is_none(), "the file is evidence, which answers no operation");
+            return check_evidence(&files::read_json(&self.file)?, &verifier);
+        }
+        // Parsed from the text again, since a map would hide a repeated field.
+        let outcome: Outcome = files::read_json(&self.file)?;
+        let known = serde_json::to_value(&outcome)?;
+        let unread = |(name, value): &(&String, &Value)| known.get(name).is_none() && **value != json!([]);
+        if let Some((name, _)) = fields.iter().find(unread) {
+            bail!("the certificate does not cover the field {name:?}");
+        }
+        check_outcome(&outcome, op.as_ref(), &verifier)
+    }
+}
+
+fn check_outcome(outcome: &Outcome, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
+    let network = verifier.network();
+    let name = outcome.partition.as_deref().context("the outcome names no partition")?;
+    let partition = network.partition_named(name).with_context(|| format!("this network has no partition {name:?}"))?;
+    chimera_ops::verify(outcome, op, &verifier.sets(partition))?;
+    Ok(format!("Verified, with {} assurance.\n{}", words(outcome.assurance.unwrap_or_default()), describe(outcome)))
+}
+
+fn check_evidence(evidence: &Evidence, verifier: &Verifier) -> Result<String> {
+    let network = verifier.network();
+    let partition = evidence.partition;
+    ensure!(network.partitions().contains(&partition), "this network has no such partition");
+    ensure!(evidence.verify(network), "these are not two conflicting votes by that key in this network");
+    let sets = verifier.sets(partition);
+    let statement = &evidence.votes[0].statement;
+    let members = statement.ballot.sets.iter().filter_map(|&id| sets.get(id)).flat_map(|set| &set.validators);
+    let card = members.map(|validator| &validator.card).find(|card| card.vote_key == evidence.offender);
+    let name = printable(&card.context("the key is no known validator's in that ballot; --sets may name it")?.name);
+    let (partition, height) = (network.partition_name(partition), statement.height);
+    Ok(format!("Verified: {name} voted for two blocks at height {height} of {partition}, in one ballot."))
+}

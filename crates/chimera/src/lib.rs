@@ -1,0 +1,12 @@
+//! The `chimera` program: set-up, the processes, a localnet, and commands for marketplaces and operators.
+
+pub mod cli;
+pub mod commands;
+mod demo;
+mod files;
+mod interrupt;
+mod localnet;
+mod margins;
+mod progress;
+mod setup;
+pub mod tables;

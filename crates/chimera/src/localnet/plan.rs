@@ -1,0 +1,281 @@
+//! A localnet's directory: made once, through the same steps as a real network, and found again to resume.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use chimera_net::{Conditions, Process};
+use chimera_types::{Card, Identity, Network};
+use serde::{Deserialize, Serialize};
+
+use super::ports::Ports;
+use crate::files::{self, PRIVATE};
+use crate::progress;
+use crate::setup::configure::{Common, Role};
+use crate::setup::genesis::{self, Policy};
+use crate::setup::keygen::{self, Holder, PublicCard};
+use crate::setup::{first_start, tokens};
+use crate::tables::{RoundTrips, Topology};
+
+const PLAN_FORMAT: u32 = 1;
+const ACCOUNT: &str = "marketplace";
+/// What a localnet makes in its directory before the plan.
+const CONTENTS: [&str; 6] = ["genesis.json", "tokens.toml", "keys", "config", "data", "logs"];
+
+/// The paths within a localnet's directory, which is absolute.
+#[derive(Debug, Clone)]
+pub struct Layout(pub PathBuf);
+
+impl Layout {
+    pub fn genesis(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    pub fn tokens(&self) -> PathBuf {
+        self.0.join("tokens.toml")
+    }
+
+    fn conditions(&self) -> PathBuf {
+        self.0.join("conditions.json")
+    }
+
+    pub fn config(&self, process: &str) -> PathBuf {
+        self.0.join("config").join(format!("{process}.toml"))
+    }
+
+    pub fn data(&self, process: &str) -> PathBuf {
+        self.0.join("data").join(process)
+    }
+
+    pub fn log(&self, process: &str) -> PathBuf {
+        self.0.join("logs").join(format!("{process}.log"))
+    }
+
+    pub fn card(&self, validator: &str) -> Result<Card> {
+        PublicCard::read_validator(&keygen::paths(&self.keys(), validator).card)
+    }
+
+    fn key(&self, file_stem: &str) -> PathBuf {
+        keygen::paths(&self.keys(), file_stem).key
+    }
+
+    fn keys(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
+    fn plan(&self) -> PathBuf {
+        self.0.join("plan.json")
+    }
+
+    /// Present from the start of a set-up until its plan is written.
+    fn unfinished(&self) -> PathBuf {
+        self.0.join("unfinished")
+    }
+}
+
+/// How every process of a localnet runs. It may differ from one run to the next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tuning {
+    pub wan: bool,
+    pub block_interval_ms: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub region: String,
+    identity: Identity,
+    /// Where a validator listens for peers. A gateway has none.
+    pub peer: Option<SocketAddr>,
+    pub api: SocketAddr,
+}
+
+/// The contents of `plan.json`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    format: u32,
+    pub tuning: Tuning,
+    pub members: Vec<Member>,
+}
+
+/// A localnet that is set up on disk, with its ports taken.
+pub struct Site {
+    pub layout: Layout,
+    pub network: Arc<Network>,
+    pub plan: Plan,
+    ports: Ports,
+    /// The processes and regions that are cut off. A cut ends with the run.
+    cut: BTreeSet<String>,
+}
+
+impl Site {
+    pub fn exists(layout: &Layout) -> bool {
+        layout.plan().exists()
+    }
+
+    pub fn create(
+        layout: Layout,
+        topology: &Topology,
+        trips: RoundTrips,
+        policy: &Policy,
+        tuning: Tuning,
+    ) -> Result<Site> {
+        clear_unfinished(&layout)?;
+        let bar = progress::bar("Making keys and disks", 2 * topology.seats.len());
+        let mut ports = Ports::new();
+        let mut members = Vec::new();
+        for seat in &topology.seats {
+            members.push(make_validator_key(&layout, &mut ports, &seat.name, &seat.region)?);
+            bar.inc(1);
+        }
+        for region in topology.regions() {
+            let name = format!("gateway-{region}");
+            ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
+            let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
+            members.push(Member { name, region: region.into(), identity, peer: None, api: ports.take()? });
+        }
+        keygen::generate(&Holder::Account { name: ACCOUNT.into() }, &layout.keys())?;
+        tokens::add(&layout.tokens(), None)?;
+        for ledger in &topology.ledgers {
+            keygen::generate(&Holder::Operator { ledger: ledger.clone() }, &layout.keys())?;
+            tokens::add(&layout.tokens(), Some(ledger))?;
+        }
+        let network = genesis::build("localnet", topology, &genesis::read_cards(&[layout.keys()])?, trips, policy)?;
+        genesis::write(&network, &layout.genesis())?;
+
+        ["config", "logs"].iter().try_for_each(|name| files::create_private_dir(&layout.0.join(name)))?;
+        let plan = Plan { format: PLAN_FORMAT, tuning, members };
+        let site = Site { layout, network, plan, ports, cut: BTreeSet::new() };
+        for member in &site.plan.members {
+            site.prepare(member)?;
+            bar.inc(member.peer.is_some().into());
+        }
+        site.save()?;
+        std::fs::remove_file(site.layout.unfinished())?;
+        Ok(site)
+    }
+
+    pub fn resume(layout: Layout) -> Result<Site> {
+        let plan: Plan = files::read_json(&layout.plan())?;
+        ensure!(plan.format == PLAN_FORMAT, "this localnet has format {}, and not {PLAN_FORMAT}", plan.format);
+        let mut ports = Ports::new();
+        for member in &plan.members {
+            for address in member.peer.into_iter().chain([member.api]) {
+                ports.reclaim(address).with_context(|| format!("{} needs {address}", member.name))?;
+            }
+        }
+        Ok(Site { network: chimera_node::read_genesis(&layout.genesis())?, layout, plan, ports, cut: BTreeSet::new() })
+    }
+
+    /// Whether the genesis was built from this network file.
+    pub fn began_as(&self, topology: &Topology) -> bool {
+        let ledgers = &self.network.genesis().ledgers;
+        let built = ledgers.iter().flat_map(|l| l.set.validators.iter().map(|v| ((&v.card.name, &l.name), v.weight)));
+        let asked = topology.seats.iter().flat_map(|s| s.weights.iter().map(|(ledger, &w)| ((&s.name, ledger), w)));
+        built.collect::<BTreeMap<_, _>>() == asked.collect()
+    }
+
+    /// Writes the config files again if the tuning is new. Otherwise they keep any edits.
+    pub fn retune(&mut self, tuning: Tuning) -> Result<()> {
+        if self.plan.tuning == tuning {
+            return Ok(());
+        }
+        self.plan.tuning = tuning;
+        self.plan.members.iter().try_for_each(|member| self.configure(member))?;
+        self.save()
+    }
+
+    pub fn add_validator(&mut self, name: &str, region: Option<&str>) -> Result<Member> {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        self.plan.members.iter().for_each(|member| *counts.entry(&member.region).or_default() += 1);
+        let emptiest = counts.iter().min_by_key(|(_, count)| **count).map(|(region, _)| *region);
+        let region = region.or(emptiest).filter(|region| counts.contains_key(region));
+        let region = region.with_context(|| format!("the regions are {:?}", counts.keys()))?;
+        let member = make_validator_key(&self.layout, &mut self.ports, name, region)?;
+        self.prepare(&member)?;
+        self.plan.members.push(member.clone());
+        self.save()?;
+        self.write_conditions()?;
+        Ok(member)
+    }
+
+    pub fn cut(&mut self, names: &[String]) -> Result<()> {
+        for name in names {
+            let known = self.plan.members.iter().any(|member| member.name == *name || member.region == *name);
+            ensure!(known, "{name:?} is no validator, gateway or region of this localnet");
+        }
+        self.cut = names.iter().cloned().collect();
+        self.write_conditions()
+    }
+
+    pub fn write_conditions(&self) -> Result<()> {
+        let process = |m: &Member| (m.identity, Process { name: m.name.clone(), region: m.region.clone() });
+        let mut conditions = Conditions {
+            processes: self.plan.members.iter().map(process).collect(),
+            round_trips_ms: BTreeMap::new(),
+            cut: self.cut.clone(),
+        };
+        for (from, trips) in self.network.genesis().round_trips_ms.iter().filter(|_| self.plan.tuning.wan) {
+            let trips = trips.iter().map(|(to, &ms)| (to.clone(), ms.into())).collect();
+            conditions.round_trips_ms.insert(from.clone(), trips);
+        }
+        Ok(conditions.write(&self.layout.conditions())?)
+    }
+
+    fn prepare(&self, member: &Member) -> Result<()> {
+        self.configure(member)?;
+        member.peer.map_or(Ok(()), |_| first_start::run(&self.layout.config(&member.name)))
+    }
+
+    fn configure(&self, member: &Member) -> Result<()> {
+        let Site { layout, plan, network, .. } = self;
+        let common = Common {
+            genesis: layout.genesis(),
+            key: layout.key(&member.peer.map_or_else(|| format!("{}.gateway", member.name), |_| member.name.clone())),
+            data_dir: layout.data(&member.name),
+            api: member.api,
+            tokens: layout.tokens(),
+            account: Some(ACCOUNT.into()),
+            tls_certificate: None,
+            tls_key: None,
+            block_interval_ms: Some(plan.tuning.block_interval_ms),
+            conditions: Some(layout.conditions()),
+        };
+        let role = match member.peer {
+            Some(listen) => Role::Validator { common, listen },
+            None => {
+                let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
+                let operator_key = network.genesis().ledgers.iter().map(|ledger| key(&ledger.name)).collect();
+                let account_key = Some(layout.key(&format!("{ACCOUNT}.account")));
+                Role::Gateway { common, region: member.region.clone(), account_key, traveler_key: None, operator_key }
+            }
+        };
+        files::replace(&layout.config(&member.name), &role.config_text()?, PRIVATE)
+    }
+
+    fn save(&self) -> Result<()> {
+        files::replace(&self.layout.plan(), &files::json_text(&self.plan)?, PRIVATE)
+    }
+}
+
+fn make_validator_key(layout: &Layout, ports: &mut Ports, name: &str, region: &str) -> Result<Member> {
+    let (peer, api) = (ports.take()?, ports.take()?);
+    let holder = Holder::Validator { name: name.into(), region: region.into(), address: peer.to_string() };
+    let identity = keygen::generate(&holder, &layout.keys())?.identity();
+    Ok(Member { name: name.into(), region: region.into(), identity, peer: Some(peer), api })
+}
+
+/// Removes what an interrupted set-up left, and refuses to touch anything else.
+fn clear_unfinished(layout: &Layout) -> Result<()> {
+    let interrupted = layout.unfinished().exists();
+    for path in CONTENTS.iter().map(|name| layout.0.join(name)).filter(|path| path.exists()) {
+        match (interrupted, path.is_dir()) {
+            (false, _) => bail!("{} is in the way, and is no part of a localnet; choose another --dir", path.display()),
+            (true, true) => std::fs::remove_dir_all(&path)?,
+            (true, false) => std::fs::remove_file(&path)?,
+        }
+    }
+    files::replace(&layout.unfinished(), "", PRIVATE)
+}

@@ -1,0 +1,35 @@
+//! `chimera validator init`: the step that lets a new key vote from an empty disk.
+//!
+//! Repeated after a lost disk, it would let the key contradict its earlier votes. So `keygen` leaves a pass beside the
+//! key, and this step uses it up.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use chimera_gateway::ValidatorConfig;
+
+use crate::files::{self, PRIVATE};
+
+const PASS_TEXT: &str = "The key beside this file has never run. `chimera validator init` removes this file.\n\
+                         Move it with the key; never copy it, back it up or make it again.\n";
+
+fn pass_of(key: &Path) -> PathBuf {
+    key.with_added_extension("unused")
+}
+
+pub fn issue_pass(key: &Path) -> Result<()> {
+    files::replace(&pass_of(key), PASS_TEXT, PRIVATE)
+}
+
+pub fn run(config: &Path) -> Result<()> {
+    let node = ValidatorConfig::read(config)?.node;
+    let pass = pass_of(&node.key);
+    ensure!(
+        pass.exists(),
+        "{} is missing, so this key may have run before. Start it without `init`: it recovers from its peers, even on \
+         an empty disk. For a new key, move that file here from where `chimera keygen` made it",
+        pass.display()
+    );
+    chimera_node::initialize(&node)?;
+    std::fs::remove_file(&pass).with_context(|| format!("the disk is ready, but remove {} by hand", pass.display()))
+}

@@ -1,0 +1,89 @@
+use anyhow::{Context, Result, anyhow, ensure};
+use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
+use chimera_ops::{Units, nfc};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use super::Source;
+use super::reader::Problems;
+
+const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
+
+/// One row of an inventory file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StockRow {
+    pub number: usize,
+    pub ledger: LedgerId,
+    pub pool: String,
+    pub units: Units,
+    pub partition: PartitionId,
+}
+
+pub fn example_inventory() -> Source {
+    Source::new("the example inventory", include_str!("../../networks/inventory.csv"))
+}
+
+/// Checks the whole file, and returns its rows sorted by ledger and pool. Other columns are ignored.
+pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRow>> {
+    let table = source.table(&COLUMNS)?;
+    let columns = table.required(COLUMNS);
+    let (mut rows, mut problems) = table.parse(|row| {
+        let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
+        let (ledger, pool) = (ledger_named(network, ledger)?, nfc(pool).into_owned());
+        ensure!(!pool.is_empty(), "the pool is missing");
+        ensure!(pool.len() <= POOL_NAME_BYTES_MAX, "the pool's name is over {POOL_NAME_BYTES_MAX} bytes");
+        let (units, partition) = (parse_units(units)?, partition_named(network, partition)?);
+        let names = (network.partition_name(partition), &network.ledger(ledger).name);
+        ensure!(network.ledgers_of(partition).contains(&ledger), "{} is not a partition of {}", names.0, names.1);
+        Ok(StockRow { number: row.number, ledger, pool, units, partition })
+    });
+    rows.sort_unstable_by(|a, b| (a.ledger, &a.pool, a.number).cmp(&(b.ledger, &b.pool, b.number)));
+    for pool in rows.chunk_by(|a, b| (a.ledger, &a.pool) == (b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
+        note_overlaps(pool, &mut problems);
+    }
+    problems.finish()?;
+    Ok(rows)
+}
+
+fn note_overlaps(rows: &[StockRow], problems: &mut Problems) {
+    let mut runs: Vec<_> = rows.iter().flat_map(|row| row.units.runs().iter().map(|run| (*run, row.number))).collect();
+    runs.sort_by_key(|(run, _)| run.first);
+    let (mut reach, mut reaching_row) = (runs[0].0.last, runs[0].1);
+    for &(run, row) in &runs[1..] {
+        if run.first <= reach {
+            let problem = format!("unit {} of {:?} is also in row {}", run.first, rows[0].pool, row.min(reaching_row));
+            problems.note(row.max(reaching_row), problem);
+        }
+        (reach, reaching_row) = (reach, reaching_row).max((run.last, row));
+    }
+}
+
+fn parse_units(cell: &str) -> Result<Units> {
+    // Word processors turn hyphens into dashes.
+    let text = cell.replace(['\u{2010}', '\u{2011}', '\u{2013}', '\u{2014}', '\u{2212}'], "-");
+    let ranges = text.split(',').all(|part| part.contains('-'));
+    // A bare 200 could be a count, and 0-1,199 could have a thousands separator.
+    ensure!(ranges, "the units are {cell:?}; write a range: 0-199 for 200 units, or 7-7 for unit 7 alone");
+    let units: Units = text.parse().map_err(|_| {
+        anyhow!("the units are {cell:?}, not a rising range within 0-65535; if that became a date, format it as text")
+    })?;
+    ensure!(units.runs().len() <= RANGES_MAX, "the units are more than {RANGES_MAX} ranges");
+    Ok(units)
+}
+
+/// Finds a ledger, in any letter case.
+pub fn ledger_named(network: &Network, name: &str) -> Result<LedgerId> {
+    network.ledger_named(&name.trim().to_lowercase()).with_context(|| {
+        let known: Vec<_> = network.genesis().ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
+        format!("there is no ledger {name:?}; the ledgers are {}", known.join(", "))
+    })
+}
+
+/// Finds a partition, with its ledgers in any order and letter case.
+pub fn partition_named(network: &Network, name: &str) -> Result<PartitionId> {
+    let reordered = || {
+        let mut ledgers = name.split('+').map(|part| ledger_named(network, part).ok()).collect::<Option<Vec<_>>>()?;
+        ledgers.sort_unstable();
+        network.partition_of(&ledgers)
+    };
+    network.partition_named(name).or_else(reordered).with_context(|| format!("there is no partition {name:?}"))
+}

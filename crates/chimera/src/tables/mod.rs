@@ -1,0 +1,11 @@
+//! The CSV files that people write: networks, round trips and inventory.
+
+mod inventory;
+mod reader;
+mod round_trips;
+mod topology;
+
+pub use inventory::*;
+pub use reader::Source;
+pub use round_trips::*;
+pub use topology::*;

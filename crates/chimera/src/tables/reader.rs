@@ -1,0 +1,186 @@
+//! Reads a table as spreadsheets save it: with a byte-order mark, any line ending, commas, semicolons or tabs,
+//! titles above the header, blank rows, padded cells, and headers in any case and order.
+
+use std::fmt::{Display, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail};
+use csv::StringRecord;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const ROWS_ABOVE_HEADER_MAX: usize = 50;
+const PROBLEMS_SHOWN_MAX: usize = 100;
+
+/// The text of a table, and what to call it in messages.
+pub struct Source {
+    name: String,
+    text: String,
+}
+
+impl Source {
+    pub fn new(name: &str, text: &str) -> Source {
+        Source { name: name.into(), text: text.into() }
+    }
+
+    pub fn read(path: &Path) -> Result<Source> {
+        let name = path.display().to_string();
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
+        // A byte-order mark selects UTF-16 where there is one.
+        let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
+        if malformed {
+            let line = text.lines().position(|line| line.contains(char::REPLACEMENT_CHARACTER)).unwrap_or(0) + 1;
+            bail!("{name}: row {line}: the text is not UTF-8; save the file as \"CSV UTF-8\"");
+        }
+        Ok(Source { name, text: text.into_owned() })
+    }
+
+    /// Finds the header, which is the first row that has all of these columns.
+    pub(super) fn table(&self, required: &[&str]) -> Result<Table<'_>> {
+        let candidate = |delimiter| {
+            let mut rows = Rows::new(&self.text, delimiter);
+            let has = |row: &Row, name: &str| row.cells().any(|cell| cell.eq_ignore_ascii_case(name));
+            let header = rows.by_ref().take(ROWS_ABOVE_HEADER_MAX).find(|row| required.iter().all(|n| has(row, n)))?;
+            Some((header, rows))
+        };
+        let found = DELIMITERS.into_iter().filter_map(candidate).min_by_key(|(header, _)| header.number);
+        let Some((header, rows)) = found else {
+            bail!("{}: no header row with the columns {}", self.name, required.join(", "));
+        };
+        let columns: Vec<String> = header.cells().map(str::to_lowercase).collect();
+        let repeated = |(at, name): &(usize, &String)| !name.is_empty() && columns[..*at].contains(name);
+        if let Some((_, name)) = columns.iter().enumerate().find(repeated) {
+            bail!("{}: row {}: the column {name:?} appears twice", self.name, header.number);
+        }
+        Ok(Table { columns, rows, problems: Problems { file: self.name.clone(), found: Vec::new() } })
+    }
+}
+
+pub(super) struct Table<'a> {
+    /// In lower case. A column with no heading has an empty name.
+    pub columns: Vec<String>,
+    rows: Rows<'a>,
+    problems: Problems,
+}
+
+impl Table<'_> {
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column == name)
+    }
+
+    /// The positions of columns that [`Source::table`] required.
+    pub fn required<const N: usize>(&self, names: [&str; N]) -> [usize; N] {
+        names.map(|name| self.column(name).expect("the header was chosen for having this column"))
+    }
+
+    /// Parses every row, and notes each failure in place of stopping at the first.
+    pub fn parse<T>(self, mut parse: impl FnMut(&Row) -> Result<T>) -> (Vec<T>, Problems) {
+        let Table { columns, rows, mut problems } = self;
+        let headed = |at: usize| columns.get(at).is_some_and(|name| !name.is_empty());
+        let repeats_header = |row: &Row| columns.iter().enumerate().all(|(at, n)| row.cell(at).eq_ignore_ascii_case(n));
+        let mut parsed = Vec::new();
+        for row in rows.filter(|row| !repeats_header(row)) {
+            let result = match row.cells().enumerate().find(|&(at, cell)| !cell.is_empty() && !headed(at)) {
+                Some((_, cell)) => Err(anyhow!("{cell:?} is under no heading; quote any value that holds a separator")),
+                None => parse(&row),
+            };
+            match result {
+                Ok(value) => parsed.push(value),
+                Err(problem) => problems.note(row.number, problem),
+            }
+        }
+        (parsed, problems)
+    }
+}
+
+/// What is wrong with a file, by row.
+pub(super) struct Problems {
+    file: String,
+    found: Vec<(usize, String)>,
+}
+
+impl Problems {
+    pub fn note(&mut self, row: usize, problem: impl Display) {
+        self.found.push((row, format!("{problem:#}")));
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        if self.found.is_empty() {
+            return Ok(());
+        }
+        self.found.sort();
+        let count = self.found.len();
+        let mut message = format!("{} has {count} {}", self.file, if count == 1 { "error" } else { "errors" });
+        for (row, problem) in self.found.iter().take(PROBLEMS_SHOWN_MAX) {
+            write!(message, "\n  row {row}: {problem}")?;
+        }
+        if count > PROBLEMS_SHOWN_MAX {
+            write!(message, "\n  and {} more", count - PROBLEMS_SHOWN_MAX)?;
+        }
+        bail!(message)
+    }
+}
+
+pub(super) struct Row {
+    /// As a spreadsheet shows it: from 1, counting blank rows.
+    pub number: usize,
+    record: StringRecord,
+}
+
+impl Row {
+    /// Empty where the row ends early.
+    pub fn cell(&self, column: usize) -> &str {
+        self.record.get(column).unwrap_or("").trim()
+    }
+
+    fn cells(&self) -> impl Iterator<Item = &str> {
+        self.record.iter().map(str::trim)
+    }
+
+    /// A cell that holds a whole number, which a spreadsheet may have written as `12.0` or `12,00`.
+    pub fn whole_number(&self, column: usize, what: &str) -> Result<u32> {
+        let cell = self.cell(column);
+        // Three zeros could be a thousands group, so they are not dropped.
+        let digits = cell.split_once(['.', ',']).filter(|(_, rest)| matches!(*rest, "0" | "00")).map_or(cell, |s| s.0);
+        digits.parse().map_err(|_| anyhow!("{what} is {cell:?}; write a whole number with no separators"))
+    }
+}
+
+/// The rows that aren't blank.
+struct Rows<'a> {
+    text: &'a str,
+    reader: csv::Reader<&'a [u8]>,
+    number: usize,
+}
+
+impl<'a> Rows<'a> {
+    fn new(text: &'a str, delimiter: u8) -> Rows<'a> {
+        let mut builder = csv::ReaderBuilder::new();
+        let reader = builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+        Rows { text, reader, number: 0 }
+    }
+
+    /// The empty lines ahead, which the CSV reader skips without counting.
+    fn empty_lines_ahead(&self) -> usize {
+        let (behind, ahead) = self.text.split_at(self.reader.position().byte() as usize);
+        let ahead = ahead.strip_prefix('\n').filter(|_| behind.ends_with('\r')).unwrap_or(ahead);
+        let breaks = &ahead[..ahead.len() - ahead.trim_start_matches(['\r', '\n']).len()];
+        breaks.len() - breaks.matches("\r\n").count()
+    }
+}
+
+impl Iterator for Rows<'_> {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        loop {
+            self.number += self.empty_lines_ahead() + 1;
+            let mut row = Row { number: self.number, record: StringRecord::new() };
+            if !self.reader.read_record(&mut row.record).expect("valid text in memory, with rows of any length") {
+                return None;
+            }
+            if row.cells().any(|cell| !cell.is_empty()) {
+                return Some(row);
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What a marketplace and an operator do on a healthy network.
+
+mod common;
+
+use std::process::Stdio;
+
+use chimera_node::read_key;
+use chimera_types::{Quorum, Scheme, Sets, Signers};
+use common::*;
+use serde_json::{Value, json};
+
+#[test]
+fn the_demo_runs_and_cleans_up() {
+    let home = tempfile::tempdir().unwrap();
+    let demo = finish(command(home.path()).arg("demo").env("TMPDIR", home.path())).ok();
+    assert!(demo.out.contains("the first booking is still there"), "{demo:?}");
+    assert_eq!(std::fs::read_dir(home.path()).unwrap().count(), 0);
+}
+
+/// The outcome with a fresh aggregate signature by just these validators.
+fn signed_by(net: &Net, outcome: &Value, names: &[&str]) -> Value {
+    let network = net.control().network().unwrap();
+    let partition = network.partition_named(outcome["partition"].as_str().unwrap()).unwrap();
+    let secrets: Vec<_> =
+        names.iter().map(|name| read_key(&net.path(&format!("net/keys/{name}.key"))).unwrap()).collect();
+    let mut quorum: Quorum = serde_json::from_value(outcome["certificate"]["proof"]["quorums"][0].clone()).unwrap();
+    let committee = Sets::new(network.clone(), partition).voters(&quorum.statement.ballot).unwrap();
+    quorum.signers = Signers::none(committee.members().len());
+    secrets.iter().for_each(|secret| quorum.signers.insert(committee.index_of(&secret.identity()).unwrap()));
+    let digest = quorum.statement.digest(&network, partition);
+    let shares: Vec<_> = secrets.iter().map(|secret| secret.share(Scheme::Bls, &digest)).collect();
+    quorum.signature = Scheme::Bls.aggregate(shares.iter()).unwrap();
+    let mut signed = outcome.clone();
+    signed["certificate"]["proof"]["quorums"] = json!([quorum]);
+    signed
+}
+
+#[test]
+fn a_certificate_proves_exactly_its_outcome() {
+    let net = Net::up(&[]);
+    let legs = [
+        json!({"ledger": "rail", "pools": [TRAIN], "count": 2}),
+        json!({"ledger": "hotel", "pools": [ROOM], "count": 1}),
+    ];
+    let mut op = json!({"op": "book", "key": "order-81", "traveler": "t-204", "legs": legs});
+    net.write("op.json", &op);
+    let outcome = net.run("send op.json --json", &[]).ok().json();
+    let verify = |outcome: &Value, flags: &str| {
+        net.write("outcome.json", outcome);
+        run(net.home.path(), format!("verify outcome.json {flags}").split(' '))
+    };
+    let own = "--genesis net/genesis.json --op op.json";
+    assert!(verify(&outcome, own).ok().out.contains("units 0-1"));
+
+    let forge = |pointer: &str, value: Value| {
+        let mut forged = outcome.clone();
+        *forged.pointer_mut(pointer).unwrap() = value;
+        assert_ne!(forged, outcome);
+        verify(&forged, "--genesis net/genesis.json").fails_with("not verified");
+    };
+    forge("/holds/0/units/1", json!(2));
+    forge("/holds/1/pool", json!("Graz/Schlossberg/Suite/2027-07-14"));
+    forge("/key", json!("order-82"));
+    forge("/status", json!("refused"));
+    forge("/partition", json!("air+hotel"));
+    forge("/certificate", net.bundle("elsewhere", "air")["certificate"].clone());
+    let signers = "/certificate/proof/quorums/0/signers";
+    let bitmap = u8::from_str_radix(outcome.pointer(signers).unwrap().as_str().unwrap(), 16).unwrap();
+    (0..8).for_each(|bit| forge(signers, json!(format!("{:02x}", bitmap ^ (1 << bit)))));
+    verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3", "rail-1"]), own).ok();
+    // A true quorum of the hotel, with a true signature, but two short of rail's.
+    verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3"]), own).fails_with("too few");
+    let mut padded = outcome.clone();
+    padded["price"] = json!(0);
+    verify(&padded, own).fails_with("does not cover");
+
+    let mut genesis: Value = serde_json::from_slice(&std::fs::read(net.path("net/genesis.json")).unwrap()).unwrap();
+    genesis["name"] = json!("the same keys, in another network");
+    net.write("other.json", genesis);
+    verify(&outcome, "--genesis other.json").fails_with("signature is wrong");
+
+    op["legs"][0]["count"] = json!(3);
+    net.write("op.json", &op);
+    verify(&outcome, own).fails_with("another operation");
+    net.run("send op.json", &[]).fails_with("key reused");
+
+    let refusal = net.run("book --json", &[&format!("rail:{TRAIN}"), &format!("hotel@0:{ROOM}")]).exits(3).json();
+    assert_eq!((&refusal["reason"], &refusal["leg"]), (&json!("unit_unavailable"), &json!(1)));
+    verify(&refusal, "--genesis net/genesis.json").ok();
+}
+
+#[test]
+fn bookings_are_held_confirmed_replaced_and_cancelled() {
+    let net = Net::up(&[]);
+    let nights = ["hotel:Graz/Harborline/Double/2027-07-14", "hotel:Graz/Harborline/Double/2027-07-15"];
+    let state = |key| net.run("booking --json --partition hotel", &[key]).ok().json()["booking"]["state"].clone();
+    net.run("book --key stay --hold-ms 600000 --same-units", &nights).ok();
+    assert_eq!(state("stay"), "held");
+    net.run("confirm stay --partition Hotel", &[]).ok();
+    assert_eq!(state("stay"), "booked");
+    net.run("book --key shorter --replaces stay", &nights[..1]).ok();
+    assert_eq!((state("stay"), net.free_rooms(ROOM, "hotel")), (json!("replaced"), 19));
+    assert!(net.run("cancel shorter --partition hotel", &[]).ok().out.contains("released"));
+
+    net.run("move --ledger hotel --from hotel --to rail+hotel --count 5", &[ROOM]).ok();
+    net.run("withdraw --ledger hotel --partition hotel --units 98-99", &[ROOM]).ok();
+    let found = net.run("search --json --ledger hotel --partition hotel --prefix Graz/ --limit 1", &[]).ok().json();
+    assert_eq!((&found["pools"][0]["free"], &found["pools"][0]["elsewhere"]["hotel+rail"]), (&json!(13), &json!(45)));
+    net.run("retire --ledger hotel", &[ROOM]).ok();
+    assert_eq!(net.run("book --json", &nights).exits(3).json()["reason"], "unknown_pool");
+
+    let seat = [&*format!("rail:{TRAIN}")];
+    net.run("account suspend marketplace --ledger rail", &[]).ok();
+    assert_eq!(net.run("book --json", &seat).exits(3).json()["reason"], "account_suspended");
+    net.run("account resume marketplace --ledger rail", &[]).ok();
+    net.run("account limit marketplace --ledger rail --max-units 1", &[]).ok();
+    net.run("book", &seat).ok();
+    assert_eq!(net.run("book --json", &seat).exits(3).json()["reason"], "account_limit");
+    let token = net.manifest().token;
+    net.run("account limit marketplace --ledger rail --none --token", &[&token]).fails_with("unauthorized");
+
+    run(net.home.path(), "keygen operator rail --out new".split(' ')).ok();
+    net.run("operator rotate --ledger air --card new/rail.operator.card.json", &[]).fails_with("not of air.operator");
+    net.run("operator rotate --ledger rail --card new/rail.operator.card.json", &[]).ok();
+    assert_ne!(net.run("account limit marketplace --ledger rail --none --timeout 2", &[]).code, 0);
+}
+
+#[test]
+fn an_import_can_be_repeated_and_extended() {
+    let net = Net::up(&[]);
+    let rows =
+        |range: std::ops::Range<u32>| range.map(|n| format!("Hotel;room {n};0-9;rail+hotel\r\n")).collect::<String>();
+    let import = |rows: &str| {
+        net.write("stock.csv", format!("\u{feff}Summer;;;\r\nLedger;Pool;Units;Partition\r\n{rows}"));
+        net.run("stock import stock.csv --json", &[])
+    };
+    let counts = |ran: Ran| ["loaded", "already_loaded"].map(|field| ran.json()[field].as_u64().unwrap());
+
+    import(&(rows(0..600) + "hotel;bad;9-0;hotel\r\n")).fails_with("row 603");
+    assert_eq!(net.free_rooms("room 0", "hotel+rail"), 0);
+    assert_eq!(counts(import(&rows(0..600)).ok()), [600, 0]);
+    net.run("move --ledger hotel --from hotel+rail --count 4", &["room 60"]).ok();
+    assert_eq!(counts(import(&rows(0..600)).ok()), [0, 600]);
+    assert_eq!(counts(import(&rows(0..700)).ok()), [100, 600]);
+    assert_eq!([net.free_rooms("room 60", "hotel+rail"), net.free_rooms("room 699", "hotel+rail")], [6, 10]);
+    import("hotel;room 1;0-14;hotel+rail").fails_with("row 3: the ledger has these units but for 10-14");
+}
+
+#[test]
+fn a_rush_from_one_side_gets_every_room() {
+    let net = Net::up(&[]);
+    let rows = "hotel,last,0-66,hotel+rail\nhotel,last,67-133,air+hotel\nhotel,last,134-199,hotel";
+    net.write("stock.csv", format!("ledger,pool,units,partition\n{rows}"));
+    net.run("stock import stock.csv", &[]).ok();
+    let _rebalancer = Guard(net.command("rebalance --ledger hotel", &[]).stdout(Stdio::null()).spawn().unwrap());
+
+    let mut sold = Vec::new();
+    for party in [10; 19].into_iter().chain([1; 10]) {
+        let legs = [&*format!("rail:{TRAIN}"), &format!("hotel={party}:last")];
+        let booked = eventually("rooms", || Some(net.run("book --json", &legs)).filter(|ran| ran.code == 0)).json();
+        sold.extend(booked["holds"][1]["units"].as_array().unwrap().iter().map(|unit| unit.as_u64().unwrap()));
+    }
+    sold.sort_unstable();
+    assert_eq!(sold, (0..200).collect::<Vec<_>>());
+}

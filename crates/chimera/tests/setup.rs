@@ -1,0 +1,112 @@
+//! A network set up from public cards and config files, with no localnet.
+
+mod common;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use chimera_types::{Ballot, Evidence, Hash, Kind, Scheme, Statement, Vote};
+use common::*;
+
+fn mode(path: &Path) -> u32 {
+    std::fs::metadata(path).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn a_genesis_needs_only_sound_cards() {
+    let home = tempfile::tempdir().unwrap();
+    let path = |name: &str| home.path().join(name);
+    let chimera = |words: &str| run(home.path(), words.split(' '));
+    std::fs::write(path("network.csv"), "name,region,hotel,rail\na,eu,1,2\n").unwrap();
+    chimera("keygen validator a --region eu --address a.example").fails_with("HOST:PORT");
+    chimera("keygen validator a --region eu --address a.example:7400").ok();
+    let key = std::fs::read_to_string(path("a.key")).unwrap();
+    chimera("keygen validator a --region eu --address a.example:7400").fails_with("exists already");
+    assert_eq!(std::fs::read_to_string(path("a.key")).unwrap(), key);
+    assert_eq!((mode(&path("a.key")), mode(&path("a.card.json"))), (0o600, 0o644));
+    std::fs::remove_file(path("a.key")).unwrap();
+
+    let genesis = "genesis --network network.csv --cards . --min-margin rail=12.5 --require-overlap rail";
+    chimera("keygen operator hotel").ok();
+    chimera(genesis).fails_with("no card for the operator of rail");
+    chimera("keygen operator rail").ok();
+    let card = std::fs::read_to_string(path("a.card.json")).unwrap();
+    std::fs::write(path("a.card.json"), card.replace("a.example", "b.example")).unwrap();
+    chimera(genesis).fails_with("not signed by its identity");
+    std::fs::write(path("a.card.json"), card).unwrap();
+    assert!(chimera(genesis).ok().out.contains("rail toward hotel 100% (needs 12.5%): connected"));
+    let network = chimera_node::read_genesis(&path("genesis.json")).unwrap();
+    assert_eq!([0, 1].map(|ledger| network.ledger(ledger).set.require_overlap), [false, true]);
+    chimera(genesis).fails_with("genesis.json");
+}
+
+#[test]
+fn evidence_of_double_signing_is_verified_offline() {
+    let home = tempfile::tempdir().unwrap();
+    let chimera = |words: &str| run(home.path(), words.split(' '));
+    std::fs::write(home.path().join("network.csv"), "name,region,hotel\ntwin,eu,1\n").unwrap();
+    chimera("keygen validator twin --region eu --address localhost:7400").ok();
+    chimera("keygen operator hotel").ok();
+    chimera("genesis --network network.csv --cards .").ok();
+    let network = chimera_node::read_genesis(&home.path().join("genesis.json")).unwrap();
+    let secret = chimera_node::read_key(&home.path().join("twin.key")).unwrap();
+    let vote = |(height, block)| {
+        let ballot = Ballot { term: 1, round: 0, sets: vec![network.ledger(0).set.id] };
+        let statement = Statement { kind: Kind::OneB, ballot, height, block: Hash([block; 32]) };
+        Vote { share: secret.share(Scheme::Bls, &statement.digest(&network, 0)), statement }
+    };
+    let verify = |partition, votes: [(u64, u8); 2]| {
+        let evidence = Evidence { partition, offender: secret.vote_key(), votes: votes.map(vote) };
+        std::fs::write(home.path().join("evidence.json"), serde_json::to_vec(&evidence).unwrap()).unwrap();
+        chimera("verify --genesis genesis.json evidence.json")
+    };
+    assert!(verify(0, [(5, 1), (5, 2)]).ok().out.contains("twin voted for two blocks at height 5"));
+    verify(0, [(5, 1), (6, 2)]).fails_with("not two conflicting votes");
+    verify(9, [(5, 1), (5, 2)]).fails_with("no such partition");
+}
+
+#[test]
+fn the_deployment_script_gives_a_network_that_books() {
+    let home = tempfile::tempdir().unwrap();
+    let network = "name,region,host,hotel,rail\na,eu,localhost,1,1\nb,eu,localhost,1,0\nc,us,localhost,0,1\n";
+    std::fs::write(home.path().join("network.csv"), network).unwrap();
+    // Below the ports that localnets take.
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let first =
+        (0..400).map(|n| 2_000 + (std::process::id() + n) as u16 % 400 * 20).find(|&p| (p..p + 20).all(is_free));
+    let (peer_port, api_port) = (first.unwrap(), first.unwrap() + 10);
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/generate.sh"));
+    script.current_dir(home.path()).args(["network.csv", "out", "eu=localhost"]).env("CHIMERA", PROGRAM);
+    finish(script.env("PEER_PORT", peer_port.to_string()).env("API_PORT", api_port.to_string())).ok();
+
+    let out = home.path().join("out");
+    let chimera = |words: &str| run(&out, words.split(' '));
+    let start = |role, name: &str| {
+        let config = format!("localhost/{name}.{role}.toml");
+        assert_eq!(mode(&out.join(&config)), 0o600);
+        Guard(command(&out).args([role, "--config", &config]).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _validators = ["a", "b", "c"].map(|name| {
+        chimera(&format!("validator init --config localhost/{name}.validator.toml")).ok();
+        start("validator", name)
+    });
+    let _gateway = start("gateway", &format!("gateway-eu-{}", api_port + 3));
+
+    let at = format!("--url http://localhost:{} --genesis genesis.json --token-file", api_port + 3);
+    for ledger in ["hotel", "rail"] {
+        std::fs::write(out.join("stock.csv"), format!("ledger,pool,units,partition\n{ledger},p,0-0,hotel+rail"))
+            .unwrap();
+        chimera(&format!("stock import stock.csv {at} {ledger}.token")).ok();
+    }
+    chimera(&format!("stock import stock.csv {at} hotel.token")).fails_with("unauthorized");
+    chimera(&format!("book hotel:p rail:p {at} account.token")).ok();
+    chimera(&format!("book hotel:p rail:p {at} account.token")).exits(3);
+
+    std::fs::write(out.join("new.token"), chimera("token add --file localhost/tokens.toml").ok().out).unwrap();
+    let old = std::fs::File::open(out.join("account.token")).unwrap();
+    finish(command(&out).args("token revoke --file localhost/tokens.toml".split(' ')).stdin(old)).ok();
+    let read = |token: &str| chimera(&format!("pool p --ledger rail {at} {token}"));
+    eventually("the old token to lapse", || read("account.token").err.contains("unauthorized").then_some(()));
+    read("new.token").ok();
+}

@@ -1,0 +1,122 @@
+//! CSV as people and spreadsheets write it.
+
+use std::sync::{Arc, LazyLock};
+
+use chimera::tables::*;
+use chimera_types::{Card, Genesis, Ledger, Network, Secret, SetId, Validator, ValidatorSet};
+
+static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| {
+    let secret = Secret::from_seed([1; 32]);
+    let card = Card::new("v".into(), "here".into(), "localhost:1".into(), &secret);
+    let ledger = |(name, ledger): (&str, u8)| {
+        let (id, validators) = (SetId { ledger, epoch: 0 }, vec![Validator { card: card.clone(), weight: 1 }]);
+        let set = Arc::new(ValidatorSet { id, validators, min_margin: 1, require_overlap: false });
+        Ledger { name: name.into(), operator: secret.identity(), accounts: [].into(), set }
+    };
+    let ledgers = [("hotel", 0), ("rail", 1)].map(ledger).into();
+    let partitions = vec![vec![0], vec![1], vec![0, 1]];
+    Network::new(Genesis { format: 1, name: "test".into(), ledgers, partitions, round_trips_ms: [].into() }).unwrap()
+});
+
+fn inventory(bytes: &[u8]) -> Result<Vec<String>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let rows = Source::read(file.path()).and_then(|source| parse_inventory(&source, &NETWORK));
+    let show = |row: &StockRow| format!("{}|{}|{}|{}", row.ledger, row.pool, row.units, row.partition);
+    rows.map(|rows| rows.iter().map(show).collect()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn every_way_of_saving_gives_the_same_inventory() {
+    let plain = "ledger,pool,units,partition\nhotel,\"Zürich, lake\",0-9,hotel+rail\nrail,IC;1,5-5,rail\n";
+    let utf16: Vec<u8> = format!("\u{feff}{plain}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [
+        plain,
+        &format!("\u{feff}{}", plain.replace('\n', "\r\n")),
+        &plain.replace('\n', "\r"),
+        "sep=;\nStock, summer;;;\n;;;\nLEDGER;Pool;Units;Partition\n\nHotel;Zürich, lake;0-9;Rail + Hotel\n;;;\nRAIL;\"IC;1\";5-5;rail",
+        "units\tnote\tpool\tpartition\tledger\t\n0 – 9\tnew\t Zu\u{308}rich, lake\u{a0}\thotel+rail\thotel\n5-5\t\tIC;1\trail\trail\t\t\n",
+        &plain.replace("\nrail,", "\nledger,pool,units,partition\nrail,"),
+    ];
+    for bytes in texts.iter().map(|text| text.as_bytes()).chain([&utf16[..]]) {
+        assert_eq!(inventory(bytes), Ok(vec!["0|Zürich, lake|0-9|2".into(), "1|IC;1|5|1".into()]));
+    }
+}
+
+#[test]
+fn each_error_names_its_row_as_a_spreadsheet_counts() {
+    let rows = [
+        ("boat,a,0-9,hotel", "there is no ledger \"boat\""),
+        ("hotel,,0-9,hotel", "the pool is missing"),
+        ("hotel,b,200,hotel", "the units are \"200\"; write a range"),
+        ("hotel,c,01-Sep,hotel", "the units are \"01-Sep\", not a rising range"),
+        ("hotel,d,\"0-1,199\",hotel", "the units are \"0-1,199\""),
+        ("hotel,e,0-65536,hotel", "the units are \"0-65536\""),
+        ("hotel,f,0-9,rail", "rail is not a partition of hotel"),
+        ("hotel,g,0-9", "there is no partition \"\""),
+        ("hotel,Graz, old town,0-9,hotel", "\"hotel\" is under no heading"),
+        ("hotel,\"two\nlines\",9-20,hotel+rail", "unit 9 of \"two\\nlines\" is also in row 4"),
+    ];
+    for ending in ["\n", "\r\n", "\r"] {
+        let top = ["Title", "", "ledger,pool,units,partition", "hotel,\"two\nlines\",0-9,hotel", "", ""];
+        let lines: Vec<_> = top.into_iter().chain(rows.map(|(row, _)| row)).collect();
+        let error = inventory(lines.join(ending).as_bytes()).unwrap_err();
+        assert!(error.contains("has 10 errors"), "{error}");
+        for (number, (_, problem)) in (7..).zip(rows) {
+            assert!(error.contains(&format!("row {number}: {problem}")), "{problem} in {error}");
+        }
+    }
+    assert!(
+        inventory(b"ledger,pool,units,partition\nhotel,Z\xfcrich,0-9,hotel")
+            .unwrap_err()
+            .contains("row 2: the text is not UTF-8")
+    );
+    assert!(inventory(b"ledger,pool,units\n").unwrap_err().contains("no header row"));
+    assert!(inventory(b"ledger,pool,units,partition,Units\n").unwrap_err().contains("appears twice"));
+}
+
+fn topology(text: &str) -> Result<Topology, String> {
+    Topology::parse(&Source::new("network", text)).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn the_built_in_networks_have_all_seven_partitions() {
+    for (name, validators) in [("small", 7), ("tessera", 145), ("tessera-flat", 145)] {
+        let topology = Topology::load(name).unwrap();
+        assert_eq!((topology.seats.len(), topology.partitions().len()), (validators, 7));
+        assert_eq!(parse_round_trips(&built_in_round_trips(), &topology.regions()).unwrap().len(), 5);
+    }
+}
+
+#[test]
+fn many_ledgers_are_paired_where_they_share_a_validator() {
+    let network = topology("Name;Region;Host;D;C;B;A\nx;EU;h;1;2,0;;\ny;eu;h;0;1;1;0\nz;us;h;;;;7").unwrap();
+    assert_eq!(network.ledgers, ["a", "b", "c", "d"]);
+    assert_eq!(network.seats[0].weights, [("c".into(), 2), ("d".into(), 1)].into());
+    assert_eq!(network.partitions(), [vec![0], vec![1], vec![2], vec![3], vec![1, 2], vec![2, 3]]);
+    assert_eq!(topology("name,region,a,b\nx,eu,1,0\ny,eu,0,1").unwrap().partitions().len(), 3);
+}
+
+#[test]
+fn doubtful_networks_are_refused() {
+    for (rows, problem) in [
+        ("x,eu,1.000", "row 2: the weight in a is \"1.000\""),
+        ("x,eu,-1", "row 2: the weight in a"),
+        ("x,eu,1\nX,eu,1", "row 3: X is also in row 2"),
+        ("../x,eu,1", "row 2: \"../x\" is not a name"),
+        ("x,eu,0", "row 2: x has no weight"),
+        ("", "has no validator"),
+    ] {
+        let error = topology(&format!("name,region,a\n{rows}")).unwrap_err();
+        assert!(error.contains(problem), "{error}");
+    }
+}
+
+#[test]
+fn half_a_matrix_of_round_trips_is_enough() {
+    let source = Source::new("trips", "region,eu,us\nEU,1,80\nus,,");
+    let trips = parse_round_trips(&source, &["eu", "us"].into()).unwrap();
+    assert_eq!((trips["us"]["eu"], trips["eu"]["eu"], trips["us"]["us"]), (80, 1, 0));
+    let error = parse_round_trips(&source, &["eu", "ap"].into()).unwrap_err();
+    assert!(error.to_string().contains("no figure between ap and eu"));
+}

@@ -1,0 +1,69 @@
+# Example Prometheus rules. Scrape /metrics of your validators and gateways under the job name "chimera".
+groups:
+  - name: chimera
+    rules:
+      - alert: ChimeraProcessDown
+        expr: up{job="chimera"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer. Read its log: it stops on a failed or full disk."
+      - alert: ChimeraLedgerWithoutQuorum
+        expr: max by (ledger) (chimera_status_spare_weight) < 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} has no reachable quorum. `chimera status` names the missing validators."
+      - alert: ChimeraPartitionSolo
+        expr: min by (partition) (chimera_status_solo) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.partition }} takes no bundles. `chimera move --all` brings free items home."
+      - alert: ChimeraWritePending
+        expr: chimera_status_oldest_pending_seconds > 10
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "A write in {{ $labels.partition }} has no outcome at {{ $labels.instance }}."
+      - alert: ChimeraOverloaded
+        expr: sum by (instance) (rate(chimera_api_outcomes_total{result="overloaded"}[1m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is turning operations away."
+      - alert: ChimeraValidatorsMissing
+        expr: min by (ledger) (chimera_status_missing_validators) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.ledger }} is missing {{ $value }} validators."
+      - alert: ChimeraNodeBehind
+        expr: chimera_status_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with {{ $labels.partition }}."
+      - alert: ChimeraLedgersDisconnected
+        expr: max by (ledger, toward) (chimera_status_connected) == 0 and max by (ledger, toward) (chimera_status_connected offset 1d) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.ledger }} and {{ $labels.toward }} overlap too little, and were connected a day ago."
+      - alert: ChimeraMovesUnfinished
+        expr: min_over_time(chimera_status_unfinished_moves[5m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Units have been on their way between partitions for five minutes."
+      - alert: ChimeraHandoverUnfinished
+        expr: chimera_status_unfinished_handovers > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A partition is still on an old validator set. Keep the old validators running."
+      - alert: ChimeraBookingsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(chimera_api_wait_seconds_bucket{class="book"}[5m]))) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One booking in a hundred at {{ $labels.instance }} takes over a second."

@@ -1,0 +1,97 @@
+#!/usr/bin/env bash
+# Makes keys, a genesis and config files for a network on separate machines, with one folder for each host.
+#
+# All keys are made here, so this suits a network that one party runs, such as a test network.
+# docs/operations.md has the same steps for companies that share no private key.
+set -euo pipefail
+
+usage() {
+    cat >&2 <<'TEXT'
+usage: generate.sh NETWORK.csv OUT [REGION=HOST...]
+
+NETWORK.csv  plain CSV with the columns name, region, host, and a weight for each ledger
+OUT          a new directory; copy OUT/HOST to each host and run its start.sh --first
+REGION=HOST  a gateway, which gets the account's key and every operator's
+
+CHIMERA            the program, here and on the hosts (default: chimera)
+LISTEN             the address for peers; 0.0.0.0 to be reached from other machines (default: 127.0.0.1)
+API_LISTEN         the address for HTTP, which is not encrypted (default: 127.0.0.1)
+PEER_PORT          a host's first port for peers (default: 7400)
+API_PORT           a host's first port for HTTP (default: 8400)
+ROUND_TRIPS        a CSV file of milliseconds between regions
+BLOCK_INTERVAL_MS  the least time between blocks
+TEXT
+    exit 2
+}
+
+(($# >= 2)) || usage
+network=$1 out=$2
+shift 2
+chimera=${CHIMERA:-chimera}
+umask 077
+mkdir "$out"
+keys=$out/keys
+
+IFS=, read -r -a columns < <(tr -d '\r' <"$network" | tr '[:upper:]' '[:lower:]')
+declare -A column
+for index in "${!columns[@]}"; do column[${columns[index]}]=$index; done
+for needed in name region host; do
+    [[ -v column[$needed] ]] || { echo "$network: the first row has no column $needed" >&2; exit 1; }
+done
+
+"$chimera" keygen account marketplace --out "$keys" >/dev/null
+"$chimera" token add --file "$out/tokens.toml" >"$out/account.token"
+operator_keys=()
+for ledger in "${columns[@]}"; do
+    [[ $ledger =~ ^(name|region|host)$ ]] && continue
+    "$chimera" keygen operator "$ledger" --out "$keys" >/dev/null
+    "$chimera" token add --file "$out/tokens.toml" --operator "$ledger" >"$out/$ledger.token"
+    operator_keys+=(--operator-key "$ledger=$ledger.operator.key")
+done
+
+# Takes the next pair of ports on a host.
+declare -A taken
+next_ports() {
+    [[ $1 =~ ^[A-Za-z0-9][A-Za-z0-9.-]*$ ]] || { echo "'$1' is not a host name" >&2; exit 1; }
+    local slot=${taken[$1]:-0}
+    taken[$1]=$((slot + 1))
+    peer_port=$((${PEER_PORT:-7400} + slot)) api_port=$((${API_PORT:-8400} + slot))
+}
+
+# configure ROLE HOST NAME KEY [FLAG...]
+configure() {
+    local role=$1 host=$2 name=$3 key=$4
+    shift 4
+    "$chimera" configure "$role" --out "$out/$host/$name.$role.toml" --genesis genesis.json --key "$key" \
+        --data-dir "data/$name" --tokens tokens.toml --api "${API_LISTEN:-127.0.0.1}:$api_port" \
+        ${BLOCK_INTERVAL_MS:+--block-interval-ms "$BLOCK_INTERVAL_MS"} "$@"
+    echo "$role,$name,$region,http://$host:$api_port" >>"$out/urls.csv"
+}
+
+echo "role,name,region,url" >"$out/urls.csv"
+while IFS=, read -r -a row; do
+    ((${#row[@]})) || continue
+    name=${row[column[name]]} region=${row[column[region]]} host=${row[column[host]]}
+    next_ports "$host"
+    "$chimera" keygen validator "$name" --region "$region" --address "$host:$peer_port" --out "$out/$host" >/dev/null
+    mv "$out/$host/$name.card.json" "$keys"
+    configure validator "$host" "$name" "$name.key" --listen "${LISTEN:-127.0.0.1}:$peer_port"
+done < <(tail -n +2 "$network" | tr -d '\r'; echo)
+
+for gateway in "$@"; do
+    [[ $gateway == ?*=?* ]] || usage
+    region=${gateway%%=*} host=${gateway#*=}
+    next_ports "$host"
+    name=gateway-$region-$api_port
+    "$chimera" keygen gateway "$name" --out "$out/$host" >/dev/null
+    cp "$keys"/*.key "$out/$host"
+    configure gateway "$host" "$name" "$name.gateway.key" --region "$region" \
+        --account-key marketplace.account.key "${operator_keys[@]}"
+done
+
+"$chimera" genesis --network "$network" --cards "$keys" --out "$out/genesis.json" \
+    ${ROUND_TRIPS:+--round-trips "$ROUND_TRIPS"}
+for host in "${!taken[@]}"; do
+    cp "$out/genesis.json" "$out/tokens.toml" "$(dirname "$0")/start.sh" "$out/$host"
+done
+echo "Copy each host's folder from $out, and run its start.sh --first. $out/urls.csv lists the processes."
