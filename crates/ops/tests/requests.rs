@@ -1,0 +1,99 @@
+use chimera_ops::*;
+use serde_json::{Value, json};
+
+fn parse(json: &Value) -> Result<Request, OpError> {
+    Request::parse(json.to_string().as_bytes())
+}
+
+fn book(leg: Value) -> Value {
+    json!({"op": "book", "key": "k", "legs": [{"ledger": "rail", "pools": ["a"], "count": 1}, leg]})
+}
+
+#[test]
+fn every_operation_survives_a_trip_through_json() {
+    let identity = "11".repeat(32);
+    for json in [
+        json!({"op": "book", "key": "k", "traveler": "t", "hold_ms": 5, "replaces": "j", "wait_ms": 0,
+            "assurance": "overlap",
+            "legs": [{"ledger": "hotel", "same_units": true, "any_of": [{"pools": ["a"], "units": [3]}]}]}),
+        json!({"op": "cancel", "key": "k", "partition": "hotel", "booking": "j"}),
+        json!({"op": "confirm", "key": "k", "partition": "hotel", "booking": "j"}),
+        json!({"op": "stock", "key": "k", "ledger": "hotel", "pool": "a", "units": "0-199", "partition": "hotel"}),
+        json!({"op": "move", "key": "k", "ledger": "hotel", "pools": ["a"], "count": 20, "from": "x", "to": "y"}),
+        json!({"op": "move", "key": "k", "ledger": "hotel", "all": true, "page": 2, "from": "x", "to": "y"}),
+        json!({"op": "withdraw", "key": "k", "ledger": "hotel", "pools": ["a"], "units": "1,3-4", "partition": "x"}),
+        json!({"op": "retire", "key": "k", "ledger": "hotel", "pools": ["a"]}),
+        json!({"op": "admit_account", "key": "k", "ledger": "hotel", "account": "m", "identities": [identity]}),
+        json!({"op": "limit_account", "key": "k", "ledger": "hotel", "account": "m", "max_units": 9}),
+        json!({"op": "suspend_account", "key": "k", "ledger": "hotel", "account": "m", "suspended": false}),
+        json!({"op": "rotate_operator", "key": "k", "ledger": "hotel", "identities": [identity]}),
+        json!({"op": "set_validators", "key": "k", "ledger": "hotel", "validators": [{"name": "v", "weight": 0}]}),
+        json!({"op": "read_pool", "partition": "x", "ledger": "l", "pool": "a", "consistency": "local", "after": ["t"]}),
+        json!({"op": "read_booking", "partition": "x", "booking": "k"}),
+        json!({"op": "search", "partition": "x", "ledger": "hotel", "prefix": "", "cursor": "a", "limit": 5}),
+        json!({"op": "feed", "partition": "x", "cursor": "12"}),
+    ] {
+        let request = parse(&json).unwrap();
+        assert_eq!(json!(request), json);
+        assert_eq!(serde_json::from_value::<Operation>(json!(request.op)).unwrap(), request.op);
+    }
+}
+
+#[test]
+fn an_error_names_its_field() {
+    let hotel = |fields: &str| book(serde_json::from_str(&format!(r#"{{"ledger": "hotel", {fields}}}"#)).unwrap());
+    let stock =
+        |units: &str| json!({"op": "stock", "key": "k", "ledger": "l", "pool": "a", "units": units, "partition": "l"});
+    let cancel = |field: &str, value: Value| {
+        let mut json = json!({"op": "cancel", "key": "k", "partition": "x", "booking": "j"});
+        json[field] = value;
+        json
+    };
+    let twice =
+        json!({"op": "move", "key": "k", "ledger": "l", "pools": ["a", "a"], "count": 1, "from": "x", "to": "y"});
+    for (json, field) in [
+        (json!({"key": "k"}), "op"),
+        (json!({"op": "fly"}), "op"),
+        (json!({"op": "book", "legs": []}), "key"),
+        (json!({"op": "book", "key": "k", "legs": []}), "legs"),
+        (book(json!({"pools": ["a"], "count": 1})), "legs[1].ledger"),
+        (hotel(r#""pools": ["a"], "count": 17"#), "legs[1].count"),
+        (hotel(r#""pools": ["a"], "count": -1"#), "legs[1].count"),
+        (hotel(r#""pools": ["a"], "count": 1, "units": [1]"#), "legs[1].count"),
+        (hotel(r#""pools": ["a"], "units": [1, 1]"#), "legs[1].units"),
+        (hotel(r#""pools": ["a"], "units": [65536]"#), "legs[1].units[0]"),
+        (hotel(r#""pools": ["a"], "count": 1, "colour": 1"#), "legs[1].colour"),
+        (hotel(r#""count": 1, "any_of": [{"pools": ["a"], "count": 1}]"#), "legs[1].any_of"),
+        (hotel(r#""any_of": [{"pools": ["a", ""], "count": 1}]"#), "legs[1].any_of[0].pools[1]"),
+        (book(json!({"ledger": "hotel", "pools": vec!["a"; 32], "count": 1})), "legs[1].pools"),
+        (book(json!({"ledger": "hotel", "pools": ["é".repeat(65)], "count": 1})), "legs[1].pools[0]"),
+        (stock("9-1"), "units"),
+        (stock("0-65536"), "units"),
+        (cancel("key", json!("k".repeat(65))), "key"),
+        (cancel("booking", json!("k")), "booking"),
+        (cancel("wait_ms", json!("soon")), "wait_ms"),
+        (cancel("assurance", json!("some")), "assurance"),
+        (cancel("after", json!([])), "after"),
+        (twice, "pools[1]"),
+        (json!({"op": "move", "key": "k", "ledger": "l", "all": true, "from": "x", "to": "x"}), "to"),
+        (json!({"op": "feed", "partition": "x", "cursor": "start"}), "cursor"),
+    ] {
+        let error = parse(&json).unwrap_err();
+        assert_eq!((error.code, error.field.as_deref()), (ErrorCode::Invalid, Some(field)), "{json}");
+        assert!(error.message.starts_with(field), "{error}");
+    }
+}
+
+#[test]
+fn what_is_no_object_or_too_large_is_turned_away() {
+    for text in ["", "[]", "{\"op\":", &"[".repeat(100_000)] {
+        assert_eq!(Request::parse(text.as_bytes()).unwrap_err().code, ErrorCode::Invalid);
+    }
+    assert_eq!(Request::parse(&vec![b' '; limits::OPERATION_BYTES_MAX + 1]).unwrap_err().code, ErrorCode::TooLarge);
+}
+
+#[test]
+fn pool_names_are_normalized_before_they_are_measured() {
+    let named = |name: &str| parse(&book(json!({"ledger": "hotel", "pools": [name.repeat(64)], "count": 1}))).unwrap();
+    assert_eq!(named("e\u{301}"), named("é"));
+}
