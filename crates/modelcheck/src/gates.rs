@@ -1,0 +1,87 @@
+//! Finds out, by trying, which quorums a real replica must have seen before it sends a 1b for a proposal.
+//!
+//! The replica is new for each try, so its own votes play no part. What remains are its rules about verdicts, merges
+//! and handovers.
+
+use std::sync::Arc;
+
+use chimera_consensus::{Message, Now, Output, Proposal};
+use chimera_types::{Hash, Secret, Signature, Statement};
+
+use crate::facts::{self, Facts, holds};
+use crate::stand_ins;
+use crate::world::{Exhibit, World};
+
+/// The most quorums that one try shows to the replica, and that one certificate holds.
+const EXHIBITS_MAX: usize = 3;
+
+/// The least sets of facts whose exhibits pass a test.
+pub fn sufficient(exhibits: &[Exhibit], mut passes: impl FnMut(&[&Exhibit]) -> bool) -> Vec<Facts> {
+    let mut found: Vec<Facts> = Vec::new();
+    let mut choices: Vec<Vec<usize>> = vec![Vec::new()];
+    while !choices.is_empty() {
+        for choice in std::mem::take(&mut choices) {
+            let shown: Vec<_> = choice.iter().map(|&index| &exhibits[index]).collect();
+            let facts = shown.iter().fold(0, |facts, exhibit| facts | exhibit.facts);
+            if found.iter().any(|&enough| holds(enough, facts)) {
+                continue;
+            }
+            if passes(&shown) {
+                found.push(facts);
+            } else if choice.len() < EXHIBITS_MAX {
+                let next = choice.last().map_or(0, |last| last + 1);
+                choices.extend((next..exhibits.len()).map(|index| [choice.as_slice(), &[index]].concat()));
+            }
+        }
+    }
+    facts::minimal(found)
+}
+
+/// The least sets of facts on which this validator endorses the proposal.
+pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statement) -> Vec<Facts> {
+    let ticket = Message::Quorum(world.ticket(&one_b.ballot));
+    let is_ancestor = |hash: &Hash| ancestry(world, one_b.block).contains(hash);
+    let mut all: Vec<Hash> = world.nodes.iter().map(|node| node.hash).collect();
+    all.sort_by_key(|hash| *hash != one_b.block);
+    let least: Vec<Hash> = all.iter().copied().filter(is_ancestor).collect();
+    // Other blocks can help, by carrying a decision, or hinder, by showing a conflict.
+    let deliveries = [least, all].map(|blocks| proposals(world, one_b, &blocks));
+
+    let endorses = |shown: &[&Exhibit], blocks: &[Message]| {
+        let mut replica = stand_ins::replica(&world.network, secret, "here");
+        let handovers = Message::Handovers(shown.iter().filter_map(|e| world.handover(&e.quorum)).collect());
+        let quorums = shown.iter().map(|exhibit| Message::Quorum(exhibit.quorum.clone()));
+        for message in [handovers, ticket.clone()].into_iter().chain(blocks.iter().cloned()).chain(quorums) {
+            replica.receive(secret.identity(), message, Now::default());
+        }
+        replica.tick(Now::default());
+        let is_one_b = |message: &Message| matches!(message, Message::Vote(vote) if vote.statement == *one_b);
+        replica.outputs().iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
+    };
+    sufficient(exhibits, |shown| deliveries.iter().any(|blocks| endorses(shown, blocks)))
+}
+
+fn ancestry(world: &World, block: Hash) -> Vec<Hash> {
+    let links = world.node(&block).into_iter().flat_map(|node| &node.draft().links);
+    links.flat_map(|link| ancestry(world, link.parent)).chain([block]).collect()
+}
+
+/// Each block as proposed by every validator, one of whom leads the ballot.
+fn proposals(world: &World, one_b: &Statement, blocks: &[Hash]) -> Vec<Message> {
+    let mut messages = Vec::new();
+    for node in blocks.iter().filter_map(|hash| world.node(hash)) {
+        for (&identity, secret) in &world.secrets {
+            let mut proposal = Proposal {
+                ballot: one_b.ballot.clone(),
+                block: node.block.clone(),
+                hubs: vec![identity],
+                more: false,
+                signature: Signature([0; 64]),
+                quorums: Vec::new(),
+            };
+            proposal.signature = secret.sign(&proposal.digest(&world.network));
+            messages.push(Message::Proposal(Arc::new(proposal)));
+        }
+    }
+    messages
+}

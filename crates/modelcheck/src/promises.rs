@@ -1,0 +1,105 @@
+//! Each promise, as the sets of quorums that would break it.
+
+use chimera_types::{Hash, LedgerId, Proof, Proven, Sets};
+
+use crate::facts::{self, Facts};
+use crate::gates::sufficient;
+use crate::scenario::by_ledger;
+use crate::stand_ins::PARTITION;
+use crate::world::{Exhibit, Node, World};
+
+/// A joint block is *void* once a ledger has decided against it, or has decided to undo it after a merge. Only
+/// ledgers within their fault bound count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Promise {
+    /// No ledger decides two conflicting blocks.
+    NoFork,
+    /// A block with a `full` certificate is never void.
+    FullStands,
+    /// A block with an `overlap` certificate is never void.
+    OverlapStands,
+    /// A block that a ledger has recorded as committed is never void.
+    VerdictStands,
+}
+
+impl Promise {
+    pub(crate) fn breaches(self, world: &World) -> Vec<Facts> {
+        let exhibits = world.exhibits();
+        let breaches = |node: &Node| {
+            let claims = match self {
+                Promise::NoFork => return forks(world, node),
+                _ if node.draft().links.len() < world.ledgers().len() => return Vec::new(),
+                Promise::FullStands => certificates(world, &exhibits, node, |proven| proven.full),
+                Promise::OverlapStands => certificates(world, &exhibits, node, |proven| proven.overlap),
+                Promise::VerdictStands => decisions(world, |ledger, block| settles(world, ledger, block, node)),
+            };
+            facts::product([claims, decisions(world, |ledger, block| voids(world, ledger, block, node))])
+        };
+        facts::minimal(world.nodes.iter().flat_map(breaches).collect())
+    }
+}
+
+/// The ways to make all the decisions in a list like `A:X B:Y`.
+pub fn deciding(world: &World, list: &str) -> Vec<Facts> {
+    let ways = |(wanted, name)| decisions(world, |ledger, block| ledger == wanted && *block == world.named(name).hash);
+    facts::product(by_ledger(list).into_iter().map(ways))
+}
+
+fn is_within_bound(world: &World, ledger: LedgerId) -> bool {
+    world.sets.values().filter(|set| set.id.ledger == ledger).all(|set| {
+        3 * set.validators.iter().filter(|member| world.is_byzantine(&member.card.name)).count() < set.validators.len()
+    })
+}
+
+/// The decisions of sound ledgers on blocks that pass a test.
+fn decisions(world: &World, test: impl Fn(LedgerId, &Hash) -> bool) -> Vec<Facts> {
+    let sound = world.ledgers().iter().copied().filter(|&ledger| is_within_bound(world, ledger));
+    let all = sound.flat_map(|ledger| world.proposals_of(ledger).map(move |(p, one_b)| (ledger, p, one_b.block)));
+    all.filter(|(ledger, _, block)| test(*ledger, block)).map(|(ledger, p, _)| facts::decision(ledger, p)).collect()
+}
+
+fn forks(world: &World, node: &Node) -> Vec<Facts> {
+    let on = |&own: &LedgerId| {
+        let for_it = decisions(world, |ledger, block| ledger == own && *block == node.hash);
+        let against = decisions(world, |ledger, block| ledger == own && world.conflict(ledger, block, &node.hash));
+        facts::product([for_it, against])
+    };
+    world.ledgers().iter().flat_map(on).collect()
+}
+
+fn is_shared(world: &World, merge: &Hash, target: &Node) -> bool {
+    world.ledgers().iter().all(|&ledger| world.extends(ledger, merge, &target.hash))
+}
+
+/// Whether the chain up to `block` has the joint child of a merge that `target` precedes on only some chains.
+fn undoes(world: &World, ledger: LedgerId, block: &Hash, target: &Node) -> bool {
+    let joint = world.chain(ledger, block).map(Node::draft).filter(|draft| draft.links.len() > 1 && !draft.is_merge());
+    let mut merges = joint.filter_map(|child| world.node(&child.links[0].parent)).filter(|n| n.draft().is_merge());
+    merges.any(|merge| world.extends(ledger, &merge.hash, &target.hash) && !is_shared(world, &merge.hash, target))
+}
+
+fn voids(world: &World, ledger: LedgerId, block: &Hash, target: &Node) -> bool {
+    world.conflict(ledger, block, &target.hash) || undoes(world, ledger, block, target)
+}
+
+fn settles(world: &World, ledger: LedgerId, block: &Hash, target: &Node) -> bool {
+    let settled = world.chain(ledger, block).any(|node| node.draft().settled >= target.draft().height);
+    settled && world.extends(ledger, block, &target.hash) && !undoes(world, ledger, block, target)
+}
+
+/// The least sets of quorums from which the real verifier accepts a claim about a block.
+fn certificates(world: &World, exhibits: &[Exhibit], node: &Node, claim: fn(&Proven) -> bool) -> Vec<Facts> {
+    sufficient(exhibits, |shown| {
+        let mut sets = Sets::new(world.network.clone(), PARTITION);
+        for handover in shown.iter().filter_map(|exhibit| world.handover(&exhibit.quorum)) {
+            // One that the verifier refuses proves nothing.
+            let _ = sets.adopt(&handover);
+        }
+        let proof = Proof {
+            header: node.block.header.clone(),
+            descendants: world.nodes.iter().map(|node| node.block.header.clone()).collect(),
+            quorums: shown.iter().map(|exhibit| exhibit.quorum.clone()).collect(),
+        };
+        proof.verify(&sets).is_ok_and(|proven| claim(&proven))
+    })
+}

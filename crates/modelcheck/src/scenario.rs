@@ -1,0 +1,110 @@
+//! How a scenario is written. Lists are words in a string. Ledgers are `A` and `B`, and `A1` is A's second set.
+
+use chimera_types::{Ballot, LedgerId, SetId};
+
+use crate::Promise;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Content {
+    Plain,
+    /// Records that this ancestor is committed.
+    Settles(&'static str),
+    HandsOver(SetId),
+    /// Carries the nonce of the validator that lost its disk.
+    Marker,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Sketch {
+    pub name: &'static str,
+    pub parents: Vec<(LedgerId, &'static str)>,
+    pub content: Content,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Scenario {
+    pub(crate) sets: Vec<(SetId, Vec<&'static str>)>,
+    pub(crate) byzantine: Vec<&'static str>,
+    pub(crate) wiped: Option<&'static str>,
+    pub(crate) blocks: Vec<Sketch>,
+    pub(crate) proposals: Vec<(Ballot, &'static str)>,
+    /// The promises that no schedule may break.
+    pub keeps: Vec<Promise>,
+    /// The promises whose assumptions fail here, so that some schedule must break them.
+    pub breaks: Vec<Promise>,
+    /// Decisions that some schedule must reach, which shows that the promises aren't kept by doing nothing.
+    pub reaches: Vec<&'static str>,
+}
+
+fn ledger(name: &str) -> LedgerId {
+    name.as_bytes()[0] - b'A'
+}
+
+fn set_id(name: &str) -> SetId {
+    SetId { ledger: ledger(name), epoch: name[1..].parse().expect("a set is named like A0") }
+}
+
+/// Reads `A:X B:Y`.
+pub(crate) fn by_ledger(list: &str) -> Vec<(LedgerId, &str)> {
+    list.split_whitespace().map(|word| (ledger(word), &word[2..])).collect()
+}
+
+impl Scenario {
+    /// Members have equal weights.
+    pub fn set(mut self, name: &str, members: &'static str) -> Scenario {
+        self.sets.push((set_id(name), members.split_whitespace().collect()));
+        self
+    }
+
+    pub fn byzantine(self, members: &'static str) -> Scenario {
+        Scenario { byzantine: members.split_whitespace().collect(), ..self }
+    }
+
+    /// This correct validator may lose its disk, once, at any moment.
+    pub fn wiping(self, member: &'static str) -> Scenario {
+        Scenario { wiped: Some(member), ..self }
+    }
+
+    /// A block with a parent on each of its ledgers, like `A:origin B:X`.
+    pub fn block(mut self, name: &'static str, parents: &'static str) -> Scenario {
+        self.blocks.push(Sketch { name, parents: by_ledger(parents), content: Content::Plain });
+        self
+    }
+
+    pub fn settling(self, ancestor: &'static str) -> Scenario {
+        self.with_content(Content::Settles(ancestor))
+    }
+
+    pub fn handing_over_to(self, set: &str) -> Scenario {
+        self.with_content(Content::HandsOver(set_id(set)))
+    }
+
+    pub fn with_marker(self) -> Scenario {
+        self.with_content(Content::Marker)
+    }
+
+    fn with_content(mut self, content: Content) -> Scenario {
+        self.blocks.last_mut().expect("content follows its block").content = content;
+        self
+    }
+
+    /// A ballot whose leader may propose any of these blocks, to anyone, in any order.
+    pub fn ballot(mut self, term: u32, round: u32, sets: &str, blocks: &'static str) -> Scenario {
+        let ballot = Ballot { term, round, sets: sets.split_whitespace().map(set_id).collect() };
+        self.proposals.extend(blocks.split_whitespace().map(|block| (ballot.clone(), block)));
+        self
+    }
+
+    pub fn keeps(self, promises: &[Promise]) -> Scenario {
+        Scenario { keeps: promises.to_vec(), ..self }
+    }
+
+    pub fn breaks(self, promises: &[Promise]) -> Scenario {
+        Scenario { breaks: promises.to_vec(), ..self }
+    }
+
+    pub fn reaches(mut self, decisions: &'static str) -> Scenario {
+        self.reaches.push(decisions);
+        self
+    }
+}

@@ -1,0 +1,236 @@
+//! The scenarios. Four validators with one Byzantine is the least that has quorums with different correct members.
+//! Where only a replica's gates are in question, one validator stands for a whole ledger.
+
+use crate::Promise::{FullStands, NoFork, OverlapStands, VerdictStands};
+use crate::Scenario;
+
+pub type Entry = (&'static str, fn() -> Scenario);
+
+pub const QUICK: &[Entry] = &[
+    ("locks", locks),
+    ("burial", burial),
+    ("byzantine-partner", byzantine_partner),
+    ("overlap", overlap),
+    ("overlap-mirrored", overlap_mirrored),
+    ("breached-margin", breached_margin),
+    ("verdict", verdict),
+    ("merge", merge),
+    ("handover", handover),
+    ("joint-handover", joint_handover),
+    ("lost-disk", lost_disk),
+];
+
+pub const LARGE: &[Entry] = &[
+    ("locks-large", locks_large),
+    ("overlap-large", overlap_large),
+    ("merge-large", merge_large),
+    ("handover-large", handover_large),
+    ("lost-disk-large", lost_disk_large),
+];
+
+fn base_chain() -> Scenario {
+    Scenario::default().set("A0", "p q r x").byzantine("x").keeps(&[NoFork])
+}
+
+/// X has two children, and Z is its rival.
+fn small_tree() -> Scenario {
+    base_chain().block("X", "A:origin").block("X2", "A:X").block("Y", "A:X").block("Z", "A:origin")
+}
+
+fn locks() -> Scenario {
+    small_tree().ballot(0, 0, "A0", "X X2 Y").ballot(1, 0, "A0", "X Y").ballot(2, 0, "A0", "X2 Y").reaches("A:X A:Y")
+}
+
+fn burial() -> Scenario {
+    small_tree()
+        .ballot(0, 0, "A0", "Z")
+        .ballot(1, 0, "A0", "X")
+        .ballot(2, 0, "A0", "X Z")
+        .ballot(3, 0, "A0", "Z")
+        .reaches("A:Z")
+}
+
+fn locks_large() -> Scenario {
+    (0..3).fold(small_tree(), |scenario, term| scenario.ballot(term, 0, "A0", "X X2 Y Z")).reaches("A:X A:Y")
+}
+
+/// Two rival joint blocks, and each ledger's solo blocks beside and on top of the first.
+fn outage(scenario: Scenario) -> Scenario {
+    scenario
+        .block("J", "A:origin B:origin")
+        .block("K", "A:origin B:origin")
+        .block("a", "A:origin")
+        .block("b", "B:origin")
+        .block("Ja", "A:J")
+        .block("Jb", "B:J")
+}
+
+fn byzantine_partner() -> Scenario {
+    outage(base_chain().set("B0", "y").byzantine("x y"))
+        .block("M", "A:a B:Jb")
+        .ballot(0, 0, "A0 B0", "J K")
+        .ballot(0, 1, "A0", "a Ja")
+        .ballot(0, 1, "B0", "b")
+        .ballot(1, 0, "A0 B0", "K M")
+        .reaches("A:a A:M")
+}
+
+/// Quorums of the two ledgers have at least one of p, q and r in common.
+fn connected() -> Scenario {
+    outage(Scenario::default().set("A0", "p q r x").set("B0", "p q r y").byzantine("x y")).keeps(&[
+        NoFork,
+        FullStands,
+        OverlapStands,
+    ])
+}
+
+fn overlap() -> Scenario {
+    connected().ballot(0, 0, "A0 B0", "J K").ballot(0, 1, "A0", "J").ballot(0, 1, "B0", "b Jb").reaches("A:J B:b")
+}
+
+fn overlap_mirrored() -> Scenario {
+    connected()
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 1, "A0", "a")
+        .ballot(0, 1, "B0", "Jb")
+        .ballot(1, 0, "A0 B0", "K")
+        .reaches("A:a B:Jb")
+}
+
+fn overlap_large() -> Scenario {
+    connected()
+        .ballot(0, 0, "A0 B0", "J K")
+        .ballot(0, 1, "A0", "a J")
+        .ballot(0, 1, "B0", "b Jb")
+        .ballot(1, 0, "A0 B0", "J K")
+        .reaches("A:J B:b")
+}
+
+/// The one Byzantine validator is the whole margin.
+fn breached_margin() -> Scenario {
+    outage(Scenario::default().set("A0", "a p q x").set("B0", "b p q x").byzantine("x"))
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 1, "A0", "Ja")
+        .ballot(0, 1, "B0", "b Jb")
+        .keeps(&[NoFork, FullStands])
+        .breaks(&[OverlapStands])
+}
+
+fn disjoint() -> Scenario {
+    Scenario::default().set("A0", "a").set("B0", "b")
+}
+
+/// Blocks that record J as committed, and children that could slip them past the voters.
+fn verdict() -> Scenario {
+    outage(disjoint())
+        .block("P", "A:J")
+        .settling("J")
+        .block("P2", "A:P")
+        .block("Q", "A:J B:J")
+        .settling("J")
+        .block("Q2", "A:Q B:Q")
+        .ballot(0, 0, "A0 B0", "J Q Q2")
+        .ballot(0, 1, "A0", "P P2")
+        .ballot(0, 1, "B0", "b Jb")
+        .keeps(&[NoFork, FullStands, VerdictStands])
+        .reaches("A:P2 B:Jb")
+        .reaches("A:J B:b")
+}
+
+/// A holds J and the merge M says that B doesn't, so M's child C undoes J. B may yet drop M and decide J.
+fn merging(scenario: Scenario) -> Scenario {
+    outage(scenario)
+        .block("M", "A:J B:b")
+        .block("C", "A:M B:M")
+        .settling("M")
+        .block("C2", "A:C B:C")
+        .block("Ma", "A:M")
+        .block("Ca", "A:C")
+        .keeps(&[NoFork, FullStands, VerdictStands])
+}
+
+fn merge() -> Scenario {
+    merging(disjoint())
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(1, 0, "A0 B0", "M C C2")
+        .ballot(1, 1, "A0", "Ma Ca")
+        .ballot(1, 1, "B0", "Jb")
+        .reaches("A:C2 B:C2")
+        .reaches("A:Ma B:Jb")
+}
+
+fn merge_large() -> Scenario {
+    merging(Scenario::default().set("A0", "a").set("B0", "p q r x").byzantine("x"))
+        .block("M2", "A:Ma B:Jb")
+        .block("D", "A:M2 B:M2")
+        .settling("M2")
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 1, "B0", "b")
+        .ballot(1, 0, "A0 B0", "M C C2")
+        .ballot(1, 1, "A0", "Ma Ca")
+        .ballot(1, 1, "B0", "Jb")
+        .ballot(2, 0, "A0 B0", "M2 D")
+        .reaches("A:Ma B:Jb A:D B:D")
+}
+
+/// Rival handovers G and H to one set, a child of each, and a block that keeps the old set.
+fn handing_over(new_set: &'static str) -> Scenario {
+    base_chain()
+        .set("A1", new_set)
+        .block("G", "A:origin")
+        .handing_over_to("A1")
+        .block("H", "A:origin")
+        .handing_over_to("A1")
+        .block("G2", "A:G")
+        .block("H2", "A:H")
+        .block("Z", "A:origin")
+        .reaches("A:H2")
+}
+
+fn handover() -> Scenario {
+    handing_over("n").ballot(0, 0, "A0", "G H H2").ballot(1, 0, "A0", "H Z").ballot(0, 0, "A1", "G2 H2")
+}
+
+fn handover_large() -> Scenario {
+    handing_over("p q n x")
+        .ballot(0, 0, "A0", "G H H2")
+        .ballot(1, 0, "A0", "G H Z")
+        .ballot(0, 0, "A1", "G2 H2")
+        .ballot(1, 0, "A1", "G2 H2")
+}
+
+/// B's handover changes the joint ballot, but not its rank for A.
+fn joint_handover() -> Scenario {
+    outage(base_chain().set("B0", "b").set("B1", "n"))
+        .block("H", "A:origin B:origin")
+        .handing_over_to("B1")
+        .block("H2", "A:H B:H")
+        .block("M", "A:J B:H")
+        .ballot(0, 0, "A0 B0", "H J")
+        .ballot(0, 0, "A0 B1", "H2 M")
+        .ballot(0, 1, "A0", "a")
+        .ballot(0, 1, "B0", "b")
+        .keeps(&[NoFork, FullStands])
+        .reaches("A:H2 B:H2")
+        .reaches("A:a B:H")
+}
+
+/// r loses its disk while x is Byzantine. Its nonce is in N, on top of X, and in O, beside it.
+fn wiping() -> Scenario {
+    small_tree()
+        .wiping("r")
+        .block("N", "A:X")
+        .with_marker()
+        .block("O", "A:origin")
+        .with_marker()
+        .block("N2", "A:N")
+        .reaches("A:N A:N2")
+}
+
+fn lost_disk() -> Scenario {
+    wiping().ballot(0, 0, "A0", "X Y N").ballot(1, 0, "A0", "O N2 Z")
+}
+
+fn lost_disk_large() -> Scenario {
+    wiping().ballot(0, 0, "A0", "X Y N").ballot(1, 0, "A0", "O N Y").ballot(2, 0, "A0", "N2 O Z")
+}

@@ -1,0 +1,143 @@
+//! The least that a real replica needs around it: keys, a genesis, an application and a disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_consensus::{Config, Now, Record, Replica, Timing};
+use chimera_types::{
+    Admission, Application, Card, Disk, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity,
+    Ledger, LedgerId, Network, PartitionId, Position, Rejection, Results, Scheme, Secret, SetId, Validator,
+    ValidatorSet,
+};
+
+/// The partition of all the ledgers, in a network from [`network`].
+pub const PARTITION: PartitionId = 0;
+
+pub fn secret(name: &str) -> Secret {
+    Secret::from_seed(Hash::of("stand-in", name).0)
+}
+
+/// A set of equal validators, each given by name and region.
+pub fn validator_set<'a>(id: SetId, members: impl Iterator<Item = (&'a str, &'a str)>) -> Arc<ValidatorSet> {
+    let validator = |(name, region): (&str, &str)| Validator {
+        card: Card::new(name.into(), region.into(), "localhost:1".into(), &secret(name)),
+        weight: 1,
+    };
+    Arc::new(ValidatorSet { id, validators: members.map(validator).collect(), min_margin: 1, require_overlap: false })
+}
+
+/// A network with these first sets. Its signatures are simulated, and of the real size.
+pub fn network(sets: Vec<Arc<ValidatorSet>>) -> Arc<Network> {
+    let all: Vec<LedgerId> = sets.iter().map(|set| set.id.ledger).collect();
+    let mut partitions = vec![all.clone()];
+    partitions.extend(all.iter().map(|&ledger| vec![ledger]).filter(|base| *base != all));
+    let ledger = |set: Arc<ValidatorSet>| Ledger {
+        name: format!("ledger-{}", set.id.ledger),
+        operator: Identity([0; 32]),
+        accounts: BTreeMap::new(),
+        set,
+    };
+    let ledgers = sets.into_iter().map(ledger).collect();
+    let genesis =
+        Genesis { format: GENESIS_FORMAT, name: "model".into(), ledgers, partitions, round_trips_ms: BTreeMap::new() };
+    Network::with_scheme(genesis, Scheme::Simulated).expect("the genesis is well formed")
+}
+
+/// A validator at its very first start.
+pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Inert, Log> {
+    let config = Config {
+        network: network.clone(),
+        partition: PARTITION,
+        secret: secret.clone(),
+        account: None,
+        region: region.into(),
+        nonce: Hash(secret.identity().0),
+        seeds: Vec::new(),
+        timing: Timing::default(),
+    };
+    let mut log = Log::default();
+    Record::Born.append_to(&mut log);
+    Replica::open(config, Inert, log, Now::default())
+}
+
+/// An application without state. An entry that holds a validator set makes its block a handover.
+pub struct Inert;
+
+impl Inert {
+    pub fn run(entries: &[Entry]) -> Execution {
+        let set = |entry: &Entry| match entry {
+            Entry::Application(bytes) => borsh::from_slice::<Arc<ValidatorSet>>(bytes).ok(),
+            _ => None,
+        };
+        let next_sets: Vec<_> = entries.iter().filter_map(set).collect();
+        let handovers = next_sets.iter().map(|set| set.hash()).collect();
+        let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers };
+        Execution { results, next_sets, frozen: None }
+    }
+}
+
+impl Application for Inert {
+    fn admit(&mut self, _: &Entry) -> Result<Admission, Rejection> {
+        Ok(Admission { owner: None, work: 1 })
+    }
+
+    fn execute(&mut self, _: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        Ok(Inert::run(entries))
+    }
+
+    fn discard(&mut self, _: &Hash) {}
+
+    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+
+    fn prune(&mut self, _: &Hash) {}
+
+    fn due_ms(&self) -> Option<u64> {
+        None
+    }
+
+    fn may_follow(&self, _: &Identity) -> bool {
+        true
+    }
+
+    fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        Err("this application makes no snapshots".into())
+    }
+}
+
+/// A log in memory. It holds no pieces, since [`Inert`] makes none.
+#[derive(Default)]
+pub struct Log(Vec<Bytes>);
+
+impl Disk for Log {
+    fn recovered(&mut self) -> Vec<Position> {
+        (0..self.0.len() as Position).collect()
+    }
+
+    fn damaged(&self) -> bool {
+        false
+    }
+
+    fn append(&mut self, record: Bytes) -> Position {
+        self.0.push(record);
+        self.0.len() as Position - 1
+    }
+
+    fn read(&mut self, position: Position) -> Option<Bytes> {
+        self.0.get(position as usize).cloned()
+    }
+
+    fn drop_before(&mut self, _: Position) {}
+
+    fn put_piece(&mut self, _: Hash, _: Bytes) {}
+
+    fn has_piece(&mut self, _: &Hash) -> bool {
+        false
+    }
+
+    fn piece(&mut self, _: &Hash) -> Option<Bytes> {
+        None
+    }
+
+    fn keep_pieces(&mut self, _: BTreeSet<Hash>) {}
+}
