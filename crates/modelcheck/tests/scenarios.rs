@@ -1,9 +1,10 @@
 use chimera_modelcheck::check;
-use chimera_modelcheck::scenarios::{Entry, QUICK};
+use chimera_modelcheck::scenarios::QUICK;
 
 #[test]
 fn every_quick_scenario_keeps_its_promises() {
-    let failure = |(name, scenario): &Entry| Some(format!("{name}: {}", check(&scenario()).err()?));
-    let failures: Vec<_> = QUICK.iter().filter_map(failure).collect();
+    let runs: Vec<_> = QUICK.iter().map(|&(name, make)| (name, std::thread::spawn(move || check(&make())))).collect();
+    let failures: Vec<_> =
+        runs.into_iter().filter_map(|(name, run)| Some(format!("{name}: {}", run.join().unwrap().err()?))).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
