@@ -123,7 +123,7 @@ impl Tree {
     }
 
     /// A block and its ancestors on one ledger's chain, down to the root.
-    pub fn chain(&self, ledger: LedgerId, from: &Hash) -> impl Iterator<Item = &Node> + use<'_> {
+    pub fn chain(&self, ledger: LedgerId, from: &Hash) -> impl Iterator<Item = &Node> + Clone + use<'_> {
         let first = self.get(from).filter(|node| node.draft().link(ledger).is_some());
         std::iter::successors(first, move |node| self.get(&node.draft().link(ledger)?.parent))
     }

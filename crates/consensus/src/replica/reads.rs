@@ -116,6 +116,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn count_answers(&mut self, ledger: LedgerId) {
         let (decided, now) = (self.sides[&ledger].decided.0, self.now.monotonic);
+        // A new set answers only for the blocks after its handover, which its members may not even have heard of.
+        if self.sets.handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
+            return;
+        }
         let quorum = self.everyone().committee.quorum_of(ledger);
         let (mut fresh, mut stuck) = (self.reads.fresh.get(&ledger).copied(), false);
         let before = fresh;

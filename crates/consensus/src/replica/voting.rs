@@ -60,7 +60,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let mut undecided = self.tree.chain(ledger, &node.hash).take_while(|step| step.height() > decided_height);
             let handed_over =
                 self.sets.handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
+            // A vote decides the block's ancestors too, so those that no polka vouches for need the same checks.
+            let mut unvouched = undecided.clone().take_while(|step| !has_polka(step));
             draft.link(ledger).is_some_and(|link| link.set == *set)
+                && unvouched.all(|step| self.settles_truly(step) && self.is_timely(step, ballot))
                 && handed_over
                 && self.tree.extends(ledger, &node.hash, &decided)
                 && (ballot.is_joint() || !joint_block || has_polka(node))
