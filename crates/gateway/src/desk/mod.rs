@@ -101,7 +101,18 @@ impl<'a> Context<'a> {
         let (door, status) = (self.office.door(self.partition), self.replica.status());
         door.solo.store(!status.joint, Relaxed);
         door.lacks_overlap.store(self.replica.app().lacks_overlap(), Relaxed);
-        door.counters.iter().for_each(|(&side, counter)| counter.ready.store(self.is_ready(side), Relaxed));
+        // A validator asks the other ledgers for their state only when a read needs it.
+        let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
+        let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
+        // A new validator may vote from its first start, but has nothing to show until it has reached its own set.
+        let has_state = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).all(|ledger| {
+            let handover = self.replica.sets().handovers(ledger.set.ledger).last();
+            handover.is_none_or(|handover| handover.header.draft.height <= ledger.decided)
+        });
+        for (&side, counter) in &door.counters {
+            let opened = counter.ready.load(Relaxed) || has_state;
+            counter.ready.store(opened && (validating || self.is_ready(side)), Relaxed);
+        }
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.outgoing.behind_since_ms.unwrap_or(self.now_ms);
         self.outgoing.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
@@ -132,7 +143,7 @@ impl Hook for Desk {
                     let lane = self.lanes.iter_mut().find(|lane| lane.operator() == write.operator);
                     lane.expect("only writes that this process can sign are admitted").enqueue(write, &context);
                 }
-                Job::Query(query) => self.queries.enqueue(query, context.now_ms),
+                Job::Query(query) => self.queries.enqueue(query, &context),
                 Job::Report { sender, roll_call } => self.reporter.enqueue(sender, roll_call),
             }
         }

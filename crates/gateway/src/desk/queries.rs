@@ -40,10 +40,10 @@ pub struct Queries {
 }
 
 impl Queries {
-    pub fn enqueue(&mut self, query: Box<Query>, now_ms: u64) {
-        let waiting = Waiting { deadline_ms: now_ms + query.wait_ms, query };
+    pub fn enqueue(&mut self, query: Box<Query>, context: &Context) {
+        let waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
         match &waiting.query.task {
-            Task::Read(read) if read.needs_barrier() => {
+            Task::Read(read) if read.needs_barrier() || !context.is_ready(read.side) => {
                 self.expire_by(waiting.deadline_ms);
                 self.arrived.push((read.side, waiting));
             }

@@ -93,7 +93,7 @@ fn report(lanes: &[Lane], reachable: BTreeMap<Identity, bool>, context: &Context
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
-        ready: context.is_ready(None),
+        ready: context.office.counter(context.partition, None).is_ok(),
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
         channels: ends.map(|(ledger, peer)| ((ledger, peer), context.replica.app().channel(ledger, peer))).collect(),
         reachable,

@@ -82,6 +82,9 @@ impl Cluster {
 
     pub fn unstarted() -> Cluster {
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        // Only a process's first cluster can set the logger.
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind("127.0.0.1:0").unwrap()));
         let peers = listeners.iter().map(|(name, listener)| (*name, listener.local_addr().unwrap())).collect();
         let (network, dir) = (Network::new(genesis(&peers)).unwrap(), tempfile::tempdir().unwrap());

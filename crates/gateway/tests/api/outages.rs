@@ -4,8 +4,10 @@ use serde_json::json;
 use crate::cluster::*;
 
 #[test]
-fn a_node_without_a_quorum_says_behind() {
-    let mut cluster = Cluster::unstarted();
+fn a_restarted_node_says_behind_until_it_hears_a_quorum() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    ["gateway", "s0", "s1", "s2", "h", "r"].iter().for_each(|name| cluster.stop(name));
     cluster.start_validator("h");
     cluster.start_gateway("gateway", |_| {});
     for node in ["h", "gateway"] {
