@@ -44,7 +44,7 @@ macro_rules! metrics {
 metrics! {
     committed_height: Gauge = Gauge::default, "The highest block that every ledger has decided";
     joint: Gauge = Gauge::default, "1 while all of the partition's ledgers are in one joint ballot";
-    ready: Gauge = Gauge::default, "1 once the replica has caught up with every ledger";
+    ready: Gauge = Gauge::default, "1 while a validator votes for all of its ledgers, or a follower has caught up";
     leader_changes: Counter = Counter::default, "New ballots, counted for each ledger";
     blocks_executed: Counter = Counter::default, "Blocks executed, decided or not";
     double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";

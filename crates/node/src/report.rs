@@ -53,7 +53,9 @@ impl Report {
         let (status, traffic, meters) = (replica.status(), endpoint.traffic(), &self.meters);
         meters.committed_height.set(status.committed as i64);
         meters.joint.set(status.joint.into());
-        meters.ready.set(status.ledgers.iter().all(|ledger| ledger.ready).into());
+        // A validator finds out whether it is up to date with another's ledger only when a client reads from it.
+        let validates = status.ledgers.iter().any(|side| side.standing.is_some());
+        meters.ready.set(status.ledgers.iter().all(|side| side.ready || (validates && side.standing.is_none())).into());
         meters.peer_connections.set(endpoint.connection_count() as i64);
         for (counter, total) in [
             (&meters.peer_failures, traffic.downs),
