@@ -5,15 +5,18 @@ use std::time::Duration;
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
 /// A peer that has more than this waiting for it is disconnected.
 pub const SEND_QUEUE_BYTES_MAX: usize = 32 << 20;
-/// A peer's socket is left unread while more than this waits out an injected delay.
+/// A peer's socket is left unread while this much of what it sent waits for the owner.
+pub const UNDELIVERED_BYTES_MAX: usize = 128 << 10;
+/// The same, for a known peer whose frames wait out an injected delay.
 pub const HELD_BYTES_MAX: usize = 16 << 20;
 /// The most frames of one peer that one poll returns.
 pub const FRAMES_PER_TURN_MAX: usize = 64;
 /// The most bytes that one poll reads from, or writes to, one socket.
 pub const BYTES_PER_TURN_MAX: usize = 512 << 10;
 
-/// Bounds a stranger's frames, and what may wait to be sent to it.
-pub const STRANGER_BYTES_MAX: usize = 128 << 10;
+/// Bounds a stranger's frames, and what may wait to be sent to it. A stranger may be a new validator that brings the
+/// handovers which prove it, and each of those lists a whole set.
+pub const STRANGER_BYTES_MAX: usize = 1 << 20;
 /// The oldest stranger is dropped to make room for another.
 pub const STRANGERS_MAX: usize = 32;
 /// The least time between two frames of one stranger.

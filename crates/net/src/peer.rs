@@ -12,7 +12,7 @@ use crate::conditions::Route;
 use crate::poller::Time;
 use crate::{
     BACKOFF_MAX, BACKOFF_MIN, Event, FRAME_OVERHEAD_BYTES, FRAMES_PER_TURN_MAX, HELD_BYTES_MAX, SEND_QUEUE_BYTES_MAX,
-    STRANGER_BYTES_MAX, STRANGER_FRAME_GAP,
+    STRANGER_BYTES_MAX, STRANGER_FRAME_GAP, UNDELIVERED_BYTES_MAX,
 };
 
 /// Frames that wait for a connection to take them.
@@ -70,7 +70,7 @@ impl Peer {
 
     pub fn has_room(&self) -> bool {
         let delayed = self.known && !self.route.delay.is_zero();
-        self.inbox_bytes < if delayed { HELD_BYTES_MAX } else { STRANGER_BYTES_MAX }
+        self.inbox_bytes < if delayed { HELD_BYTES_MAX } else { UNDELIVERED_BYTES_MAX }
     }
 
     /// Whether nothing would be missed if the endpoint forgot this peer.

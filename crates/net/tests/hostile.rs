@@ -160,7 +160,7 @@ fn a_strangers_large_frame_arrives_only_once_it_is_known() {
     let (mut stranger, mut host) = (Host::new(1), Host::new(2));
     stranger.know(&host);
     stranger.send(&host, "let me in");
-    stranger.send(&host, vec![1; 1 << 20]);
+    stranger.send(&host, vec![1; STRANGER_BYTES_MAX + 1]);
     run_until([&mut stranger, &mut host], |[_, host]| !host.events.is_empty());
     run_for([&mut stranger, &mut host], Duration::from_millis(100));
     assert_eq!(host.events.len(), 1);

@@ -122,7 +122,8 @@ fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
     let offender = *FOUR.iter().find(|&&number| secret(number).identity() != leader.identity).unwrap();
     cluster.stop(offender);
 
-    let mut twin = Transport::new(Settings::new(cluster.network.id(), secret(offender))).unwrap().endpoint(BOTH).unwrap();
+    let mut twin =
+        Transport::new(Settings::new(cluster.network.id(), secret(offender))).unwrap().endpoint(BOTH).unwrap();
     twin.know(leader.identity, vec![leader.address.clone()]);
     let ballot = Ballot { term: status.ledgers[0].term, round: 0, sets };
     for block in [Hash([1; 32]), Hash([2; 32])] {
@@ -134,7 +135,8 @@ fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
     for (partition, ledger) in [(HOTEL, 0), (RAIL, 1), (BOTH, 0), (BOTH, 1)] {
         eventually("the offender is out", || {
             twin.poll(Some(Duration::ZERO), &mut Vec::new()).unwrap();
-            cluster.ask(GATEWAY, partition, move |replica| replica.sets().latest(ledger).weight_of(&offender)) == Some(0)
+            cluster.ask(GATEWAY, partition, move |replica| replica.sets().latest(ledger).weight_of(&offender))
+                == Some(0)
         });
     }
     cluster.book(GATEWAY, "two");

@@ -64,7 +64,8 @@ fn a_configuration_is_strict_and_listens_on_loopback() {
     let cluster = Cluster::new(&[0], &[0]);
     let read = |extra: &str| {
         let path = cluster.dir.path().join("node.toml");
-        std::fs::write(&path, format!("key = '0.key'\ngenesis = 'genesis.json'\ndata_dir = '0.data'\n{extra}")).unwrap();
+        std::fs::write(&path, format!("key = '0.key'\ngenesis = 'genesis.json'\ndata_dir = '0.data'\n{extra}"))
+            .unwrap();
         read_toml::<Config>(&path).map(|config| config.relative_to(cluster.dir.path()))
     };
     let plain = read("").unwrap();
@@ -125,7 +126,10 @@ fn a_validator_hears_its_own_vote_only_after_the_sync() {
         stalled = cluster.ask(0, HOTEL, take).unwrap();
         stalled.is_some()
     });
-    cluster.submit(0, [json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "p", "units": "0-9", "partition": "hotel"})]);
+    cluster.submit(
+        0,
+        [json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "p", "units": "0-9", "partition": "hotel"})],
+    );
     std::thread::sleep(Duration::from_millis(300));
     assert!(!decided.load(Ordering::SeqCst));
     stalled.unwrap().run().unwrap();
@@ -141,7 +145,8 @@ fn a_failed_write_stops_the_node_and_decides_nothing() {
     // The block outgrows the log's first file, and the second cannot be made.
     std::fs::remove_dir_all(cluster.config(0).data_dir.join("hotel.store")).unwrap();
     let pools: Vec<_> = (0..1_000).map(|number| format!("{number:0100}")).collect();
-    let stock = json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": "0-9", "partition": "hotel"});
+    let stock =
+        json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": "0-9", "partition": "hotel"});
     cluster.submit(0, [stock]);
     let error = cluster.nodes.remove(&0).map(|node| node.handle().wait()).unwrap().unwrap_err();
     assert!(error.to_string().contains("hotel.store"), "{error}");

@@ -66,11 +66,16 @@ pub struct Cluster {
 impl Cluster {
     /// Sets up the ledgers `hotel` and `rail`, and starts nothing.
     pub fn new(hotel: &[u8], rail: &[u8]) -> Cluster {
-        let _ = tracing_subscriber::fmt().with_test_writer().with_ansi(false).with_max_level(tracing::Level::INFO).try_init();
+        let _ = tracing_subscriber::fmt()
+            .with_test_writer()
+            .with_ansi(false)
+            .with_max_level(tracing::Level::INFO)
+            .try_init();
         // On an address of the cluster's own, no other test takes the port of a node that is down.
         let [a, b, ..] = random().unwrap();
         let host = if cfg!(target_os = "linux") { [127, 1 + a % 200, b, 1] } else { [127, 0, 0, 1] };
-        let listeners: Vec<_> = (0..10).map(|_| TcpListener::bind((std::net::Ipv4Addr::from(host), 0)).unwrap()).collect();
+        let listeners: Vec<_> =
+            (0..10).map(|_| TcpListener::bind((std::net::Ipv4Addr::from(host), 0)).unwrap()).collect();
         let addresses = (0..).zip(listeners.iter().map(|listener| listener.local_addr().unwrap())).collect();
         let ledger = |ledger, name: &str, members: &[u8]| {
             let validators = members.iter().map(|&n| Validator { card: card(n, &addresses), weight: 1 }).collect();
@@ -190,7 +195,9 @@ impl Cluster {
         let stock = json!({"op": "stock", "key": pool, "ledger": ledger, "pool": pool, "units": "0-99", "partition": "hotel+rail"});
         self.submit(GATEWAY, [stock]);
         let ledger = self.network.ledger_named(ledger).unwrap();
-        self.wait(GATEWAY, BOTH, move |replica| replica.app().read_pool(View::Committed, ledger, pool).free.len() == 100);
+        self.wait(GATEWAY, BOTH, move |replica| {
+            replica.app().read_pool(View::Committed, ledger, pool).free.len() == 100
+        });
     }
 
     /// Books a unit of each ledger through a gateway, and waits until it is committed.
