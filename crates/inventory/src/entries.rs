@@ -9,7 +9,7 @@ use chimera_types::{
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
-use crate::market::numbers_exist;
+use crate::prepare::numbers_exist;
 use crate::side::{Side, SideSummary};
 use crate::track::Track;
 use crate::{Inventory, validators};

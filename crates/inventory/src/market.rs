@@ -1,17 +1,17 @@
 //! What accounts do: book, cancel and confirm. Also the expiry of holds.
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Bundle, Command, Key, PoolRef};
+use chimera_ops::wire::{Body, Bundle, Command, Key};
 use chimera_ops::{BookingState, Effect, Held, Reason, Verdict};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
 use crate::book::Book;
 use crate::pools::{Change, Pools};
+use crate::prepare::Scratch;
 use crate::receipts::{Leaves, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::Side;
-use crate::storage::Probe;
-use crate::taking::{UNKNOWN_POOL, known};
+use crate::taking::known;
 use crate::track::Track;
 
 /// One block expires holds until it has released units of this many pools. The rest wait for the next.
@@ -33,14 +33,6 @@ pub struct Standing {
     pub max_units: [Option<u32>; LEDGERS_PER_PARTITION_MAX],
 }
 
-/// Buffers that one batch leaves to the next.
-#[derive(Default)]
-pub struct Scratch {
-    numbers: Vec<u32>,
-    probes: Vec<Probe>,
-    pub bytes: Vec<u8>,
-}
-
 /// A booking that is booked or held.
 struct Live {
     ordinal: Ordinal,
@@ -50,21 +42,9 @@ struct Live {
     answer: Answer,
 }
 
-/// Whether every pool that the commands give by number exists.
-pub fn numbers_exist(commands: &mut [Command], count: impl Fn(LedgerId) -> u32) -> bool {
-    let exists = |(ledger, pool): (_, &mut PoolRef)| !matches!(*pool, PoolRef::Number(n) if n >= count(ledger));
-    bundles(commands).all(|bundle| bundle.pools_mut().all(exists))
-}
-
-fn bundles(commands: &mut [Command]) -> impl Iterator<Item = &mut Bundle> {
-    commands
-        .iter_mut()
-        .filter_map(|command| if let Body::Book(bundle) = &mut command.body { Some(bundle) } else { None })
-}
-
 impl Market<'_> {
     #[inline]
-    fn slot(&self, ledger: LedgerId) -> usize {
+    pub fn slot(&self, ledger: LedgerId) -> usize {
         self.ledgers.iter().take_while(|&&other| other < ledger).count()
     }
 
@@ -80,11 +60,7 @@ impl Market<'_> {
 
     /// Executes a batch whose pool numbers exist.
     pub fn run(&mut self, standing: &Standing, commands: &mut [Command], scratch: &mut Scratch, leaves: &mut Leaves) {
-        self.resolve(commands, &mut scratch.numbers);
-        scratch.probes.clear();
-        scratch.probes.extend(commands.iter().map(|command| self.book.records.probe(standing.account, &command.key)));
-        self.book.records.prefetch(&scratch.probes);
-
+        self.prepare(standing.account, commands, scratch);
         let (mut numbers, mut answer) = (&scratch.numbers[..], Answer::default());
         for (Command { key, body }, &probe) in commands.iter().zip(&scratch.probes) {
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
@@ -106,28 +82,6 @@ impl Market<'_> {
                 self.book.append(probe, &Head { name, height, hold_until, role }, Some(&answer));
             }
             leaves.push((key, operation), height, &mut answer, |ledger, pool| self.pools(ledger).get(pool).digest);
-        }
-    }
-
-    /// Lists the number of every pool in the batch, and puts its digest in the command.
-    fn resolve(&self, commands: &mut [Command], numbers: &mut Vec<u32>) {
-        numbers.clear();
-        let mut touched = 0;
-        for (ledger, pool) in bundles(commands).flat_map(Bundle::pools_mut) {
-            let pools = self.pools(ledger);
-            let number = match pool {
-                PoolRef::Number(number) => Some(*number),
-                PoolRef::Digest(digest) => pools.find(digest),
-            };
-            // Nothing waits for this read, so the batch's cache misses overlap.
-            touched ^= number.map_or(0, |number| pools.get(number).retired_ms);
-            numbers.push(number.unwrap_or(UNKNOWN_POOL));
-        }
-        std::hint::black_box(touched);
-        for (ledger, pool) in bundles(commands).flat_map(Bundle::pools_mut) {
-            if let PoolRef::Number(number) = *pool {
-                *pool = PoolRef::Digest(self.pools(ledger).get(number).digest);
-            }
         }
     }
 

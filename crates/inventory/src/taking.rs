@@ -6,10 +6,8 @@ use chimera_ops::{Held, Reason, Units};
 
 use crate::market::Market;
 use crate::pools::{Change, Pools};
+use crate::prepare::UNKNOWN_POOL;
 use crate::records::Answer;
-
-/// In place of the number of a pool that the side doesn't have.
-pub const UNKNOWN_POOL: u32 = u32::MAX;
 
 impl Market<'_> {
     /// Takes the first available option of each leg. `numbers` are those of the bundle's pools.
