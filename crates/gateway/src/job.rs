@@ -84,3 +84,7 @@ pub fn behind() -> OpError {
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }
+
+pub fn lacks_overlap() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "a ledger of this partition requires more overlap than it has")
+}

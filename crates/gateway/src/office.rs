@@ -28,7 +28,6 @@ pub struct Door {
     /// and a dark ledger's readers can't starve another's.
     pub counters: BTreeMap<Option<LedgerId>, Counter>,
     pub solo: AtomicBool,
-    pub lacks_overlap: AtomicBool,
 }
 
 #[derive(Default)]

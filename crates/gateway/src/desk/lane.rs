@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
-use chimera_ops::{Assurance, Author, BatchSigner, ErrorCode, OpError};
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError, Operation};
 use chimera_types::{Block, Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use super::{Arrival, Context};
@@ -85,8 +85,15 @@ impl Lane {
         self.author.operator()
     }
 
-    pub fn enqueue(&mut self, mut write: Box<Write>, context: &Context) {
+    pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
         let app = context.replica.app();
+        // A refusal would use up the key. A repeated key goes through, to get its first outcome.
+        if context.common.lacks_overlap
+            && let (Operation::Book(book), Author::Account(account)) = (&write.op, &self.author)
+            && app.read_booking(account, &book.key).state == BookingState::Unknown
+        {
+            return fail(vec![write], &job::lacks_overlap(), context);
+        }
         write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
         write.wait_ms += context.now_ms;
         self.queued.push(write);

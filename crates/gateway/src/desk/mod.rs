@@ -37,17 +37,18 @@ pub struct Desk {
     lanes: Vec<Lane>,
     queries: Queries,
     reporter: Reporter,
-    outgoing: Outgoing,
+    common: Common,
     era: Height,
     signs_due_ms: u64,
 }
 
-/// What the desk's parts leave for the end of the turn, and one thing that they all need to know.
+/// What the desk's parts have in common: what leaves at the end of the turn, and what the signs last showed.
 #[derive(Default)]
-struct Outgoing {
+struct Common {
     outbox: Outbox,
     forwarded: Vec<(PartitionId, Box<Query>)>,
     behind_since_ms: Option<u64>,
+    lacks_overlap: bool,
 }
 
 /// What each part of the desk works with.
@@ -56,7 +57,7 @@ struct Context<'a> {
     partition: PartitionId,
     replica: &'a mut Replica,
     now_ms: u64,
-    outgoing: &'a mut Outgoing,
+    common: &'a mut Common,
 }
 
 impl<'a> Context<'a> {
@@ -64,10 +65,10 @@ impl<'a> Context<'a> {
         office: &'a Office,
         partition: PartitionId,
         replica: &'a mut Replica,
-        outgoing: &'a mut Outgoing,
+        common: &'a mut Common,
         now: Now,
     ) -> Context<'a> {
-        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64, outgoing }
+        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64, common }
     }
 
     fn ledgers(&self) -> &'a [LedgerId] {
@@ -86,21 +87,21 @@ impl<'a> Context<'a> {
     }
 
     fn is_lagging(&self) -> bool {
-        self.outgoing.behind_since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAG_MAX_MS)
+        self.common.behind_since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAG_MAX_MS)
     }
 
     fn answer(&mut self, reply: Reply, answer: Answer) {
-        self.outgoing.outbox.post(reply, answer);
+        self.common.outbox.post(reply, answer);
     }
 
     fn forward(&mut self, partition: PartitionId, query: Box<Query>) {
-        self.outgoing.forwarded.push((partition, query));
+        self.common.forwarded.push((partition, query));
     }
 
     fn update_signs(&mut self) {
         let (door, status) = (self.office.door(self.partition), self.replica.status());
         door.solo.store(!status.joint, Relaxed);
-        door.lacks_overlap.store(self.replica.app().lacks_overlap(), Relaxed);
+        self.common.lacks_overlap = self.replica.app().lacks_overlap();
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
         let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
@@ -114,8 +115,8 @@ impl<'a> Context<'a> {
             counter.ready.store(opened && (validating || self.is_ready(side)), Relaxed);
         }
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
-        let since_ms = self.outgoing.behind_since_ms.unwrap_or(self.now_ms);
-        self.outgoing.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
+        let since_ms = self.common.behind_since_ms.unwrap_or(self.now_ms);
+        self.common.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
     }
 }
 
@@ -126,9 +127,9 @@ impl Desk {
             let gate = office.door(partition).counters.get(operator)?.writes.clone();
             Some(Lane::new(&office.network, partition, author.clone(), secret.clone(), gate))
         });
-        let (queries, reporter, outgoing) = Default::default();
+        let (queries, reporter, common) = Default::default();
         let (lanes, era) = (lanes.collect(), replica.app().era());
-        Desk { office: office.clone(), partition, lanes, queries, reporter, outgoing, era, signs_due_ms: 0 }
+        Desk { office: office.clone(), partition, lanes, queries, reporter, common, era, signs_due_ms: 0 }
     }
 }
 
@@ -136,12 +137,12 @@ impl Hook for Desk {
     type Request = Vec<Job>;
 
     fn request(&mut self, replica: &mut Replica, jobs: Vec<Job>, now: Now) {
-        let context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
         for job in jobs {
             match job {
                 Job::Write(write) => {
                     let lane = self.lanes.iter_mut().find(|lane| lane.operator() == write.operator);
-                    lane.expect("only writes that this process can sign are admitted").enqueue(write, &context);
+                    lane.expect("only writes that this process can sign are admitted").enqueue(write, &mut context);
                 }
                 Job::Query(query) => self.queries.enqueue(query, &context),
                 Job::Report { sender, roll_call } => self.reporter.enqueue(sender, roll_call),
@@ -150,7 +151,7 @@ impl Hook for Desk {
     }
 
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now) {
-        let mut context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
         self.lanes.iter_mut().for_each(|lane| lane.observe(output, &mut context));
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             self.queries.unblock();
@@ -161,13 +162,13 @@ impl Hook for Desk {
     }
 
     fn turn(&mut self, replica: &mut Replica, now: Now) {
-        let mut context = Context::new(&self.office, self.partition, replica, &mut self.outgoing, now);
+        let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
         if context.now_ms >= self.signs_due_ms {
             self.signs_due_ms = context.now_ms + SIGNS_INTERVAL_MS;
             context.update_signs();
         }
         // Certificates leave before anything else is done.
-        context.outgoing.outbox.flush();
+        context.common.outbox.flush();
         let era = context.replica.app().era();
         for lane in &mut self.lanes {
             if era != self.era {
@@ -179,7 +180,7 @@ impl Hook for Desk {
         self.queries.turn(&mut context);
         self.reporter.turn(&self.lanes, &mut context);
 
-        let Outgoing { outbox, forwarded, .. } = &mut self.outgoing;
+        let Common { outbox, forwarded, .. } = &mut self.common;
         while let Some(&(partition, _)) = forwarded.first() {
             let jobs = forwarded.extract_if(.., |(to, _)| *to == partition).map(|(_, query)| Job::Query(query));
             self.office.send(partition, jobs.collect(), outbox);

@@ -87,13 +87,8 @@ impl<'a> Intake<'a> {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
 
-        let door = self.office.door(partition);
-        if operator.is_none() && door.solo.load(Relaxed) {
+        if operator.is_none() && self.office.door(partition).solo.load(Relaxed) {
             return Err(job::solo());
-        }
-        if matches!(op, Operation::Book(_)) && door.lacks_overlap.load(Relaxed) {
-            let message = "a ledger of this partition requires more overlap than it has";
-            return Err(OpError::new(ErrorCode::PartitionUnavailable, message));
         }
         let gate = &self.office.counter(partition, operator)?.writes;
         let permit = gate.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;

@@ -138,9 +138,11 @@ fn required_overlap_closes_the_partition_until_the_margin_is_back() {
         });
         status
     };
+    let before = cluster.commit(ACCOUNT, &bundle("before"));
     let status = change("strict", 9_000);
     assert!(status.warnings.iter().any(|warning| warning.contains("bundles are refused")), "{:?}", status.warnings);
     assert_eq!(at(&cluster.send(&bundle("early")), "/error/code"), "partition_unavailable");
+    assert_eq!(cluster.commit(ACCOUNT, &bundle("before")).holds, before.holds);
     cluster.commit(HOTEL, &move_rooms("home", 1, SHARED, "hotel"));
 
     let shared = change("lenient", 1_000).partitions.pop().unwrap();
