@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Height, Identity, Network, PartitionId, Secret};
 
-/// How far above its ledger's decided block an acceptor votes.
+/// The usual, and the greatest, [`Timing::window`].
 pub const WINDOW: Height = 64;
 
 /// A reading of both clocks.
@@ -39,6 +39,9 @@ pub struct Timing {
     pub read_interval: Duration,
     /// How long a ballot may make no progress. It doubles while ballots keep failing.
     pub timeout: Duration,
+    /// How far above its ledger's decided block an acceptor votes. It must be the same on every replica, and at least 4.
+    /// Simulations shrink it, to reach its edges sooner.
+    pub window: Height,
 }
 
 impl Default for Timing {
@@ -47,6 +50,7 @@ impl Default for Timing {
             block_interval: Duration::from_millis(10),
             read_interval: Duration::from_millis(10),
             timeout: Duration::from_millis(500),
+            window: WINDOW,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, SetId, Signature, Vote,
+    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Secret, SetId, Signature, Vote,
 };
 
 use crate::Manifest;
@@ -74,14 +74,22 @@ pub struct Proposal {
     pub hubs: Vec<Identity>,
     /// The leader promises another block soon, so that its silence is noticed at once.
     pub more: bool,
-    /// By the leader, over [`Proposal::digest`].
+    /// By the leader, over all of the above.
     pub signature: Signature,
     /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
     pub quorums: Vec<Quorum>,
 }
 
 impl Proposal {
-    pub fn digest(&self, network: &Network) -> Hash {
+    pub fn sign(&mut self, network: &Network, leader: &Secret) {
+        self.signature = network.scheme().sign(leader, &self.digest(network));
+    }
+
+    pub fn is_signed_by(&self, network: &Network, leader: &Identity) -> bool {
+        network.scheme().signed(leader, &self.digest(network), &self.signature)
+    }
+
+    fn digest(&self, network: &Network) -> Hash {
         Hash::of("chimera/1/proposal", &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more))
     }
 }

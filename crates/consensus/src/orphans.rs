@@ -70,15 +70,18 @@ impl Orphans {
         self.bytes = self.blocks.values().map(|whole| whole.bytes).sum();
     }
 
-    pub fn lineage(&self, block: Hash, tree: &Tree) -> Lineage {
+    /// `incomplete` remembers what earlier blocks lacked, so that going through a chain from below walks it only once.
+    pub fn lineage(&self, block: Hash, tree: &Tree, incomplete: &mut BTreeMap<Hash, Hash>) -> Lineage {
         let (mut found, mut frontier) = (BTreeSet::new(), vec![block]);
         while let Some(hash) = frontier.pop() {
             if tree.contains(&hash) {
                 continue;
             }
-            let Some(draft) = self.blocks.get(&hash).map(|whole| &whole.block.header.draft) else {
-                return Lineage::Missing(hash);
+            let lacked = incomplete.get(&hash).copied();
+            let Some(whole) = self.blocks.get(&hash).filter(|_| lacked.is_none()) else {
+                return Lineage::Missing(*incomplete.entry(block).or_insert(lacked.unwrap_or(hash)));
             };
+            let draft = &whole.block.header.draft;
             if draft.height <= tree.root().height() {
                 return Lineage::Dead;
             }

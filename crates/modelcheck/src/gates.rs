@@ -79,7 +79,7 @@ fn proposals(world: &World, one_b: &Statement, blocks: &[Hash]) -> Vec<Message> 
                 signature: Signature([0; 64]),
                 quorums: Vec::new(),
             };
-            proposal.signature = secret.sign(&proposal.digest(&world.network));
+            proposal.sign(&world.network, secret);
             messages.push(Message::Proposal(Arc::new(proposal)));
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Signature, encode};
+use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Scheme, Secret, Signature, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
@@ -48,6 +48,7 @@ pub struct BatchHead {
 pub struct Batch<'a> {
     pub head: BatchHead,
     pub digest: Hash,
+    scheme: Scheme,
     signature: Signature,
     commands: &'a [u8],
 }
@@ -65,13 +66,14 @@ impl<'a> Batch<'a> {
         local.then(|| Batch {
             head,
             digest: digest(network, partition, signed),
+            scheme: network.scheme(),
             signature: Signature(*signature),
             commands,
         })
     }
 
     pub fn is_signed(&self) -> bool {
-        self.head.signer.signed(&self.digest, &self.signature)
+        self.scheme.signed(&self.head.signer, &self.digest, &self.signature)
     }
 
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
@@ -120,7 +122,7 @@ impl BatchSigner {
             count += 1;
         }
         self.previous = digest(&self.network, self.partition, &signed);
-        let bytes = [&[BATCH_TAG][..], &self.secret.sign(&self.previous).0, &signed].concat();
+        let bytes = [&[BATCH_TAG][..], &self.network.scheme().sign(&self.secret, &self.previous).0, &signed].concat();
         (Entry::Application(bytes.into()), count)
     }
 }

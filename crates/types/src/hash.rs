@@ -6,9 +6,25 @@ use sha2::{Digest, Sha256};
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:expr) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, std::hash::Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
         pub struct $name(#[serde(with = "hex")] pub [u8; $len]);
+
+        impl Ord for $name {
+            /// By bytes. The first eight nearly always decide, without a call to `memcmp`.
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let head = |bytes: &[u8; $len]| u64::from_be_bytes(std::array::from_fn(|index| bytes[index]));
+                head(&self.0).cmp(&head(&other.0)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

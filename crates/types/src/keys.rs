@@ -94,7 +94,7 @@ impl Secret {
     pub fn share(&self, scheme: Scheme, digest: &Hash) -> Share {
         match scheme {
             Scheme::Bls => Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize()),
-            Scheme::Simulated => Share(padded(checksum(&self.vote_key, digest))),
+            Scheme::Simulated => Share(padded(checksum(&self.vote_key.0, digest))),
         }
     }
 }
@@ -107,6 +107,21 @@ pub(crate) enum DecodedKey {
 }
 
 impl Scheme {
+    /// [`Secret::sign`], for what every replica checks of every block.
+    pub fn sign(self, secret: &Secret, digest: &Hash) -> Signature {
+        match self {
+            Scheme::Bls => secret.sign(digest),
+            Scheme::Simulated => Signature(padded(checksum(&secret.identity.0, digest))),
+        }
+    }
+
+    pub fn signed(self, signer: &Identity, digest: &Hash, signature: &Signature) -> bool {
+        match self {
+            Scheme::Bls => signer.signed(digest, signature),
+            Scheme::Simulated => signature.0 == padded(checksum(&signer.0, digest)),
+        }
+    }
+
     /// Whether `key` is a valid point whose owner made `proof`. Sums of keys are sound only after this check.
     pub fn possessed(self, key: &VoteKey, proof: &Aggregate) -> bool {
         self == Scheme::Simulated
@@ -138,7 +153,7 @@ impl Scheme {
         for key in keys {
             match key {
                 DecodedKey::Bls(point) => points.push(&**point),
-                DecodedKey::Simulated(key) => sum = sum.wrapping_add(checksum(key, digest)),
+                DecodedKey::Simulated(key) => sum = sum.wrapping_add(checksum(&key.0, digest)),
             }
         }
         match self {
@@ -149,8 +164,8 @@ impl Scheme {
     }
 }
 
-fn checksum(key: &VoteKey, digest: &Hash) -> u128 {
-    let hash = Hash::of("simulated", &(&key.0[..16], digest));
+fn checksum(key: &[u8], digest: &Hash) -> u128 {
+    let hash = Hash::of("simulated", &(&key[..16], digest));
     u128::from_le_bytes(std::array::from_fn(|i| hash.0[i]))
 }
 

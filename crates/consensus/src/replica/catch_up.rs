@@ -1,5 +1,6 @@
 //! Fetches the blocks that this replica lacks, and serves those that others lack.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,7 +77,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.fetching.turn += 1;
         // Taking turns keeps a block that nobody has from blocking the rest.
         let index = if self.fetching.helper.is_some() { wanted.len() - 1 } else { self.fetching.turn % wanted.len() };
-        let block = match self.orphans.lineage(wanted[index].1, &self.tree) {
+        let block = match self.orphans.lineage(wanted[index].1, &self.tree, &mut BTreeMap::new()) {
             Lineage::Missing(hash) => Some(hash),
             Lineage::Complete(_) | Lineage::Dead => None,
         };
@@ -125,11 +126,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let progress = |replica: &Self| {
-            let missing =
-                replica.wanted().into_iter().map(|(_, hash)| match replica.orphans.lineage(hash, &replica.tree) {
+            let mut incomplete = BTreeMap::new();
+            let missing = replica.wanted().into_iter().map(|(_, hash)| {
+                match replica.orphans.lineage(hash, &replica.tree, &mut incomplete) {
                     Lineage::Missing(hash) => Some(hash),
                     Lineage::Complete(_) | Lineage::Dead => None,
-                });
+                }
+            });
             (replica.sides.values().map(|side| side.decided.0).sum::<Height>(), missing.collect::<Vec<_>>())
         };
         let before = progress(self);

@@ -1,5 +1,6 @@
 //! Checks and executes blocks, once a leader or a quorum vouches for them and their ancestors are here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height};
@@ -7,7 +8,7 @@ use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Hei
 use super::Replica;
 use crate::orphans::{Lineage, Whole};
 use crate::tree::Node;
-use crate::{Note, Output, Record, WINDOW};
+use crate::{Note, Output, Record};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The blocks that are vouched for and not executed, lowest first.
@@ -22,8 +23,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn execute_wanted(&mut self) {
+        let mut incomplete = BTreeMap::new();
         for (_, hash) in self.wanted() {
-            let alive = match self.orphans.lineage(hash, &self.tree) {
+            let alive = match self.orphans.lineage(hash, &self.tree, &mut incomplete) {
                 Lineage::Complete(line) => {
                     line.iter().all(|next| self.orphans.take(next).is_some_and(|w| self.execute(w)))
                 }
@@ -88,13 +90,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Adds a block that the application has executed.
     pub(super) fn adopt_block(&mut self, hash: Hash, block: Arc<Block>, entry_hashes: Vec<Hash>, execution: Execution) {
         let position = self.log(Record::Block(block.clone()));
-        let draft = &block.header.draft;
+        let (draft, window) = (&block.header.draft, self.config.timing.window);
         for link in &draft.links {
             let side = self.side_mut(link.set.ledger);
             side.latest = hash;
             let rejoins = |entry: &Entry| matches!(entry, Entry::Marker { ledger, rejoin: true, .. } if *ledger == link.set.ledger);
             if block.entries.iter().any(rejoins) {
-                side.pad_to = side.pad_to.max(draft.height + WINDOW);
+                side.pad_to = side.pad_to.max(draft.height + window);
             }
         }
         self.pending.mark_included(&entry_hashes, hash);

@@ -18,7 +18,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_new = |peer: &Identity| !self.peers.get(peer).is_some_and(|peer| peer.introduced);
         let to: Vec<_> = peers.iter().copied().filter(|peer| self.validators.contains(peer) && is_new(peer)).collect();
         if !to.is_empty() {
-            let signature = account.sign(&self.credential_digest(&self.me));
+            let signature = self.config.network.scheme().sign(account, &self.credential_digest(&self.me));
             let message = Message::Introduce { account: account.identity(), signature };
             to.iter().for_each(|&peer| self.peers.entry(peer).or_default().introduced = true);
             self.emit(Output::Send { to, message, durable: false });
@@ -27,7 +27,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_introduction(&mut self, from: Identity, account: Identity, signature: &Signature) {
         let known = self.guests.get(&from) == Some(&account);
-        if known || !self.app.may_follow(&account) || !account.signed(&self.credential_digest(&from), signature) {
+        if known
+            || !self.app.may_follow(&account)
+            || !self.config.network.scheme().signed(&account, &self.credential_digest(&from), signature)
+        {
             return;
         }
         let fellows: Vec<_> =

@@ -13,10 +13,10 @@ use super::hubs::Hubs;
 use crate::tree::Node;
 use crate::{Message, Note, Proposal, SideStatus};
 
-/// Undecided blocks that a leader allows itself. With [`SETTLE_BLOCKS`], it must stay below the acceptors' window.
-const IN_FLIGHT_MAX: Height = 44;
-/// Validators verify a decision, and record it, after this many blocks or this long.
-const SETTLE_BLOCKS: Height = 16;
+/// Undecided blocks that a leader allows itself, in sixteenths of the window. With [`SETTLE_SIXTEENTHS`], it is less.
+const IN_FLIGHT_SIXTEENTHS: Height = 11;
+/// Validators verify a decision, and record it, after this much of the window or this long.
+const SETTLE_SIXTEENTHS: Height = 4;
 const SETTLE_INTERVAL: Duration = Duration::from_millis(240);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
@@ -148,7 +148,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let decided = ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min()?;
         let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
         let merging = ballot.is_joint() && tip.draft().is_merge();
-        if !handed_over || (merging && !tip.committed) || tip.height() >= decided + IN_FLIGHT_MAX {
+        if !handed_over
+            || (merging && !tip.committed)
+            || tip.height() >= decided + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
+        {
             return None;
         }
         let paced = lead.proposed_at + self.config.timing.block_interval;
@@ -160,6 +163,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let expiry = expiry.map(|due| self.now.monotonic + Duration::from_millis(due.saturating_sub(self.now.wall_ms)));
         let tail = last.more.then_some(lead.proposed_at + TAIL_DELAY);
         expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
+    }
+
+    fn sixteenths(&self, count: Height) -> Height {
+        self.config.timing.window * count / 16
     }
 
     fn extend(&mut self, ballot: &Ballot) {
@@ -190,8 +197,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             draft.settled = parent.height();
         } else if !draft.is_merge() {
             let settleable = self.settleable(ledger, parent);
-            let stale =
-                settleable >= draft.settled + SETTLE_BLOCKS || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
+            let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
+                || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
             if stale || picked.has_own_business {
                 draft.settled = settleable;
             }
@@ -236,7 +243,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let hubs = self.choose_hubs(ballot, block.header.draft.height);
         let mut proposal =
             Proposal { ballot: ballot.clone(), block, hubs, more, signature: Signature([0; 64]), quorums };
-        proposal.signature = self.config.secret.sign(&proposal.digest(&self.config.network));
+        proposal.sign(&self.config.network, &self.config.secret);
         let proposal = Arc::new(proposal);
 
         if !ballot.is_joint() {

@@ -42,6 +42,8 @@ struct Item {
     bytes: usize,
     sender: Identity,
     role: Role,
+    /// It is done with only once it is stale. A leader may order it before what it depends on, to no effect.
+    carried: bool,
     /// `None` while the application calls it early.
     admission: Option<Admission>,
     born_at: Duration,
@@ -113,7 +115,10 @@ impl Pending {
         let finished = |item: &&Item| node.committed || item.admission.is_some_and(|a| a.owner == Some(ledger));
         let held = node.entry_hashes.iter().filter_map(|hash| self.items.get(self.by_hash.get(hash)?));
         for hash in held.filter(finished).map(|item| item.hash).collect::<Vec<_>>() {
-            self.remove(&hash);
+            match self.get_mut(&hash).filter(|item| item.carried) {
+                Some(item) => (item.admission, item.offered_at, item.included_in) = (None, None, None),
+                None => self.remove(&hash),
+            }
         }
     }
 
@@ -176,9 +181,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Ok(hash)
     }
 
-    /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of.
+    /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
+    /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        self.enqueue(self.me, entry, Role::Own, CARRY_DELAY)
+        let hash = self.enqueue(self.me, entry, Role::Own, CARRY_DELAY)?;
+        if let Some(item) = self.pending.get_mut(&hash) {
+            item.carried = true;
+        }
+        Ok(hash)
     }
 
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
@@ -214,9 +224,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
         pending.arrivals += 1;
         *pending.charged.entry(sender).or_default() += bytes + OVERHEAD_BYTES;
         pending.by_hash.insert(hash, pending.arrivals);
-        let (offered_at, offer_at, included_in) = (None, now + delay, None);
-        let item =
-            Item { entry, hash, bytes, sender, role, admission, born_at: now, offered_at, offer_at, included_in };
+        let (offered_at, offer_at, included_in, carried) = (None, now + delay, None, false);
+        let item = Item {
+            entry,
+            hash,
+            bytes,
+            sender,
+            role,
+            carried,
+            admission,
+            born_at: now,
+            offered_at,
+            offer_at,
+            included_in,
+        };
         pending.items.insert(pending.arrivals, item);
         Ok(hash)
     }

@@ -40,9 +40,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             return;
         }
-        if proposal.hubs.first() != Some(&leader)
-            || !leader.signed(&proposal.digest(&self.config.network), &proposal.signature)
-        {
+        if proposal.hubs.first() != Some(&leader) || !proposal.is_signed_by(&self.config.network, &leader) {
             return;
         }
         let Some(whole) = Whole::check(proposal.block.clone()) else { return };

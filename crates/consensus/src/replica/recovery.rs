@@ -18,7 +18,7 @@ use super::{Replica, Side};
 use crate::acceptor::{Acceptor, Mark};
 use crate::orphans::Whole;
 use crate::tree::Tree;
-use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, Status, WINDOW};
+use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, Status};
 
 /// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -255,7 +255,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let side = &self.sides[&ledger];
         if side.standing != Standing::Ready && side.resume_at.is_none() && block.entries.contains(&self.marker(ledger))
         {
-            self.side_mut(ledger).resume_at = Some(block.header.draft.height + WINDOW);
+            self.side_mut(ledger).resume_at = Some(block.header.draft.height + self.config.timing.window);
         }
     }
 

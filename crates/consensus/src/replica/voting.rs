@@ -5,7 +5,7 @@ use chimera_types::{Application, Ballot, Disk, Hash, Identity, Kind, LedgerId, Q
 use super::{Knowledge, Replica};
 use crate::acceptor::Mark;
 use crate::tree::Node;
-use crate::{Message, Note, Output, Record, Standing, WINDOW};
+use crate::{Message, Note, Output, Record, Standing};
 
 /// How far a new block's time may be from this validator's clock. It bounds a leader's power over holds.
 const CLOCK_TOLERANCE_MS: u64 = 30_000;
@@ -67,7 +67,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && handed_over
                 && self.tree.extends(ledger, &node.hash, &decided)
                 && (ballot.is_joint() || !joint_block || has_polka(node))
-                && (draft.is_merge() || draft.height <= decided_height + WINDOW || has_polka(node))
+                && (draft.is_merge() || draft.height <= decided_height + self.config.timing.window || has_polka(node))
                 // A merge that a later polka has passed over may have a parent that others have pruned.
                 && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
         });

@@ -1,0 +1,209 @@
+//! Byzantine validators. Each runs a correct replica, and lies about what goes in or comes out.
+
+use std::sync::Arc;
+
+use chimera_consensus::{Manifest, Message, Proposal, Standing};
+use chimera_types::*;
+
+use crate::world::{MS, Micros, SECOND, Seat, World};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Adversary {
+    /// Two processes with one key, each of which reaches its own part of the network.
+    Twin,
+    /// Shows some peers another block, often on older parents, and casts both votes for every block that it sees.
+    Equivocator,
+    /// Ignores every entry that it is sent.
+    Censor,
+    /// Sends everything late, though not so late as to time out.
+    Sluggard,
+    /// Shows blocks to only some peers, serves none, and hoards quorums until much later.
+    Withholder,
+    /// Proposes wrong outcomes, signs bad shares, and gives false heights and standings.
+    Liar,
+    /// Serves forged snapshots, pieces and blocks.
+    Forger,
+    /// Repeats others' messages as its own, much later and in other partitions.
+    Replayer,
+    /// Restarts on an old copy of its disks. That may be undetectable, so it counts against the fault bound.
+    Amnesiac,
+}
+
+impl Adversary {
+    pub const ALL: [Adversary; 11] = {
+        use Adversary::*;
+        [Twin, Twin, Equivocator, Equivocator, Censor, Sluggard, Withholder, Liar, Forger, Replayer, Amnesiac]
+    };
+}
+
+impl World {
+    /// Lets an adversary act on a message that it gets. Returns whether the replica gets it too.
+    pub fn overhear(&mut self, seat: Seat, from: &Identity, message: &Message) -> bool {
+        match (self.processes[seat.process].adversary, message) {
+            (Some(Adversary::Censor), Message::Submit(_) | Message::Complain(_)) => return false,
+            (Some(Adversary::Equivocator), Message::Proposal(proposal)) => self.vote_blindly(seat, proposal),
+            (Some(Adversary::Replayer), _) if self.dice.percent(10) => {
+                let elsewhere = self.dice.any(self.processes[seat.process].hosts.keys().copied());
+                let partition = elsewhere.filter(|_| self.dice.percent(20)).unwrap_or(seat.partition);
+                let to = self.dice.pick(&self.cast.cards).identity;
+                if to != *from && to != self.processes[seat.process].secret.identity() {
+                    self.send_later(Seat { partition, ..seat }, &to, message.clone(), 3 * SECOND);
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// Sends what a replica wants sent, as this adversary would.
+    pub fn misbehave(&mut self, adversary: Adversary, seat: Seat, to: &[Identity], message: Message) {
+        let me = self.processes[seat.process].secret.identity();
+        let own_proposal = match &message {
+            Message::Proposal(proposal) if proposal.hubs[0] == me => Some(proposal.clone()),
+            _ => None,
+        };
+        let false_version = match (adversary, own_proposal) {
+            (Adversary::Equivocator, Some(proposal)) if self.dice.percent(40) => self.rival(seat, &proposal),
+            (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
+                Some(self.with_wrong_outcomes(seat, &proposal))
+            }
+            (Adversary::Liar, _) => self.lie(&message),
+            (Adversary::Forger, _) => self.forge(&message),
+            _ => None,
+        };
+        let deceived = self.dice.pick(&[50, 100]);
+        for peer in to {
+            let (message, delay) = match (adversary, &message, &false_version) {
+                _ if *peer == me => (&message, 0),
+                (_, _, Some(false_version)) if self.dice.percent(deceived) => (false_version, 0),
+                (Adversary::Sluggard, ..) => (&message, self.dice.within(100 * MS..400 * MS)),
+                (Adversary::Withholder, Message::Blocks { .. } | Message::Snapshot { .. } | Message::Piece(_), _) => {
+                    continue;
+                }
+                (Adversary::Withholder, Message::Proposal(_), _) if peer.0[0] % 3 == me.0[0] % 3 => continue,
+                (Adversary::Withholder, Message::Quorum(_), _) if self.dice.percent(40) => {
+                    self.send_later(seat, peer, message.clone(), 3 * SECOND);
+                    continue;
+                }
+                _ => (&message, 0),
+            };
+            self.send(seat, peer, message.clone(), delay);
+        }
+    }
+
+    /// Out of order, so that it holds nothing else up.
+    fn send_later(&mut self, seat: Seat, to: &Identity, message: Message, longest: Micros) {
+        let from = self.processes[seat.process].secret.identity();
+        let Some(process) = self.processes.iter().position(|process| process.secret.identity() == *to) else { return };
+        let there = Seat { process, ..seat };
+        if self.replica(there).is_some() {
+            let at = self.now + self.dice.within(0..longest);
+            self.schedule_input(at, there, crate::world::Input::Message(from, message));
+        }
+    }
+
+    fn vote_blindly(&mut self, seat: Seat, proposal: &Proposal) {
+        let (header, secret) = (&proposal.block.header, self.processes[seat.process].secret);
+        for kind in [Kind::OneB, Kind::TwoA] {
+            let ballot = proposal.ballot.clone();
+            let statement = Statement { kind, ballot, height: header.draft.height, block: header.hash() };
+            let share = secret.share(Scheme::Simulated, &statement.digest(&self.network, seat.partition));
+            let vote = Message::Vote(Vote { statement, share });
+            proposal.hubs.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
+        }
+    }
+
+    fn signed(&self, seat: Seat, original: &Proposal, block: Block) -> Proposal {
+        let mut proposal = Proposal { block: Arc::new(block), ..original.clone() };
+        proposal.sign(&self.network, self.processes[seat.process].secret);
+        proposal
+    }
+
+    /// A well-formed block for the same ballot that pays no heed to anybody's lock.
+    fn rival(&mut self, seat: Seat, original: &Proposal) -> Option<Message> {
+        let (steps, apart) = (self.dice.pick(&[0, 0, 1, 2, 5]), self.dice.percent(20));
+        let mut draft = original.block.header.draft.clone();
+        let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
+        let mut parents = Vec::new();
+        for link in &mut draft.links {
+            for _ in 0..if apart { self.dice.below(3) } else { steps } {
+                let earlier = replica.block(&link.parent)?.header.draft.link(link.set.ledger)?.parent;
+                link.parent = if replica.block(&earlier).is_some() { earlier } else { link.parent };
+            }
+            parents.push(&replica.block(&link.parent)?.header.draft);
+        }
+        draft.height = parents.iter().map(|parent| parent.height).max()? + 1;
+        draft.time_ms += 1;
+        let (settled, parent) = (parents.iter().map(|parent| parent.settled).min()?, parents[0]);
+        let must_settle = draft.links.len() > 1 && parent.is_merge();
+        draft.settled =
+            if !draft.is_merge() && (must_settle || self.dice.percent(15)) { parent.height } else { settled };
+        let kept = original.block.entries.iter().filter(|_| !draft.is_merge() && self.dice.percent(60));
+        let entries: Vec<_> = kept.cloned().collect();
+        draft.body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
+
+        let replica = &mut self.host(seat).replica;
+        let header = Header { results: replica.app_mut().execute(&draft, &entries).ok()?.results, draft };
+        if replica.block(&header.hash()).is_none() {
+            replica.app_mut().discard(&header.hash());
+        }
+        let proposal = self.signed(seat, original, Block { header, entries });
+        self.vote_blindly(seat, &proposal);
+        Some(Message::Proposal(Arc::new(proposal)))
+    }
+
+    fn with_wrong_outcomes(&mut self, seat: Seat, original: &Proposal) -> Message {
+        let mut block = Block::clone(&original.block);
+        let results = &mut block.header.results;
+        match self.dice.below(3) {
+            0 => results.outcomes.0[0] ^= 1,
+            1 => results.channels.0[0] ^= 1,
+            _ => results.handovers.push(Hash::ZERO),
+        }
+        self.chains.wrong_blocks.insert(block.header.hash());
+        let proposal = self.signed(seat, original, block);
+        self.vote_blindly(seat, &proposal);
+        Message::Proposal(Arc::new(proposal))
+    }
+
+    fn lie(&mut self, truth: &Message) -> Option<Message> {
+        let mut message = truth.clone();
+        match &mut message {
+            Message::Vote(vote) if self.dice.percent(2) => vote.share.0[0] ^= 1,
+            Message::Quorum(quorum) if self.dice.percent(10) => quorum.statement.kind = Kind::TwoA,
+            Message::Answer { heights, .. } => {
+                heights.iter_mut().for_each(|(_, height)| *height = self.dice.pick(&[0, 0, Height::MAX]));
+            }
+            Message::Status(status) => {
+                status.quorums.clear();
+                status.your_vote = None;
+                let standing = self.dice.pick(&[Standing::Ready, Standing::Starting, Standing::Lost]);
+                status.sides.iter_mut().for_each(|side| side.standing = standing);
+            }
+            _ => return None,
+        }
+        Some(message)
+    }
+
+    fn forge(&mut self, truth: &Message) -> Option<Message> {
+        let mut message = truth.clone();
+        match &mut message {
+            Message::Snapshot { manifest, quorum } => {
+                let pieces = manifest.pieces.iter().rev().copied().collect();
+                *manifest = Arc::new(Manifest { pieces, ..Manifest::clone(manifest) });
+                if self.dice.percent(50) {
+                    quorum.statement = manifest.statement();
+                }
+            }
+            Message::Piece(piece) => *piece = piece.iter().map(|byte| byte ^ 1).collect(),
+            Message::Blocks { blocks, .. } => {
+                let block = Arc::make_mut(self.dice.any(blocks.iter_mut())?);
+                if block.entries.pop().is_none() {
+                    block.header.draft.time_ms += 1;
+                }
+            }
+            _ => return None,
+        }
+        Some(message)
+    }
+}

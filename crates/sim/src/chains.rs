@@ -1,0 +1,233 @@
+//! Judges agreement from the votes themselves.
+//!
+//! A block counts as decided as soon as correct validators have sent enough 2a votes that the Byzantine ones could
+//! complete a quorum. So a fork is found even if no replica ever assembles either certificate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chimera_consensus::Manifest;
+use chimera_ops::Leaf;
+use chimera_types::*;
+
+use crate::cast::{Cast, ValidatorId, Weights, within_bound};
+use crate::wire::Group;
+use crate::world::{Seat, World};
+use crate::{Path, Verdict, ensure};
+
+pub struct Known {
+    pub block: Arc<Block>,
+    pub leaves: Vec<Leaf>,
+    pub deciders: BTreeSet<LedgerId>,
+}
+
+/// One ledger's chain in one partition.
+struct Chain {
+    tip: (Height, Hash),
+    epoch: Epoch,
+    /// The height that some replica has seen decided, which a client may have been told.
+    seen: Height,
+}
+
+pub struct Chains {
+    pub blocks: BTreeMap<Hash, Known>,
+    /// Blocks whose results an adversary made up.
+    pub wrong_blocks: BTreeSet<Hash>,
+    chains: BTreeMap<(PartitionId, LedgerId), Chain>,
+    /// Each set that a correct validator has adopted.
+    weights: BTreeMap<SetId, Weights>,
+    one_bs: BTreeMap<(PartitionId, Ballot, Height), Vec<(ValidatorId, Hash)>>,
+    two_as: BTreeMap<Statement, Group>,
+    /// Blocks with a proof of overlap assurance, under a margin that holds.
+    assured: BTreeSet<Hash>,
+    snapshots: BTreeMap<Hash, Vec<Hash>>,
+}
+
+impl Chains {
+    pub fn new(cast: &Cast) -> Chains {
+        let network = &cast.network;
+        let origin = |partition| Chain { tip: (0, network.origin(partition)), epoch: 0, seen: 0 };
+        let sides = network.partitions().flat_map(|p| network.ledgers_of(p).iter().map(move |&ledger| (p, ledger)));
+        Chains {
+            blocks: BTreeMap::new(),
+            wrong_blocks: BTreeSet::new(),
+            chains: sides.map(|side| (side, origin(side.0))).collect(),
+            weights: cast.ledgers().map(|ledger| SetId { ledger, epoch: 0 }).zip(cast.weights.clone()).collect(),
+            one_bs: BTreeMap::new(),
+            two_as: BTreeMap::new(),
+            assured: BTreeSet::new(),
+            snapshots: BTreeMap::new(),
+        }
+    }
+
+    pub fn seen(&self, partition: PartitionId, ledger: LedgerId) -> Height {
+        self.chains[&(partition, ledger)].seen
+    }
+
+    pub fn height(&self, partition: PartitionId, ledger: LedgerId) -> Height {
+        self.chains[&(partition, ledger)].tip.0
+    }
+
+    fn weights_from(&self, ledger: LedgerId, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Weights> {
+        self.weights.range(SetId { ledger, epoch }..=SetId { ledger, epoch: Epoch::MAX }).map(|(_, weights)| weights)
+    }
+
+    pub fn latest_weights(&self, ledger: LedgerId) -> &Weights {
+        self.weights_from(ledger, 0).next_back().expect("the genesis has a set")
+    }
+
+    pub fn weights_in_force(&self, ledger: LedgerId) -> impl Iterator<Item = &Weights> {
+        let epochs = self.chains.iter().filter(|((_, of), _)| *of == ledger).map(|(_, chain)| chain.epoch);
+        self.weights_from(ledger, epochs.min().unwrap_or(0))
+    }
+
+    pub fn has_served(&self, validator: ValidatorId, ledger: LedgerId) -> bool {
+        self.weights_from(ledger, 0).any(|weights| weights[validator] > 0)
+    }
+
+    pub fn snapshot_made(&mut self, manifest: &Manifest) -> Verdict {
+        let first = self.snapshots.entry(manifest.header.hash()).or_insert_with(|| manifest.pieces.clone());
+        ensure!(*first == manifest.pieces, "two snapshots of block {:?} differ", manifest.header.hash());
+        Ok(())
+    }
+}
+
+impl World {
+    /// Whether every ledger of the partition is within its fault bound.
+    pub fn is_sound(&self, partition: PartitionId) -> bool {
+        self.network.ledgers_of(partition).iter().all(|&ledger| self.cast.is_sound(ledger))
+    }
+
+    pub fn record_block(&mut self, seat: Seat, hash: Hash, block: &Arc<Block>) {
+        if self.chains.blocks.contains_key(&hash) {
+            return;
+        }
+        let Some(receipts) = self.host(seat).replica.app().receipts(&hash) else { return };
+        let receipts = &receipts;
+        let of_entry = |entry| (0..).map_while(move |command| receipts.receipt(entry, command));
+        let leaves = (0..block.entries.len()).flat_map(of_entry).map(|receipt| receipt.leaf).collect();
+        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, deciders: BTreeSet::new() });
+    }
+
+    /// A correct validator sends a vote.
+    pub fn record_vote(&mut self, seat: Seat, statement: &Statement) -> Verdict {
+        let (voter, Statement { kind, ballot, height, block }) = (seat.process, statement);
+        ensure!(!self.chains.wrong_blocks.contains(block), "v{voter} voted for wrong outcomes");
+        if *kind == Kind::OneB {
+            let votes = self.chains.one_bs.entry((seat.partition, ballot.clone(), *height)).or_default();
+            let twice = votes.iter().any(|(earlier, other)| *earlier == voter && other != block);
+            ensure!(!twice, "correct v{voter} made evidence against itself at height {height} of {ballot:?}");
+            votes.push((voter, *block));
+        }
+        if *kind != Kind::TwoA {
+            return Ok(());
+        }
+        let voters = self.chains.two_as.entry(statement.clone()).or_default();
+        *voters |= 1 << voter;
+        let voters = *voters;
+        for id in ballot.sets.iter().filter(|id| self.cast.rogue != Some(id.ledger)).collect::<Vec<_>>() {
+            if !self.chains.weights.contains_key(id) {
+                self.record_sets(seat);
+            }
+            let silent = |id: ValidatorId| voters >> id & 1 == 0 && self.cast.is_correct(id);
+            if within_bound(&self.chains.weights[id], silent) {
+                self.decide(seat.partition, id.ledger, *block)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn record_sets(&mut self, seat: Seat) {
+        for handover in self.host(seat).replica.sets().history() {
+            self.chains.weights.entry(handover.set.id).or_insert_with(|| self.cast.weights_of(&handover.set));
+        }
+    }
+
+    /// P1 and P6: a ledger within its bound has one chain.
+    fn decide(&mut self, partition: PartitionId, ledger: LedgerId, through: Hash) -> Verdict {
+        let (tip_height, tip) = self.chains.chains[&(partition, ledger)].tip;
+        let (mut path, mut hash) = (Vec::new(), through);
+        while hash != tip {
+            let known = self.chains.blocks.get(&hash);
+            if path.is_empty() && known.is_some_and(|known| known.deciders.contains(&ledger)) {
+                return Ok(());
+            }
+            let draft = known.map(|known| &known.block.header.draft).filter(|draft| draft.height > tip_height);
+            let link = draft.and_then(|draft| draft.link(ledger));
+            let fork = || format!("P1: ledger {ledger} forked in partition {partition}: {through:?} against {tip:?}");
+            path.push(hash);
+            hash = link.ok_or_else(fork)?.parent;
+        }
+        path.into_iter().rev().try_for_each(|hash| self.extend_chain(partition, ledger, hash))
+    }
+
+    fn extend_chain(&mut self, partition: PartitionId, ledger: LedgerId, hash: Hash) -> Verdict {
+        let ledgers = self.network.ledgers_of(partition).len();
+        let known = self.chains.blocks.get_mut(&hash).expect("the path is of known blocks");
+        let chain = self.chains.chains.get_mut(&(partition, ledger)).expect("the ledger is the partition's");
+        known.deciders.insert(ledger);
+        let (Header { draft, results }, committed) = (&known.block.header, known.deciders.len() == ledgers);
+        chain.tip = (draft.height, hash);
+        chain.epoch = draft.link(ledger).map_or(chain.epoch, |link| link.set.epoch);
+        let (solo, handover) = (draft.links.len() < ledgers, !results.handovers.is_empty());
+        let paths = [
+            (solo, Path::SoloBlock),
+            (committed && draft.is_merge(), Path::Merge),
+            (handover, Path::Handover),
+            (handover && solo, Path::HandoverWhileSolo),
+        ];
+        paths.into_iter().filter(|(reached, _)| *reached).for_each(|(_, path)| self.coverage.reach(path));
+        self.enter_in_books(ledger, hash, committed)
+    }
+
+    /// A replica believes that a ledger has decided a block.
+    pub fn check_decided(&mut self, ledger: LedgerId, hash: Hash, block: &Block) -> Verdict {
+        let draft = &block.header.draft;
+        if self.cast.is_sound(ledger) {
+            let decided = self.chains.blocks.get(&hash).is_some_and(|known| known.deciders.contains(&ledger));
+            ensure!(decided, "P1: a replica took {hash:?} as decided by ledger {ledger}, which had no quorum for it");
+            let chain = self.chains.chains.get_mut(&(draft.partition, ledger)).expect("the ledger is the partition's");
+            chain.seen = chain.seen.max(draft.height);
+        }
+        Ok(())
+    }
+
+    pub fn record_overlap(&mut self, seat: Seat, hash: Hash) -> Verdict {
+        let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
+        let proof = replica.proof(&hash).ok_or("a block with overlap assurance has no proof")?;
+        let proven = proof.verify(replica.sets());
+        if !self.is_sound(seat.partition) {
+            return Ok(());
+        }
+        ensure!(proven.as_ref().is_ok_and(|p| p.overlap || p.full), "the overlap proof of {hash:?} gives {proven:?}");
+        let voters = proof.quorums.iter().filter_map(|quorum| replica.sets().voters(&quorum.statement.ballot).ok());
+        if voters.into_iter().any(|voters| self.cast.margin_is_breached(voters.sets())) {
+            self.coverage.reach(Path::BreachedMargin);
+        } else {
+            self.coverage.reach(Path::OverlapProof);
+            self.chains.assured.insert(hash);
+        }
+        Ok(())
+    }
+
+    /// Finds the joint blocks that one ledger decided and another passed by. None may have had overlap assurance.
+    pub fn check_verdicts(&mut self) -> Verdict {
+        for (hash, Known { block, leaves, deciders }) in &self.chains.blocks {
+            let draft = &block.header.draft;
+            let passed = |link: &Link| {
+                let ledger = link.set.ledger;
+                !deciders.contains(&ledger) && self.chains.height(draft.partition, ledger) >= draft.height
+            };
+            if deciders.is_empty() || !draft.links.iter().any(passed) {
+                continue;
+            }
+            ensure!(!self.chains.assured.contains(hash), "block {hash:?} had overlap assurance, and is void");
+            if draft.is_merge() {
+                self.coverage.reach(Path::DroppedMerge);
+            } else if leaves.iter().any(|leaf| leaf.author.operator().is_none()) {
+                self.coverage.reach(Path::Void);
+            }
+        }
+        Ok(())
+    }
+}

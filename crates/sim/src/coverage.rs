@@ -1,0 +1,73 @@
+//! Counts the rare paths that runs reach, so that a green result can't come from never trying them.
+
+use std::collections::BTreeMap;
+
+macro_rules! paths {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Path {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Path {
+            pub const ALL: &[Path] = &[$(Path::$name,)*];
+        }
+    };
+}
+
+paths! {
+    Booked,
+    Refused,
+    Cancelled,
+    HoldExpired,
+    KeyRepeated,
+    Moved,
+    FreshRead,
+    /// A read met units whose block awaits its verdict.
+    PendingRead,
+    SoloBlock,
+    Merge,
+    /// One ledger decided a merge, and another went on without it.
+    DroppedMerge,
+    /// One ledger decided a block with an account's operations, and another went on without it.
+    Void,
+    LateTwoA,
+    OverlapProof,
+    BreachedMargin,
+    Handover,
+    HandoverWhileSolo,
+    SnapshotRestored,
+    TornWrite,
+    DamagedLog,
+    RollbackDetected,
+    Rejoined,
+    InvalidBlock,
+    Evidence,
+    /// A wholly Byzantine ledger decided two conflicting blocks.
+    PartnerForked,
+    /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
+    SoldAlone,
+}
+
+/// How often each path was reached.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<Path, u64>);
+
+impl Coverage {
+    pub fn count(&self, path: Path) -> u64 {
+        self.0.get(&path).copied().unwrap_or(0)
+    }
+
+    pub fn unreached(&self) -> Vec<Path> {
+        Path::ALL.iter().copied().filter(|&path| self.count(path) == 0).collect()
+    }
+
+    pub(crate) fn reach(&mut self, path: Path) {
+        *self.0.entry(path).or_default() += 1;
+    }
+
+    /// Counts one more for each path that `run` reached at all.
+    pub(crate) fn add_run(&mut self, run: &Coverage) {
+        run.0.keys().for_each(|&path| self.reach(path));
+    }
+}

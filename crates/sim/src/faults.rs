@@ -1,0 +1,266 @@
+//! The faults of the storm. Each run draws its own mix, since a few kinds at a time go deeper than all at once.
+
+use std::collections::BTreeSet;
+
+use chimera_store::{Directory, MemoryDirectory};
+use chimera_types::{Kind, LedgerId};
+
+use crate::Verdict;
+use crate::adversary::Adversary;
+use crate::cast::{ValidatorId, Weights, within_bound};
+use crate::dice::Dice;
+use crate::process::ProcessId;
+use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
+use crate::world::{Event, MS, Micros, SECOND, World};
+
+/// Clocks differ by less than acceptors tolerate in the end, and by more for a while.
+const SKEWS_MS: [u64; 4] = [0, 700, 9_000, 40_000];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Cut,
+    DarkLedger,
+    Starve,
+    Weather,
+    Pause,
+    Skew,
+    Crash,
+    Blackout,
+    Wipe,
+    Damage,
+    Churn,
+}
+
+impl Fault {
+    /// Each fault, with its share of a storm that has it.
+    const MIX: [(Fault, usize); 11] = [
+        (Fault::Cut, 3),
+        (Fault::DarkLedger, 4),
+        (Fault::Starve, 5),
+        (Fault::Weather, 2),
+        (Fault::Pause, 2),
+        (Fault::Skew, 1),
+        (Fault::Crash, 2),
+        (Fault::Blackout, 1),
+        (Fault::Wipe, 1),
+        (Fault::Damage, 1),
+        (Fault::Churn, 3),
+    ];
+}
+
+pub struct Storm {
+    mix: Vec<Fault>,
+    pub length: Micros,
+    pub mean_gap: Micros,
+    /// Validators that have lost their votes for a ledger, and haven't rejoined all of its partitions.
+    pub lost: BTreeSet<(ValidatorId, LedgerId)>,
+    /// An amnesiac's disks at some earlier time.
+    backups: Vec<(ProcessId, Vec<MemoryDirectory>)>,
+}
+
+impl Storm {
+    pub fn draw(dice: &mut Dice) -> Storm {
+        let chosen = Fault::MIX.into_iter().filter(|_| dice.percent(55));
+        Storm {
+            mix: chosen.flat_map(|(fault, share)| vec![fault; share]).collect(),
+            length: dice.within(2 * SECOND..10 * SECOND),
+            mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
+            lost: BTreeSet::new(),
+            backups: Vec::new(),
+        }
+    }
+}
+
+impl World {
+    pub fn strike(&mut self) -> Verdict {
+        self.regroup_twins();
+        self.roll_back_an_amnesiac();
+        let Some(fault) = self.dice.any(self.storm.mix.iter().copied()) else { return Ok(()) };
+        let longest = self.dice.pick(&[300 * MS, 2 * SECOND, 4 * SECOND]);
+        let (victim, until) = (self.victim(), self.now + self.dice.within(longest / 5..longest));
+        self.trace(|| format!("fault {fault:?}, perhaps of {}, until {}", self.processes[victim].name, until / MS));
+        match fault {
+            Fault::Cut => self.cut(victim, until),
+            Fault::DarkLedger => self.darken_a_ledger(until),
+            Fault::Starve => self.starve(until),
+            Fault::Weather => self.spoil_the_weather(until),
+            Fault::Pause => self.processes[victim].paused_until = until.max(self.processes[victim].paused_until),
+            Fault::Skew => self.processes[victim].clock_ahead_ms = self.dice.pick(&SKEWS_MS),
+            Fault::Crash => self.crash_until(victim, until),
+            Fault::Blackout => (0..self.processes.len()).for_each(|id| self.crash_until(id, until)),
+            Fault::Wipe | Fault::Damage => self.spoil_disks(victim, fault == Fault::Wipe, until),
+            Fault::Churn => return self.churn(),
+        }
+        Ok(())
+    }
+
+    /// Ends every fault. Adversaries carry on.
+    pub fn heal(&mut self) -> Verdict {
+        self.trace(|| "healed".into());
+        self.wire.troubles.clear();
+        for id in 0..self.processes.len() {
+            self.processes[id].clock_ahead_ms = self.processes[id].clock_ahead_ms.min(SKEWS_MS[2]);
+            self.start(id)?;
+        }
+        Ok(())
+    }
+
+    /// A leader, half of the time.
+    fn victim(&mut self) -> ProcessId {
+        let seats: Vec<_> = self.seats().collect();
+        let status = self.dice.any(seats).and_then(|seat| self.replica(seat)).map(|replica| replica.status());
+        let leader = status.and_then(|status| self.dice.any(status.ledgers)).filter(|_| self.dice.percent(50));
+        let leader = leader.and_then(|side| self.cast.cards.iter().position(|card| *card == side.leader));
+        leader.unwrap_or_else(|| self.dice.below(self.processes.len()))
+    }
+
+    fn some(&mut self) -> Group {
+        self.dice.within(0..1 << Group::BITS) as Group
+    }
+
+    fn trouble(&mut self, from: Group, to: Group, traffic: Traffic, harm: Harm, until: Micros) {
+        let trouble = Trouble { from, to, traffic, harm, until };
+        self.trace(|| format!("{trouble:x?}"));
+        self.wire.troubles.retain(|trouble| trouble.until > self.now);
+        self.wire.troubles.push(trouble);
+    }
+
+    pub fn isolate(&mut self, cut_off: Group, traffic: Traffic, until: Micros) {
+        let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
+        self.trouble(cut_off, !cut_off, traffic, harm, until);
+        self.trouble(!cut_off, cut_off, traffic, harm, until);
+    }
+
+    fn cut(&mut self, victim: ProcessId, until: Micros) {
+        let camp = group((0..self.processes.len()).filter(|&id| self.processes[id].camp));
+        let choices = [group([victim]), self.some(), camp];
+        let (side, partition) = (self.dice.pick(&choices), self.dice.any(self.network.partitions()).unwrap_or(0));
+        let traffic = if self.dice.percent(20) { Traffic::Partition(partition) } else { Traffic::All };
+        let harm = Harm::Lose { percent: 100, refused: false };
+        match self.dice.below(4) {
+            0 => self.trouble(side, !side, traffic, harm, until),
+            1 => self.trouble(!side, side, traffic, harm, until),
+            _ => self.isolate(side, traffic, until),
+        }
+    }
+
+    /// One ledger's quorum, with nobody to spare, and perhaps the gateways.
+    fn bare_quorum(&mut self) -> Group {
+        let weights = self.chains.latest_weights(self.dice.below(self.cast.weights.len()) as LedgerId).clone();
+        let mut left_out = BTreeSet::new();
+        for id in self.dice.shuffled(0..weights.len()) {
+            if within_bound(&weights, |other| other == id || left_out.contains(&other)) {
+                left_out.insert(id);
+            }
+        }
+        let gateways = self.dice.percent(80);
+        let kept = |id: &ProcessId| self.processes[*id].validator.map_or(gateways, |id| !left_out.contains(&id));
+        group((0..self.processes.len()).filter(kept))
+    }
+
+    /// Often the cut begins with 2a votes only, which leaves a block that one ledger decides and another doesn't.
+    fn darken_a_ledger(&mut self, until: Micros) {
+        let quorum = self.bare_quorum();
+        if self.dice.percent(50) {
+            return self.isolate(quorum, Traffic::All, until + SECOND);
+        }
+        let harm = Harm::Lose { percent: 100, refused: false };
+        self.trouble(EVERYONE, !quorum, Traffic::Quorums(Kind::OneB), harm, until + SECOND);
+        self.trouble(EVERYONE, !quorum, Traffic::Quorums(Kind::TwoA), harm, until + SECOND);
+        self.trouble(!quorum, EVERYONE, Traffic::Votes(Kind::TwoA), harm, until + SECOND);
+    }
+
+    /// Loses one kind of message, which leaves polkas and locks that only a few know of.
+    fn starve(&mut self, until: Micros) {
+        let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Wish]);
+        let traffic = self.dice.pick(&[Traffic::Votes(kind), Traffic::Quorums(kind), Traffic::Proposals]);
+        let groups = [EVERYONE, EVERYONE, self.some(), !self.bare_quorum()];
+        let (from, to) = (self.dice.pick(&groups), self.dice.pick(&groups));
+        self.trouble(from, to, traffic, Harm::Lose { percent: 100, refused: false }, until);
+    }
+
+    fn spoil_the_weather(&mut self, until: Micros) {
+        let lose = Harm::Lose { percent: self.dice.pick(&[2, 10, 40]), refused: self.dice.percent(30) };
+        let longest = self.dice.pick(&[20 * MS, 300 * MS, 2 * SECOND]);
+        let (harm, some) = (self.dice.pick(&[lose, Harm::Delay(longest), Harm::Shuffle(longest)]), self.some());
+        let from = self.dice.pick(&[EVERYONE, some]);
+        self.trouble(from, EVERYONE, Traffic::All, harm, until);
+    }
+
+    fn crash_until(&mut self, id: ProcessId, until: Micros) {
+        let (power_lost, restart_at) = (self.dice.percent(60), self.dice.within(self.now..until));
+        self.crash(id, power_lost);
+        self.schedule(restart_at, Event::Restart(id));
+    }
+
+    /// Whether a ledger with these weights has a quorum of correct validators that still know their votes.
+    pub fn is_tolerable(&self, ledger: LedgerId, weights: &Weights, also_faulty: impl Fn(ValidatorId) -> bool) -> bool {
+        let faulty = |id| also_faulty(id) || !self.cast.is_correct(id) || self.storm.lost.contains(&(id, ledger));
+        !self.cast.is_sound(ledger) || within_bound(weights, faulty)
+    }
+
+    /// The sets of a ledger that some partition has, or is about to get.
+    pub fn live_weights(&self, ledger: LedgerId) -> impl Iterator<Item = &Weights> {
+        self.chains.weights_in_force(ledger).chain(self.clients.planned_weights(ledger))
+    }
+
+    pub fn note_who_has_rejoined(&mut self) {
+        let rejoined = |&(id, ledger): &(ValidatorId, LedgerId)| {
+            self.network.partitions().filter(|&p| self.network.ledgers_of(p).contains(&ledger)).all(|partition| {
+                self.processes[id].hosts.get(&partition).is_some_and(|host| {
+                    let member = host.replica.sets().latest(ledger).weight_of(&self.cast.cards[id].identity) > 0;
+                    member && host.replica.is_ready(ledger) && host.job.is_none() && !self.processes[id].tampered
+                })
+            })
+        };
+        self.storm.lost = self.storm.lost.iter().copied().filter(|lost| !rejoined(lost)).collect();
+    }
+
+    fn spoil_disks(&mut self, victim: ProcessId, wipe: bool, until: Micros) {
+        self.note_who_has_rejoined();
+        if let Some(id) = self.processes[victim].validator {
+            let tolerates =
+                |ledger| self.live_weights(ledger).all(|w| self.is_tolerable(ledger, w, |other| other == id));
+            if !self.cast.ledgers().all(tolerates) {
+                return;
+            }
+            self.storm.lost.extend(self.cast.ledgers().map(|ledger| (id, ledger)));
+        }
+        self.crash_until(victim, until);
+        self.trace(|| format!("{} has its disks spoiled, wiped: {wipe}", self.processes[victim].name));
+        let process = &mut self.processes[victim];
+        process.tampered = !wipe;
+        process.joined.retain(|_| !wipe);
+        for disk in &mut process.disks {
+            if wipe {
+                *disk = MemoryDirectory::default();
+            } else if let Some(name) = self.dice.any(disk.list().unwrap_or_default()) {
+                // Only the first half: damage to the last write can't be told from a tear, and counts as a rollback.
+                let flip = |bytes: &mut [u8]| {
+                    let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+                    bytes.get_mut(self.dice.below(used / 2 + 1)).into_iter().for_each(|byte| *byte ^= 1);
+                };
+                disk.tamper(&name, flip).expect("the file was just listed");
+            }
+        }
+    }
+
+    fn regroup_twins(&mut self) {
+        if self.dice.percent(30) {
+            let singles = self.processes.iter_mut().filter(|process| process.adversary != Some(Adversary::Twin));
+            singles.for_each(|process| process.camp = self.dice.percent(50));
+        }
+    }
+
+    fn roll_back_an_amnesiac(&mut self) {
+        let amnesiacs =
+            (0..self.processes.len()).filter(|&id| self.processes[id].adversary == Some(Adversary::Amnesiac));
+        let Some(id) = self.dice.any(amnesiacs) else { return };
+        self.storm.backups.push((id, self.processes[id].disks.iter().map(MemoryDirectory::copy).collect()));
+        if self.dice.percent(25) {
+            let (id, disks) = self.storm.backups.swap_remove(self.dice.below(self.storm.backups.len()));
+            self.crash_until(id, self.now + 200 * MS);
+            self.processes[id].disks = disks;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Runs the production consensus, inventory and store on a simulated network, clock and disks, from one seed.
+//!
+//! A run has three acts (`script`): a storm of faults, often an outage of some ledgers, and a calm in which everything
+//! must finish. `chains` and `books` judge it as it goes. `docs/simulation.md` lists the faults and the checks.
+
+mod adversary;
+mod books;
+mod cast;
+mod chains;
+mod clients;
+mod coverage;
+mod dice;
+mod faults;
+mod process;
+mod script;
+mod survey;
+mod trace;
+mod turn;
+mod wire;
+mod workload;
+mod world;
+
+pub use coverage::{Coverage, Path};
+pub use survey::{Failure, Report, Survey, run, survey};
+
+/// A broken promise, in words.
+type Verdict = Result<(), String>;
+
+/// Ends the run unless the condition holds.
+macro_rules! ensure {
+    ($holds:expr, $($problem:tt)*) => {
+        if !$holds {
+            return Err(format!($($problem)*));
+        }
+    };
+}
+use ensure;

@@ -1,0 +1,210 @@
+//! A validator or a gateway: its disks and clock, and its replicas while it is up.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::{Config, Message, Now, Record};
+use chimera_inventory::Inventory;
+use chimera_node::{Courier, Parcel, Replica};
+use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
+use chimera_types::{Disk, Hash, Identity, LedgerId, PartitionId, Secret};
+
+use crate::adversary::Adversary;
+use crate::cast::{Cast, KEYS, ValidatorId};
+use crate::dice::Dice;
+use crate::world::{MS, Micros, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+pub type ProcessId = usize;
+
+const WALL_START_MS: u64 = 1_800_000_000_000;
+
+pub struct Process {
+    pub name: String,
+    pub secret: &'static Secret,
+    pub region: String,
+    /// `None` for a gateway.
+    pub validator: Option<ValidatorId>,
+    pub adversary: Option<Adversary>,
+    /// Of two twins, a process reaches the one in its own camp.
+    pub camp: bool,
+    pub disks: Vec<MemoryDirectory>,
+    /// The ledgers that it has joined since the genesis. This is on disk too.
+    pub joined: BTreeSet<LedgerId>,
+    /// A disk of this process was tampered with at some time.
+    pub tampered: bool,
+    pub sync_time_max: Micros,
+    pub clock_ahead_ms: u64,
+    pub paused_until: Micros,
+    pub up: bool,
+    /// Counts its crashes.
+    pub life: u32,
+    pub hosts: BTreeMap<PartitionId, Host>,
+    /// For partitions that haven't started.
+    pub parcels: Vec<(PartitionId, Parcel)>,
+}
+
+/// A replica, and what its driver keeps.
+pub struct Host {
+    pub replica: Replica,
+    pub courier: Courier,
+    /// Messages that wait for the log to be synced.
+    pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
+    pub job: Option<Job>,
+    pub timer_at: Option<Micros>,
+    pub reads: Vec<crate::clients::Read>,
+}
+
+impl Process {
+    pub fn all(cast: &Cast, dice: &mut Dice) -> Vec<Process> {
+        let mut new = |name: String, secret, validator: Option<ValidatorId>| Process {
+            name,
+            secret,
+            region: cast.cards[validator.unwrap_or_else(|| dice.below(cast.cards.len()))].region.clone(),
+            validator,
+            adversary: validator.and_then(|id| cast.adversaries.get(&id).copied()),
+            camp: dice.percent(50),
+            disks: cast.network.partitions().map(|_| new_disk(validator.is_some())).collect(),
+            joined: BTreeSet::new(),
+            tampered: false,
+            sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),
+            clock_ahead_ms: 0,
+            paused_until: 0,
+            up: false,
+            life: 0,
+            hosts: BTreeMap::new(),
+            parcels: Vec::new(),
+        };
+        let mut all: Vec<_> =
+            (0..cast.cards.len()).map(|id| new(format!("v{id}"), &KEYS.validators[id], Some(id))).collect();
+        all.extend(KEYS.gateways.iter().enumerate().map(|(id, secret)| new(format!("g{id}"), secret, None)));
+        for (&id, _) in cast.adversaries.iter().filter(|(_, adversary)| **adversary == Adversary::Twin) {
+            all.push(Process { camp: !all[id].camp, ..new(format!("v{id}'"), &KEYS.validators[id], Some(id)) });
+        }
+        all
+    }
+
+    pub fn now(&self, now: Micros) -> Now {
+        Now { monotonic: Duration::from_micros(now), wall_ms: WALL_START_MS + now / MS + self.clock_ahead_ms }
+    }
+}
+
+/// A validator's is initialized for its key's first start.
+fn new_disk(validator: bool) -> MemoryDirectory {
+    let directory = MemoryDirectory::default();
+    if validator {
+        let mut store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).expect("memory doesn't fail");
+        Record::Born.append_to(&mut store);
+        store.close().expect("memory doesn't fail");
+    }
+    directory
+}
+
+impl World {
+    pub fn host(&mut self, seat: Seat) -> &mut Host {
+        self.processes[seat.process].hosts.get_mut(&seat.partition).expect("the seat is running")
+    }
+
+    pub fn replica(&self, seat: Seat) -> Option<&Replica> {
+        self.processes[seat.process].hosts.get(&seat.partition).map(|host| &host.replica)
+    }
+
+    /// Every replica that is running and isn't paused.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + '_ {
+        let awake = self.processes.iter().enumerate().filter(|(_, process)| process.paused_until <= self.now);
+        awake.flat_map(|(process, state)| state.hosts.keys().map(move |&partition| Seat { process, partition }))
+    }
+
+    /// A validator starts the partitions that it knows it has been in. Others start when a peer calls.
+    pub fn start(&mut self, id: ProcessId) -> Verdict {
+        if std::mem::replace(&mut self.processes[id].up, true) {
+            return Ok(());
+        }
+        self.trace(|| format!("{} starts", self.processes[id].name));
+        self.open_wanted(id)
+    }
+
+    /// A validator that finds itself in a new ledger starts all of that ledger's partitions.
+    pub fn notice_membership(&mut self, seat: Seat) -> Verdict {
+        let process = &mut self.processes[seat.process];
+        let sets = process.hosts[&seat.partition].replica.sets();
+        let joined =
+            sets.history().into_iter().filter(|handover| handover.set.weight_of(&process.secret.identity()) > 0);
+        process.joined.extend(joined.map(|handover| handover.set.id.ledger));
+        self.open_wanted(seat.process)
+    }
+
+    fn open_wanted(&mut self, id: ProcessId) -> Verdict {
+        let process = &self.processes[id];
+        let founded =
+            |ledger: &LedgerId| process.validator.is_none_or(|id| self.cast.weights[usize::from(*ledger)][id] > 0);
+        let wanted = |partition: &PartitionId| {
+            !process.hosts.contains_key(partition)
+                && self
+                    .network
+                    .ledgers_of(*partition)
+                    .iter()
+                    .any(|ledger| founded(ledger) || process.joined.contains(ledger))
+        };
+        let seats: Vec<_> =
+            self.network.partitions().filter(wanted).map(|partition| Seat { process: id, partition }).collect();
+        seats.iter().try_for_each(|&seat| self.open(seat))?;
+        seats.into_iter().try_for_each(|seat| self.turn(seat))
+    }
+
+    pub fn open(&mut self, Seat { process: id, partition }: Seat) -> Verdict {
+        let process = &mut self.processes[id];
+        let durability = if process.validator.is_some() { Durability::Synced } else { Durability::Lazy };
+        let directory = Arc::new(process.disks[usize::from(partition)].clone());
+        let store = Store::open_in(directory, durability).map_err(|error| error.to_string())?;
+        if store.damaged() {
+            ensure!(process.tampered, "{} took a torn write for damage", process.name);
+            self.coverage.reach(Path::DamagedLog);
+        }
+        let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
+        // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
+        let seed = std::array::from_fn(|index| nonce.0[index]);
+        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work };
+        let inventory = Inventory::new(self.network.clone(), partition, config);
+        let config = Config {
+            network: self.network.clone(),
+            partition,
+            secret: process.secret.clone(),
+            account: process.validator.is_none().then(|| KEYS.account.clone()),
+            region: process.region.clone(),
+            nonce,
+            seeds: Vec::new(),
+            timing: self.timing,
+        };
+        let replica = Replica::open(config, inventory, store, process.now(self.now));
+        let mut courier = Courier::new(process.secret.identity());
+        process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
+        let host = Host { replica, courier, held: VecDeque::new(), job: None, timer_at: None, reads: Vec::new() };
+        process.hosts.insert(partition, host);
+        Ok(())
+    }
+
+    /// Stops a process in the middle of its writes. If the power goes too, what wasn't synced is torn.
+    pub fn crash(&mut self, id: ProcessId, power_lost: bool) {
+        if !std::mem::take(&mut self.processes[id].up) {
+            return;
+        }
+        self.trace(|| format!("{} crashes, power lost: {power_lost}", self.processes[id].name));
+        let process = &mut self.processes[id];
+        (process.life, process.paused_until, process.parcels) = (process.life + 1, 0, Vec::new());
+        for (partition, host) in std::mem::take(&mut process.hosts) {
+            let disk = &process.disks[usize::from(partition)];
+            disk.fail_after(self.dice.below(4), std::io::ErrorKind::Other);
+            if host.job.is_some_and(|job| job.run().is_err()) && power_lost {
+                self.coverage.reach(Path::TornWrite);
+            }
+            disk.stop_failing();
+        }
+        if power_lost {
+            let chance = self.dice.pick(&[0, 50, 90]);
+            process.disks.iter().for_each(|disk| disk.lose_power(|| self.dice.percent(chance)));
+        }
+        self.break_connections(id, power_lost);
+    }
+}

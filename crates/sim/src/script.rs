@@ -1,0 +1,175 @@
+//! The course of a run, and the progress that each part of it must show.
+
+use chimera_inventory::View;
+use chimera_ops::{Book, Leg, Operation};
+use chimera_types::{LedgerId, PartitionId};
+
+use crate::clients::Order;
+use crate::wire::{Traffic, group};
+use crate::workload::POOLS;
+use crate::world::{MS, Micros, SECOND, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+/// How long each step of progress may take once the network behaves. Timeouts may have backed off to 16 s by then.
+const PATIENCE: Micros = 90 * SECOND;
+const POLL_INTERVAL: Micros = 100 * MS;
+
+impl World {
+    pub fn play(&mut self) -> Verdict {
+        self.trace_cast();
+        self.heal()?;
+        self.order_stock();
+        self.rage()?;
+        self.heal()?;
+        if self.cast.rogue.is_some() || self.dice.percent(30) {
+            self.survive_an_outage()?;
+            self.heal()?;
+        }
+        self.calm_down()?;
+        self.check_verdicts()
+    }
+
+    fn rage(&mut self) -> Verdict {
+        let order_gap = self.dice.pick(&[40 * MS, 100 * MS, 300 * MS]);
+        let mut strike_at = self.dice.within(0..SECOND);
+        while self.now < self.storm.length {
+            if self.now >= strike_at {
+                self.strike()?;
+                strike_at = self.now + self.dice.within(0..2 * self.storm.mean_gap);
+            }
+            (0..self.dice.pick(&[1, 1, 3])).try_for_each(|_| self.order_something())?;
+            self.send_orders()?;
+            let gap = self.dice.within(0..2 * order_gap);
+            self.run_for(gap)?;
+        }
+        Ok(())
+    }
+
+    /// P5 and P6: whatever its partners do, a ledger brings its free units home and sells them.
+    fn survive_an_outage(&mut self) -> Verdict {
+        let ledger = self.dice.any(self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger))).unwrap_or(0);
+        let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
+        let needed =
+            |id| self.chains.has_served(id, ledger) || self.live_weights(ledger).any(|weights| weights[id] > 0);
+        let dark =
+            group((0..self.processes.len()).filter(|&id| self.processes[id].validator.is_some_and(|id| !needed(id))));
+        self.trace(|| format!("ledger {ledger} is on its own"));
+        if self.cast.rogue.is_none() || self.dice.percent(30) {
+            self.isolate(dark, Traffic::All, Micros::MAX);
+        }
+        let concerned = |order: &Order| order.operator == Some(ledger) || order.partition == home;
+        self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
+        self.demand("P6: transfers arrive", |world| world.transfers_have_arrived(ledger))?;
+        partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_home(ledger, from));
+        self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
+        self.demand("P6: the moves home arrive", |world| world.transfers_have_arrived(ledger))?;
+        self.sell_a_unit(ledger, home)?;
+        self.reconnect();
+        Ok(())
+    }
+
+    fn sell_a_unit(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
+        self.demand("P5: gateways follow the base chain", |world| world.has_settled(home, ledger))?;
+        let free = |name: &&str| self.gateway(home).read_pool(View::Decided, ledger, name).free.len() > 0;
+        let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
+        let name = self.network.ledger(ledger).name.clone();
+        let leg = Leg { ledger: name, pools: vec![pool.into()], count: Some(1), ..Leg::default() };
+        let key = self.clients.next_key();
+        self.order(Operation::Book(Book { key: key.clone(), legs: vec![leg], ..Book::default() }));
+        self.demand("P6: a unit is sold at home", |world| world.all_answered(|order| order.partition == home))?;
+        let verdict = self.books.first_outcome(&key).map(|leaf| &leaf.verdict);
+        ensure!(verdict.is_some_and(|verdict| verdict.reason.is_none()), "P6: {key} for a free unit got {verdict:?}");
+        self.coverage.reach(Path::SoldAlone);
+        Ok(())
+    }
+
+    /// Every operation gets its answer, every replica catches up and votes again, and every unit is accounted for.
+    fn calm_down(&mut self) -> Verdict {
+        let rogue = self.cast.rogue;
+        let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
+        let promised = |order: &Order| order.operator.map_or(sound.contains(&order.partition), |l| rogue != Some(l));
+        self.demand("every operation is answered", |world| world.all_answered(promised))?;
+        for &partition in &sound {
+            let bundle = self.bundle(partition);
+            self.order(Operation::Book(bundle));
+        }
+        self.demand("new bundles are answered", |world| world.all_answered(promised))?;
+        for ledger in self.cast.ledgers().filter(|&ledger| rogue != Some(ledger)) {
+            self.demand("transfers arrive", |world| world.transfers_have_arrived(ledger))?;
+            for partition in self.partitions_of(ledger) {
+                self.demand("replicas catch up", |world| world.has_settled(partition, ledger))?;
+                for seat in self.witnesses(partition, ledger) {
+                    self.check_reads(seat)?;
+                    self.check_stock(seat, ledger)?;
+                }
+            }
+        }
+        for &partition in &sound {
+            let witnesses = self.witnesses(partition, self.network.ledgers_of(partition)[0]);
+            let seat = self.dice.pick(&witnesses);
+            if self.replica(seat).is_some() {
+                self.host(seat).reads.clear();
+                self.begin_read(seat)?;
+                self.demand("a read is answered", |world| {
+                    ensure!(world.processes[seat.process].hosts[&partition].reads.is_empty(), "{seat:?} waits");
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until the goal is met.
+    fn demand(&mut self, goal: &str, met: impl Fn(&World) -> Verdict) -> Verdict {
+        let deadline = self.now + PATIENCE;
+        while let Err(obstacle) = met(self) {
+            ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
+            self.send_orders()?;
+            self.run_for(POLL_INTERVAL)?;
+        }
+        self.trace(|| format!("reached: {goal}"));
+        Ok(())
+    }
+
+    fn all_answered(&self, wanted: impl Fn(&Order) -> bool) -> Verdict {
+        let open = self.clients.orders.iter().find(|(_, order)| !order.answered && wanted(order));
+        open.map_or(Ok(()), |(key, order)| Err(format!("{key} waits in partition {}", order.partition)))
+    }
+
+    fn gateway(&self, partition: PartitionId) -> &chimera_inventory::Inventory {
+        self.processes[self.cast.cards.len()].hosts[&partition].replica.app()
+    }
+
+    /// The gateways and the ledger's correct validators.
+    fn witnesses(&self, partition: PartitionId, ledger: LedgerId) -> Vec<Seat> {
+        let weights = self.chains.latest_weights(ledger);
+        let counts =
+            |id: &usize| self.processes[*id].validator.is_none_or(|id| weights[id] > 0 && self.cast.is_correct(id));
+        (0..self.processes.len()).filter(counts).map(|process| Seat { process, partition }).collect()
+    }
+
+    fn transfers_have_arrived(&self, ledger: LedgerId) -> Verdict {
+        let partitions = self.partitions_of(ledger);
+        for (&from, &to) in partitions.iter().flat_map(|from| partitions.iter().map(move |to| (from, to))) {
+            let height = self.gateway(from).height(Some(ledger));
+            ensure!(height >= self.chains.seen(from, ledger), "g0 is at height {height} in partition {from}");
+            let (sent, received) =
+                (self.gateway(from).channel(ledger, to).sent, self.gateway(to).channel(ledger, from).received);
+            ensure!(sent == received, "{received} of ledger {ledger}'s {sent} have come from partition {from} to {to}");
+        }
+        Ok(())
+    }
+
+    /// Whether every witness has the ledger's latest set and last block, and is ready.
+    fn has_settled(&self, partition: PartitionId, ledger: LedgerId) -> Verdict {
+        for seat in self.witnesses(partition, ledger) {
+            let replica = self.replica(seat).ok_or_else(|| format!("{seat:?} isn't running"))?;
+            let (height, goal) = (replica.decided(ledger).0, self.chains.seen(partition, ledger));
+            let weights = self.cast.weights_of(replica.sets().latest(ledger));
+            ensure!(weights == *self.chains.latest_weights(ledger), "{seat:?} has an old set of ledger {ledger}");
+            ensure!(height >= goal, "{seat:?} is at height {height} of ledger {ledger}'s {goal}");
+            ensure!(replica.is_ready(ledger), "{seat:?} isn't ready for ledger {ledger}");
+        }
+        Ok(())
+    }
+}

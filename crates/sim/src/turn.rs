@@ -1,0 +1,180 @@
+//! Drives a replica as the node does, and shows what comes out to the judges.
+
+use std::time::Duration;
+
+use chimera_consensus::{Message, Note, Output};
+use chimera_types::{Hash, Identity};
+
+use crate::world::{Input, MS, Micros, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+/// How long a follower's writes stay in memory, at most.
+const FLUSH_DELAY_MAX: Micros = 100 * MS;
+
+impl World {
+    pub fn take_input(&mut self, seat: Seat, input: Input) -> Verdict {
+        if self.replica(seat).is_none() {
+            self.open(seat)?;
+        }
+        let (at, now) = (self.now, self.processes[seat.process].now(self.now));
+        match input {
+            Input::Message(from, message) => {
+                self.trace_message(seat, &from, &message);
+                if self.overhear(seat, &from, &message) {
+                    self.host(seat).replica.receive(from, message, now);
+                }
+            }
+            Input::PeerDown(peer) => {
+                self.trace_seat(seat, || format!("loses {}", self.name_of(&peer)));
+                self.host(seat).replica.peer_down(peer, now);
+            }
+            Input::Timer if self.host(seat).timer_at.take_if(|due| *due <= at).is_none() => return Ok(()),
+            Input::Timer => {}
+            Input::DiskDone => {
+                self.host(seat).job.take().map(|job| job.run()).transpose().map_err(|error| error.to_string())?;
+                return self.drive_disk(seat);
+            }
+            Input::SnapshotDone(job) => {
+                let replica = &mut self.host(seat).replica;
+                let pieces = replica.disk_mut().pieces();
+                let written = job.run(|hash, piece| pieces.put(hash, &piece));
+                let manifest = written.and_then(|manifest| pieces.sync().map(|()| manifest));
+                let manifest = manifest.map_err(|error| error.to_string())?;
+                replica.snapshot_written(manifest.clone(), now);
+                self.chains.snapshot_made(&manifest)?;
+            }
+        }
+        self.turn(seat)
+    }
+
+    pub fn turn(&mut self, seat: Seat) -> Verdict {
+        let now = self.processes[seat.process].now(self.now);
+        let replica = &mut self.host(seat).replica;
+        replica.tick(now);
+        for output in replica.outputs() {
+            self.trace_output(seat, &output);
+            self.host(seat).courier.observe(&output);
+            self.take_output(seat, output)?;
+        }
+        self.finish_reads(seat)?;
+        self.drive_disk(seat)?;
+        self.carry_parcels(seat);
+        // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
+        let soonest = self.now + MS / 10;
+        let host = self.host(seat);
+        let due = host.courier.deadline().into_iter().fold(host.replica.deadline(), Duration::min);
+        self.wake(seat, soonest.max(due.as_micros() as Micros));
+        Ok(())
+    }
+
+    fn carry_parcels(&mut self, seat: Seat) {
+        if self.processes[seat.process].validator.is_none() {
+            return;
+        }
+        let (now, host) = (Duration::from_micros(self.now), self.host(seat));
+        for (partition, parcel) in host.courier.turn(&mut host.replica, now) {
+            let there = Seat { partition, ..seat };
+            if self.replica(there).is_some() {
+                self.host(there).courier.accept(parcel);
+                self.wake(there, self.now);
+            } else {
+                self.processes[seat.process].parcels.push((partition, parcel));
+            }
+        }
+    }
+
+    pub fn wake(&mut self, seat: Seat, at: Micros) {
+        let timer_at = &mut self.host(seat).timer_at;
+        if timer_at.is_none_or(|set| at < set) {
+            *timer_at = Some(at);
+            self.schedule_input(at, seat, Input::Timer);
+        }
+    }
+
+    fn take_output(&mut self, seat: Seat, output: Output) -> Verdict {
+        match output {
+            Output::Send { to, message, durable: false } => return self.emit(seat, &to, message),
+            Output::Send { to, message, durable: true } => {
+                let host = self.host(seat);
+                host.held.push_back((host.replica.disk_mut().ticket(), to, message));
+            }
+            Output::Executed { hash, block } => self.record_block(seat, hash, &block),
+            Output::Decided { ledger, hash, block } => {
+                self.digest = Hash::of("run", &(self.digest, self.now, seat.process as u64, hash));
+                self.check_decided(ledger, hash, &block)?;
+                self.answer(seat, hash, Some(ledger))?;
+                if self.dice.percent(5) {
+                    self.check_reads(seat)?;
+                }
+            }
+            Output::Committed { hash, .. } => self.answer(seat, hash, None)?,
+            Output::Overlap { hash, .. } => self.record_overlap(seat, hash)?,
+            Output::Snapshot(job) => {
+                let done_at = self.now + self.dice.within(MS..80 * MS);
+                self.schedule_input(done_at, seat, Input::SnapshotDone(Box::new(job)));
+            }
+            Output::Restored => {
+                self.coverage.reach(Path::SnapshotRestored);
+                self.check_reads(seat)?;
+            }
+            Output::Evidence(evidence) => {
+                let offender = self.cast.cards.iter().position(|card| card.vote_key == evidence.offender);
+                ensure!(offender.is_some_and(|id| !self.cast.is_correct(id)), "evidence against correct v{offender:?}");
+                self.coverage.reach(Path::Evidence);
+            }
+            Output::Noted(note) => self.take_note(seat, note)?,
+            Output::Changed => self.notice_membership(seat)?,
+            Output::Dropped(_) | Output::ReadsFresh => {}
+        }
+        Ok(())
+    }
+
+    fn take_note(&mut self, seat: Seat, note: Note) -> Verdict {
+        let process = &self.processes[seat.process];
+        let (name, peaceful) = (&process.name, self.cast.adversaries.is_empty());
+        let path = match note {
+            Note::LateTwoA => Path::LateTwoA,
+            Note::Rejoined(_) => Path::Rejoined,
+            Note::RolledBack if process.adversary.is_some() || process.tampered => Path::RollbackDetected,
+            Note::InvalidBlock(_) if !peaceful => Path::InvalidBlock,
+            Note::LedgerForked(ledger) if !self.cast.is_sound(ledger) => Path::PartnerForked,
+            Note::Wished(_) => return Ok(()),
+            Note::BadSnapshot(_) if process.tampered => return Ok(()),
+            unfounded => return Err(format!("{name} noted {unfounded:?}")),
+        };
+        self.coverage.reach(path);
+        Ok(())
+    }
+
+    /// Sends what is synced, and starts the next job.
+    fn drive_disk(&mut self, seat: Seat) -> Verdict {
+        let completed = self.host(seat).replica.disk_mut().completed();
+        while let Some((_, to, message)) = self.host(seat).held.pop_front_if(|(ticket, ..)| *ticket <= completed) {
+            self.emit(seat, &to, message)?;
+        }
+        let host = self.host(seat);
+        if host.job.is_none()
+            && let Some(job) = host.replica.disk_mut().take_job()
+        {
+            host.job = Some(job);
+            let follows = self.processes[seat.process].validator.is_none();
+            let longest = if follows { FLUSH_DELAY_MAX } else { self.processes[seat.process].sync_time_max };
+            let done_at = self.now + self.dice.within(MS / 10..longest);
+            self.schedule_input(done_at, seat, Input::DiskDone);
+        }
+        Ok(())
+    }
+
+    fn emit(&mut self, seat: Seat, to: &[Identity], message: Message) -> Verdict {
+        match (self.processes[seat.process].adversary, &message) {
+            (Some(adversary), _) => {
+                self.misbehave(adversary, seat, to, message);
+                return Ok(());
+            }
+            (None, Message::Vote(vote)) => self.record_vote(seat, &vote.statement)?,
+            (None, _) => {}
+        }
+        to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));
+        Ok(())
+    }
+}

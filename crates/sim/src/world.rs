@@ -1,0 +1,139 @@
+//! Everything in a run, and the loop that takes its events in order of time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::{Message, SnapshotJob, Timing};
+use chimera_types::{Hash, Identity, Network, PartitionId};
+
+use crate::books::Books;
+use crate::cast::Cast;
+use crate::chains::Chains;
+use crate::clients::Clients;
+use crate::dice::Dice;
+use crate::faults::Storm;
+use crate::process::{Process, ProcessId};
+use crate::wire::Wire;
+use crate::{Coverage, Verdict, ensure};
+
+/// Since the start of the run.
+pub type Micros = u64;
+pub const MS: Micros = 1_000;
+pub const SECOND: Micros = 1_000 * MS;
+
+/// More events than this mean that something spins or floods.
+const EVENTS_MAX: u64 = 3_000_000;
+
+/// One process's replica of one partition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    pub process: ProcessId,
+    pub partition: PartitionId,
+}
+
+pub enum Input {
+    Message(Identity, Message),
+    PeerDown(Identity),
+    Timer,
+    DiskDone,
+    SnapshotDone(Box<SnapshotJob>),
+}
+
+pub enum Event {
+    /// It is lost if the process has crashed since it began this life.
+    Input {
+        seat: Seat,
+        life: u32,
+        input: Input,
+    },
+    Restart(ProcessId),
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub cast: Cast,
+    pub network: Arc<Network>,
+    pub timing: Timing,
+    pub snapshot_work: u64,
+    pub now: Micros,
+    queue: BTreeMap<(Micros, u64), Box<Event>>,
+    scheduled: u64,
+    /// Validators in the order of the cast, then gateways, then twins.
+    pub processes: Vec<Process>,
+    pub wire: Wire,
+    pub storm: Storm,
+    pub clients: Clients,
+    pub chains: Chains,
+    pub books: Books,
+    pub coverage: Coverage,
+    pub digest: Hash,
+    pub events: u64,
+    pub tracing: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, tracing: bool) -> World {
+        let mut dice = Dice::new(seed);
+        let cast = Cast::draw(&mut dice);
+        World {
+            network: cast.network.clone(),
+            timing: Timing {
+                block_interval: Duration::from_millis(dice.pick(&[2, 10, 25])),
+                window: dice.pick(&[4, 4, 6, 6, 8, 16]),
+                ..Timing::default()
+            },
+            snapshot_work: dice.pick(&[1_500, 5_000, 20_000, u64::MAX]),
+            now: 0,
+            queue: BTreeMap::new(),
+            scheduled: 0,
+            processes: Process::all(&cast, &mut dice),
+            wire: Wire::default(),
+            storm: Storm::draw(&mut dice),
+            clients: Clients::default(),
+            chains: Chains::new(&cast),
+            books: Books::default(),
+            coverage: Coverage::default(),
+            digest: Hash::ZERO,
+            events: 0,
+            tracing,
+            dice,
+            cast,
+        }
+    }
+
+    pub fn schedule(&mut self, at: Micros, event: Event) {
+        self.scheduled += 1;
+        self.queue.insert((at.max(self.now), self.scheduled), Box::new(event));
+    }
+
+    pub fn schedule_input(&mut self, at: Micros, seat: Seat, input: Input) {
+        self.schedule(at, Event::Input { seat, life: self.processes[seat.process].life, input });
+    }
+
+    pub fn run_for(&mut self, duration: Micros) -> Verdict {
+        let end = self.now + duration;
+        while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), event) = next.remove_entry();
+            self.now = at;
+            self.events += 1;
+            ensure!(self.events < EVENTS_MAX, "the run has taken {EVENTS_MAX} events");
+            match *event {
+                Event::Restart(process) => self.start(process)?,
+                Event::Input { seat, life, input } => {
+                    let process = &self.processes[seat.process];
+                    if process.life != life || !process.up {
+                        continue;
+                    }
+                    if process.paused_until > at {
+                        self.schedule_input(process.paused_until, seat, input);
+                    } else {
+                        self.take_input(seat, input)?;
+                    }
+                }
+            }
+        }
+        self.now = end;
+        Ok(())
+    }
+}
