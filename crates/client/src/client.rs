@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{Assurance, Author, Operation, Outcome, Request, Status, VerifyError};
+use chimera_ops::{Assurance, Author, Operation, Outcome, Request, SetHistory, Status, VerifyError};
 use chimera_types::{Network, PartitionId, ProofError, Sets};
 use serde::de::DeserializeOwned;
 
 use crate::http::{Http, Reply};
 use crate::retry::{Retry, attempt_time_max};
-use crate::{Config, Error, Handovers, IN_FLIGHT_MAX, Stream};
+use crate::{Config, Error, IN_FLIGHT_MAX, Stream};
 
 const GET_WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -121,7 +121,7 @@ impl Client {
         format!("/v1/sets?partition={}", self.network().partition_name(partition).replace('+', "%2B"))
     }
 
-    fn adopt(&self, handovers: &Handovers) -> Result<(), Error> {
+    fn adopt(&self, handovers: &SetHistory) -> Result<(), Error> {
         Ok(self.config.verifier.adopt(handovers).map_err(VerifyError::Proof)?)
     }
 

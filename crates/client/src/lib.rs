@@ -19,10 +19,11 @@ use std::time::Duration;
 use chimera_ops::VerifyError;
 use chimera_types::Network;
 
+pub use chimera_ops::SetHistory as Handovers;
 pub use client::Client;
 pub use stream::{Attempt, Call, IN_FLIGHT_MAX, Stream};
 pub use tokens::ReadTokens;
-pub use verifier::{Handovers, Verifier};
+pub use verifier::Verifier;
 
 /// Why there is no outcome. After any but `Config`, a write may still take effect: repeat it with the same key.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

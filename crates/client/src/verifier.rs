@@ -1,22 +1,14 @@
 //! Verifies certificates at a pairing for each block, and follows each partition's validator sets.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
-use chimera_ops::{Operation, Outcome, ProvenBlock, VerifyError};
-use chimera_types::{Handover, Hash, Network, PartitionId, Proof, ProofError, Sets};
-use serde::{Deserialize, Serialize};
+use chimera_ops::{Operation, Outcome, ProvenBlock, SetHistory, VerifyError};
+use chimera_types::{Hash, Network, PartitionId, Proof, ProofError, Sets};
 
 use crate::lock;
 
 const PROOFS_REMEMBERED_MAX: usize = 8_192;
-
-/// The answer of `GET /v1/sets`.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Handovers {
-    /// By the partition's name, oldest first.
-    pub partitions: BTreeMap<String, Vec<Arc<Handover>>>,
-}
 
 struct Verified {
     block: ProvenBlock,
@@ -65,7 +57,7 @@ impl Verifier {
     }
 
     /// Verifies the handovers that are new, and keeps them up to the first that fails.
-    pub fn adopt(&self, handovers: &Handovers) -> Result<(), ProofError> {
+    pub fn adopt(&self, handovers: &SetHistory) -> Result<(), ProofError> {
         for (name, history) in &handovers.partitions {
             let partition = self.network.partition_named(name).ok_or(ProofError::Malformed)?;
             let mut sets = lock(&self.sets[usize::from(partition)]);

@@ -1,0 +1,39 @@
+"""Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+
+python book.py DIR
+"""
+
+import json
+import sys
+import uuid
+from pathlib import Path
+
+from chimera_client import Client
+from chimera_client.shapes import Leg
+
+localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
+genesis = json.loads(Path(localnet["genesis"]).read_bytes())
+gateways = [gateway["url"] for gateway in localnet["gateways"]]
+
+key, partition = str(uuid.uuid4()), "hotel+rail"
+legs: list[Leg] = []
+for ledger, pool in [("rail", f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
+    with Client(genesis, gateways, localnet["operator_tokens"][ledger]) as operator:
+        operator.send(
+            {"op": "stock", "key": key, "ledger": ledger, "pool": pool, "units": "0-9", "partition": partition}
+        )
+    legs.append({"ledger": ledger, "pools": [pool], "count": 1})
+
+with Client(genesis, gateways, localnet["token"]) as client:
+    booked = client.send({"op": "book", "key": key, "traveler": "t-204", "legs": legs})
+    if booked["status"] != "committed":
+        sys.exit(f"not booked: {booked}")
+    for hold in booked["holds"]:
+        print("booked and verified:", hold["pool"], hold["units"])
+
+    # A local read is fast, and still includes the booking, because the client carries its token.
+    seen = client.send({"op": "read_booking", "partition": partition, "booking": key, "consistency": "local"})
+    print("state:", seen["booking"]["state"])
+
+    cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": key})
+    print("cancelled:", cancelled["effect"])

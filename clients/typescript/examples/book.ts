@@ -1,0 +1,33 @@
+// Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+//
+// npm run build && node dist/examples/book.js DIR
+
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { Client, type Leg } from "chimera-client";
+
+const localnet = JSON.parse(readFileSync(`${process.argv[2]}/localnet.json`, "utf8"));
+const genesis = JSON.parse(readFileSync(localnet.genesis, "utf8"));
+const gateways: string[] = localnet.gateways.map((gateway: { url: string }) => gateway.url);
+
+const [key, partition] = [randomUUID(), "hotel+rail"];
+const legs: Leg[] = [];
+for (const [ledger, pool] of Object.entries({ rail: `Wien-Graz/${key}`, hotel: `Graz/Double/${key}` })) {
+  const operator = new Client({ genesis, gateways, token: localnet.operator_tokens[ledger] });
+  await operator.send({ op: "stock", key, ledger, pool, units: "0-9", partition });
+  legs.push({ ledger, pools: [pool], count: 1 });
+}
+
+const client = new Client({ genesis, gateways, token: localnet.token });
+const booked = await client.send({ op: "book", key, traveler: "t-204", legs });
+if (booked.status !== "committed") throw new Error(`not booked: ${JSON.stringify(booked)}`);
+for (const hold of booked.holds ?? []) console.log("booked and verified:", hold.pool, hold.units);
+
+// A local read is fast, and still includes the booking, because the client carries its token.
+const seen = await client.send({ op: "read_booking", partition, booking: key, consistency: "local" });
+if (seen.status !== "ok") throw new Error(`not read: ${JSON.stringify(seen)}`);
+console.log("state:", seen.booking?.state);
+
+const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: key });
+if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
+console.log("cancelled:", cancelled.effect);

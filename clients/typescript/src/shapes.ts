@@ -1,0 +1,120 @@
+// The JSON of operations and outcomes. The gateway's /openapi.json describes each field.
+
+import type { Card, Proof } from "./chain.js";
+
+export type Assurance = "full" | "overlap";
+
+export interface LegOption {
+  pools: string[];
+  count?: number;
+  units?: number[];
+  same_units?: boolean;
+}
+
+export type Leg = { ledger: string } & (LegOption | { any_of: LegOption[]; same_units?: boolean });
+
+export interface Book {
+  op: "book";
+  legs: Leg[];
+  traveler?: string;
+  hold_ms?: number;
+  replaces?: string;
+}
+
+export interface Amount {
+  pools: string[];
+  count?: number;
+  units?: number[] | string;
+}
+
+export interface ValidatorChange {
+  name: string;
+  weight: number;
+  card?: Card;
+}
+
+export type MarketplaceWrite = Book | { op: "cancel" | "confirm"; partition: string; booking: string };
+
+export type OperatorWrite = { ledger: string } & (
+  | { op: "stock"; pool?: string; pools?: string[]; units: string; partition: string }
+  | ({ op: "move"; from: string; to: string } & ((Amount & { all?: false }) | { all: true; page?: number }))
+  | ({ op: "withdraw"; partition: string } & Amount)
+  | { op: "retire"; pools: string[] }
+  | { op: "admit_account"; account: string; identities: string[] }
+  | { op: "limit_account"; account: string; max_units?: number }
+  | { op: "suspend_account"; account: string; suspended: boolean }
+  | { op: "rotate_operator"; identities: string[] }
+  | { op: "set_validators"; validators?: ValidatorChange[]; min_margin?: number; require_overlap?: boolean }
+);
+
+export type Write = { key: string } & (MarketplaceWrite | OperatorWrite);
+
+export type Read = { partition: string; consistency?: "latest" | "local"; after?: (string | Certificate)[] } & (
+  | { op: "read_pool"; ledger: string; pool: string; counts?: boolean }
+  | { op: "read_booking"; booking: string }
+  | { op: "search"; ledger: string; pools?: string[]; prefix?: string; cursor?: string; limit?: number }
+  | { op: "feed"; ledger?: string; cursor?: string; limit?: number }
+);
+
+export type Operation = (Write | Read) & { wait_ms?: number; assurance?: Assurance };
+
+export interface Hold {
+  leg: number;
+  ledger: string;
+  pool: string;
+  units: number[];
+}
+
+export interface Certificate {
+  format: number;
+  block: string;
+  proof: Proof;
+  author: { account?: string; operator?: number };
+  operation: string;
+  salt?: string;
+  sent?: { to: number; count: number }[];
+  position: number;
+  path: string[];
+}
+
+export type BookingState = "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced";
+
+/** A write's last word. It is a refusal if it has a reason. */
+export interface FinalOutcome {
+  status: "committed" | "refused";
+  key: string;
+  partition: string;
+  reason?: string;
+  leg?: number;
+  effect?: string;
+  height: number;
+  index: number;
+  assurance?: Assurance;
+  holds?: Hold[];
+  expires_ms?: number;
+  moved?: { pool: string; units: string }[];
+  pages?: number;
+  epoch?: number;
+  token?: string;
+  certificate: Certificate;
+}
+
+export interface ReadOutcome {
+  status: "ok";
+  height?: number;
+  token?: string;
+  free?: number[] | number;
+  booked?: number[] | number;
+  pending?: number[] | number;
+  booking?: { state: BookingState; holds: Hold[]; expires_ms?: number };
+  pools?: { pool: string; free: number; booked: number; pending: number; elsewhere?: Record<string, number> }[];
+  changes?: { height: number; account: string; booking: string; state: BookingState; holds: Hold[] }[];
+  next?: string;
+  more?: boolean;
+}
+
+export type Outcome =
+  | FinalOutcome
+  | ReadOutcome
+  | { status: "pending"; key?: string; partition?: string }
+  | { status: "error"; key?: string; error: { code: string; message: string; field?: string } };

@@ -1,0 +1,191 @@
+//! The workloads' traffic, taken from their sources with no network.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
+
+use chimera_bench::Args;
+use chimera_bench::lane::Tag;
+use chimera_bench::workload::{LEDGERS, Plan};
+use chimera_ops::{Book, Consistency, Operation, Request, Units};
+use clap::Parser;
+
+const REGIONS: usize = 5;
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: Args,
+}
+
+fn plan(flags: &str, run: u32) -> Plan {
+    let args = Command::parse_from(format!("bench --dir none --workload {flags}").split(' ')).args;
+    Plan::new(args.workload.unwrap(), &args.shape, REGIONS, run)
+}
+
+fn for_each(plan: Plan, mut visit: impl FnMut(usize, Duration, Request, Tag)) {
+    for lane in plan.lanes {
+        for mut source in lane.sources {
+            let mut before = Duration::ZERO;
+            while let Some(due) = source.due() {
+                assert!(std::mem::replace(&mut before, due) <= due);
+                let (request, tag) = source.take();
+                visit(lane.region, due, request, tag);
+            }
+        }
+    }
+}
+
+fn traffic(flags: &str, run: u32) -> Vec<(usize, Duration, Request, Tag)> {
+    let mut all = Vec::new();
+    for_each(plan(flags, run), |region, due, request, tag| all.push((region, due, request, tag)));
+    all
+}
+
+fn partition(book: &Book) -> String {
+    let mut ledgers: Vec<_> = book.legs.iter().map(|leg| leg.ledger.as_str()).collect();
+    ledgers.sort();
+    ledgers.join("+")
+}
+
+/// The units of each partition's pools. No unit may be stocked twice.
+fn stocked(plan: &Plan) -> HashMap<(String, String), usize> {
+    let (mut counts, mut known) = (HashMap::new(), HashMap::<_, Units>::new());
+    for request in LEDGERS.into_iter().flat_map(|ledger| plan.pools.stocking(ledger)) {
+        request.op.validate().unwrap();
+        let Operation::Stock(stock) = request.op else { panic!("stocking is made of stock operations") };
+        let units: Units = stock.units.parse().unwrap();
+        for pool in stock.pools {
+            let known = known.entry(pool.clone()).or_default();
+            assert!(known.intersection(&units).is_empty());
+            known.insert(units.runs()[0]);
+            counts.insert((stock.partition.clone(), pool), units.len());
+        }
+    }
+    counts
+}
+
+#[track_caller]
+fn assert_near(count: usize, of: usize, ratio: f64) {
+    let measured = count as f64 / of as f64;
+    assert!((measured / ratio - 1.0).abs() < 0.05, "{measured} is not near {ratio}");
+}
+
+#[test]
+fn holiday_has_the_stated_mix() {
+    let all = traffic("holiday --rate 1000 --seconds 50", 1);
+    let (mut tags, mut by_region, mut local) = (BTreeMap::<_, usize>::new(), [0; REGIONS], 0);
+    let (mut stays, mut nights, mut journeys, mut seats, mut returns, mut name_bytes) = (0, 0, 0, 0, 0, 0);
+    for (region, due, request, tag) in &all {
+        assert!(request.op.validate().is_ok() && *due <= Duration::from_secs(50));
+        *tags.entry(&**tag).or_default() += 1;
+        local += usize::from(request.consistency == Some(Consistency::Local));
+        let Operation::Book(book) = &request.op else { continue };
+        by_region[*region] += 1;
+        for leg in &book.legs {
+            name_bytes += leg.pools[0].len();
+            if leg.ledger == "hotel" {
+                (stays, nights) = (stays + 1, nights + leg.pools.len());
+            } else {
+                (journeys, seats, returns) =
+                    (journeys + 1, seats + leg.count.unwrap() as usize, returns + leg.pools.len() - 1);
+            }
+        }
+    }
+    assert_eq!((by_region, tags["read"] + local), ([10_000; REGIONS], 150_000));
+    for (tag, share) in
+        [("train-hotel", 0.46), ("flight-hotel", 0.46), ("single", 0.08), ("cancel", 0.12), ("read", 1.5)]
+    {
+        assert_near(tags[tag], 50_000, share);
+    }
+    assert_near(nights, stays, 3.3);
+    assert_near(seats, journeys, 2.0);
+    assert_near(returns, journeys, 0.5);
+    assert_near(name_bytes, stays + journeys, 45.0);
+}
+
+#[test]
+fn a_seed_fixes_the_traffic_but_runs_share_no_key_or_pool() {
+    let flags = "moves --rate 200 --seconds 3 --seed 7";
+    let (first, second) = (traffic(flags, 1), traffic(flags, 2));
+    assert!(first == traffic(flags, 1));
+    let timing = |all: &[(usize, Duration, Request, Tag)]| {
+        Vec::from_iter(all.iter().map(|(_, due, _, tag)| (*due, tag.clone())))
+    };
+    assert!(timing(&first) == timing(&second));
+    assert!(timing(&first) != timing(&traffic("moves --rate 200 --seconds 3 --seed 8", 1)));
+
+    let mut keys = HashSet::new();
+    assert!(first.iter().chain(&second).filter_map(|(.., request, _)| request.op.key()).all(|key| keys.insert(key)));
+    let (first, second) = (stocked(&plan(flags, 1)), stocked(&plan(flags, 2)));
+    assert!(first.keys().all(|pool| !second.contains_key(pool)));
+}
+
+#[test]
+fn stock_is_ample_when_demand_outgrows_a_pool() {
+    let plan = plan("holiday --rate 200000 --seconds 15 --reads-per-booking 0.01", 1);
+    let mut left = stocked(&plan);
+    assert!(left.keys().any(|(_, pool)| pool.ends_with("#1")));
+    let units: usize = left.values().sum();
+    for_each(plan, |_, _, request, _| match request.op {
+        Operation::Book(book) => {
+            let mut place = (partition(&book), String::new());
+            for leg in book.legs {
+                for pool in leg.pools {
+                    place.1 = pool;
+                    let left = left.get_mut(&place).unwrap();
+                    *left = left.checked_sub(leg.count.unwrap() as usize).unwrap();
+                }
+            }
+        }
+        Operation::ReadPool(read) => assert!(left.contains_key(&(read.partition, read.pool))),
+        _ => {}
+    });
+    assert!(left.values().sum::<usize>() < units * 2 / 3, "most of the stock was never needed");
+}
+
+#[test]
+fn hot_bundles_want_200_rooms_and_winners_give_them_back() {
+    let flags = "hot-city --rate 10000 --seconds 4 --reads-per-booking 0";
+    let (stock, all) = (stocked(&plan(flags, 1)), traffic(flags, 1));
+    let hot: Vec<_> = all.iter().filter(|(.., tag)| tag == "hot").map(|(_, _, request, _)| &request.op).collect();
+    assert_eq!(hot.len(), 16_000);
+    assert_eq!(all.iter().filter(|(.., request, _)| matches!(request.op, Operation::Book(_))).count(), 40_000);
+    let Operation::Book(book) = hot[0] else { panic!("hot operations are bookings") };
+    assert_eq!(
+        book.legs[1].any_of.iter().map(|option| stock[&(partition(book), option.pools[0].clone())]).sum::<usize>(),
+        200
+    );
+
+    let mut rush = plan(flags, 1).lanes.remove(0).sources.remove(1);
+    rush.committed(hot[0], Duration::from_millis(100));
+    rush.committed(hot[1], Duration::from_millis(3_000));
+    let ops = std::iter::from_fn(|| rush.due().map(|_| rush.take().0.op));
+    let cancelled = ops.filter_map(|op| if let Operation::Cancel(cancel) = op { Some(cancel.booking) } else { None });
+    assert_eq!(Vec::from_iter(cancelled), [book.key.as_str()]);
+}
+
+#[test]
+fn moves_go_back_and_forth_on_pools_that_bundles_want() {
+    let all = traffic("moves --rate 5000 --seconds 3.2 --reads-per-booking 0", 1);
+    let mut routes = BTreeMap::<_, Vec<_>>::new();
+    for (.., request, _) in &all {
+        if let Operation::Move(moved) = &request.op {
+            moved.pools.iter().for_each(|pool| routes.entry(pool).or_default().push(moved.to.as_str()));
+        }
+    }
+    assert_eq!(routes.len(), 256);
+    assert!(routes.values().all(|route| *route == ["air+hotel", "hotel+rail", "air+hotel", "hotel+rail"]));
+    for (.., request, tag) in &all {
+        if let Operation::Book(Book { legs, .. }) = &request.op {
+            assert_eq!(tag == "moving", legs.len() == 2 && legs[1].pools.iter().any(|pool| routes.contains_key(pool)));
+        }
+    }
+}
+
+#[test]
+fn generators_share_the_rate_and_differ() {
+    let flags = |nth| format!("holiday --rate 400 --seconds 0.5 --reads-per-booking 0 --generator {nth}/4");
+    let dues = |nth| Vec::from_iter(traffic(&flags(nth), 1).into_iter().map(|(_, due, ..)| due));
+    assert_eq!((dues(1).len(), dues(4).len()), (50, 50));
+    assert_ne!(dues(1), dues(4));
+}

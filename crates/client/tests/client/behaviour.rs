@@ -1,0 +1,201 @@
+//! Retries, tokens and validator changes. Single operations and streams must behave alike, so each test runs both.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use chimera_client::{Client, Config, Error};
+use chimera_ops::*;
+use chimera_types::{ProofError, Sets};
+
+use crate::forge::*;
+use crate::gateway::{Gateway, TOKEN, error};
+
+static FORGE: LazyLock<Forge> = LazyLock::new(|| Forge::new("behaviour"));
+const BOTH_WAYS: [bool; 2] = [false, true];
+
+fn config(urls: &[&str]) -> Config {
+    Config::new(FORGE.network.clone(), urls.iter().map(|url| url.to_string()).collect(), TOKEN.into())
+}
+
+fn once(url: &str) -> Config {
+    Config { patience: Duration::ZERO, ..config(&[url]) }
+}
+
+fn booking() -> Request {
+    Record::bundle("order-81").op.into()
+}
+
+fn honest(request: &Request) -> Option<Outcome> {
+    Some(match request.op.key() {
+        Some(key) => FORGE.certify(&Record::bundle(key)),
+        None => Outcome { status: Status::Ok, ..Outcome::default() },
+    })
+}
+
+async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
+    let (client, mut result) = (Client::new(config.clone())?, None);
+    match streamed {
+        true => client.send_all([request], 1, |_, ended| result = Some(ended)).await,
+        false => result = Some(client.send(request).await),
+    }
+    result.unwrap()
+}
+
+#[tokio::test]
+async fn the_same_request_goes_to_each_gateway_until_one_proves_its_answer() {
+    for streamed in BOTH_WAYS {
+        let forged = |request: &Request| honest(request).map(|outcome| Outcome { holds: Vec::new(), ..outcome });
+        let gateways = [
+            Gateway::start(|_| Some(error(ErrorCode::Overloaded))).await,
+            Gateway::start(|_| Some(Outcome::pending("order-81", "hotel+rail"))).await,
+            Gateway::start(|_| None).await,
+            Gateway::start(forged).await,
+            Gateway::start(honest).await,
+        ];
+        let broken = Gateway::broken().await;
+        let urls: Vec<&str> =
+            [&broken].into_iter().chain(gateways.iter().map(|gateway| &gateway.url)).map(|url| &**url).collect();
+        let request = Request { wait_ms: Some(500), ..booking() };
+        assert_eq!(send(&config(&urls), streamed, request.clone()).await.ok(), honest(&request));
+        gateways.iter().for_each(|gateway| assert_eq!(gateway.received(), std::slice::from_ref(&request)));
+    }
+}
+
+#[tokio::test]
+async fn a_lasting_error_is_not_retried() {
+    for streamed in BOTH_WAYS {
+        let gateway = Gateway::start(|_| Some(error(ErrorCode::KeyReused))).await;
+        let config = config(&[&gateway.url]);
+        assert_eq!(send(&config, streamed, booking()).await, Ok(error(ErrorCode::KeyReused)));
+        let stranger = Config { token: "guess".into(), ..config };
+        assert_eq!(send(&stranger, streamed, booking()).await, Ok(error(ErrorCode::Unauthorized)));
+        assert_eq!(gateway.received().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn an_error_after_a_pending_attempt_is_reported_as_pending() {
+    for streamed in BOTH_WAYS {
+        let first = std::sync::Mutex::new(Some(Outcome::default()));
+        let gateway =
+            Gateway::start(move |_| first.lock().unwrap().take().or(Some(error(ErrorCode::Overloaded)))).await;
+        let config = Config { patience: Duration::from_secs(1), ..config(&[&gateway.url]) };
+        assert_eq!(send(&config, streamed, booking()).await.unwrap().status, Status::Pending);
+        assert_eq!(send(&config, streamed, booking()).await, Ok(error(ErrorCode::Overloaded)));
+    }
+}
+
+#[tokio::test]
+async fn an_answer_to_something_else_is_not_believed() {
+    let bundle = Record::bundle("order-81");
+    let lies = [
+        FORGE.certify(&Record::bundle("order-80")),
+        FORGE.certify(&Record { author: Author::Account("rival".into()), ..bundle.clone() }),
+        FORGE.outcome(&bundle, Assurance::Overlap, |header| FORGE.overlapping(header)),
+        Outcome { status: Status::Ok, ..Outcome::default() },
+        Outcome { status: Status::Refused, reason: Some(Reason::SoldOut), ..Outcome::default() },
+    ];
+    for lie in lies {
+        let gateway = Gateway::start(move |_| Some(lie.clone())).await;
+        for streamed in BOTH_WAYS {
+            let config = Config { account: Some("tours".into()), ..once(&gateway.url) };
+            assert!(matches!(send(&config, streamed, booking()).await, Err(Error::Unverified(_))));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_local_read_carries_the_highest_token_of_its_partition() {
+    for streamed in BOTH_WAYS {
+        let at = |key: &str| FORGE.certify(&Record::bundle(key).at(key.parse().unwrap()));
+        let gateway = Gateway::start(move |request| request.op.key().map(at).or_else(|| honest(request))).await;
+        let config = config(&[&gateway.url]);
+        for key in ["50", "30"] {
+            send(&config, streamed, Record::bundle(key).op.into()).await.unwrap();
+        }
+        for (partition, after) in [("hotel+rail", at("50").token), ("hotel", None)] {
+            let read = Operation::ReadBooking(ReadBooking { partition: partition.into(), booking: "50".into() });
+            send(&config, streamed, Request { consistency: Some(Consistency::Local), ..read.into() }).await.unwrap();
+            assert_eq!(gateway.received().pop().unwrap().after, Vec::from_iter(after.map(After::Token)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn new_validators_are_believed_only_with_their_handovers() {
+    for streamed in BOTH_WAYS {
+        let gateway = Gateway::start(|_| Some(FORGE.certify(&Record::bundle("order-81").at(500)))).await;
+        let config = once(&gateway.url);
+        let withheld = send(&config, streamed, booking()).await;
+        assert!(matches!(withheld, Err(Error::Unverified(VerifyError::Proof(ProofError::UnknownSet(_))))));
+
+        let usurper = FORGE.handover(FORGE.handovers()[0].set.clone(), RAIL_ONLY);
+        *gateway.sets.lock().unwrap() = history(vec![usurper]);
+        assert_eq!(send(&config, streamed, booking()).await, Err(VerifyError::Proof(ProofError::BadHandover).into()));
+
+        *gateway.sets.lock().unwrap() = history(FORGE.handovers());
+        assert_eq!(send(&config, streamed, booking()).await.unwrap().status, Status::Committed);
+    }
+}
+
+#[tokio::test]
+async fn outcomes_that_shared_a_proof_across_a_handover_each_verify_offline() {
+    let record = |nth: usize| Record::bundle(&(nth / 4).to_string()).at(95 + nth as u64 / 4);
+    let outcomes: Vec<_> = (0..25).map(|block| FORGE.certify(&record(4 * block))).collect();
+    let gateway = Gateway::start(move |request| outcomes.get(request.op.key()?.parse::<usize>().ok()?).cloned()).await;
+    *gateway.sets.lock().unwrap() = history(FORGE.handovers());
+    let mut sets = Sets::new(FORGE.network.clone(), HOTEL_RAIL);
+    FORGE.handovers().iter().for_each(|handover| assert_eq!(sets.adopt(handover), Ok(true)));
+
+    let mut ended = Vec::new();
+    let client = Client::new(once(&gateway.url)).unwrap();
+    client.send_all((0..100).map(|nth| record(nth).op), 64, |nth, result| ended.push((nth, result.unwrap()))).await;
+    assert_eq!(ended.len(), 100);
+    ended.iter().for_each(|(nth, outcome)| assert_eq!(verify(outcome, Some(&record(*nth).op), &sets), Ok(())));
+}
+
+#[tokio::test]
+async fn an_overlap_proof_does_not_stand_in_for_a_full_one() {
+    let (bundle, verifier) = (Record::bundle("order-81"), config(&[]).verifier);
+    let weak = |assurance| FORGE.outcome(&bundle, assurance, |header| FORGE.overlapping(header));
+    assert_eq!(verifier.verify(&mut weak(Assurance::Overlap), None), Ok(()));
+    assert_eq!(verifier.verify(&mut weak(Assurance::Full), None), Err(VerifyError::Assurance));
+    assert_eq!(verifier.verify(&mut FORGE.certify(&bundle), None), Ok(()));
+
+    let mut upgraded = weak(Assurance::Full);
+    assert_eq!(verifier.verify(&mut upgraded, None), Ok(()));
+    assert_eq!(upgraded, FORGE.certify(&bundle));
+}
+
+#[tokio::test]
+async fn giving_up_reports_every_operation_in_flight() {
+    let gateway = Gateway::start(|_| None).await;
+    let mut stream = Client::new(config(&[&gateway.url])).unwrap().stream();
+    (0..3).for_each(|nth| stream.submit(booking(), nth).unwrap());
+    stream.give_up();
+    for nth in 0..3 {
+        let attempt = stream.next().await.unwrap();
+        assert!(attempt.call.context == nth && attempt.last && attempt.result.is_err());
+    }
+    assert!(stream.next().await.is_none());
+}
+
+#[tokio::test]
+async fn https_needs_a_certificate_from_a_trusted_authority() {
+    let ((gateway, own), (_, foreign)) = (Gateway::start_https(honest).await, Gateway::start_https(honest).await);
+    for streamed in BOTH_WAYS {
+        let trusting = |pem: &str| Config { ca_pem: Some(pem.into()), ..once(&gateway.url) };
+        assert_eq!(send(&trusting(&own), streamed, booking()).await.unwrap().status, Status::Committed);
+        assert!(matches!(send(&trusting(&foreign), streamed, booking()).await, Err(Error::Unreachable { .. })));
+    }
+    assert_eq!(gateway.received().len(), 2);
+}
+
+#[test]
+fn a_bad_configuration_is_refused() {
+    let injected = Config { token: "a\r\nHost: b".into(), ..once("http://127.0.0.1:1") };
+    let no_authority = Config { ca_pem: Some(b"text".into()), ..once("https://127.0.0.1:1") };
+    for config in [config(&[]), once("127.0.0.1:1"), once("ftp://127.0.0.1"), injected, no_authority] {
+        assert!(matches!(Client::new(config), Err(Error::Config(_))));
+    }
+}

@@ -1,0 +1,297 @@
+//! The cases of `clients/vectors.json`, each with the answer that every verifier must give.
+
+use std::sync::Arc;
+
+use chimera_ops::*;
+use chimera_types::*;
+use serde_json::{Value, json};
+
+use crate::forge::*;
+
+struct Cases<'a> {
+    forge: &'a Forge,
+    list: Vec<Value>,
+}
+
+impl Cases<'_> {
+    /// `sets` names the handovers that the verifier takes in first.
+    fn add(&mut self, name: &str, expect: &str, sets: &str, op: &Operation, outcome: &Outcome) -> &mut Value {
+        self.list.push(json!({"name": name, "expect": expect, "sets": sets, "op": op, "outcome": outcome}));
+        self.list.last_mut().unwrap()
+    }
+
+    fn certified(&mut self, name: &str, record: &Record) -> &mut Value {
+        self.add(name, "valid", "none", &record.op, &self.forge.certify(record))
+    }
+
+    fn proven(
+        &mut self,
+        name: &str,
+        expect: &str,
+        record: &Record,
+        assurance: Assurance,
+        prove: impl FnOnce(Header) -> Proof,
+    ) {
+        let sets = if record.height > HANDOVER_HEIGHT { "true" } else { "none" };
+        self.add(name, expect, sets, &record.op, &self.forge.outcome(record, assurance, prove));
+    }
+}
+
+pub fn cases(forge: &Forge) -> Vec<Value> {
+    let mut cases = Cases { forge, list: Vec::new() };
+    for add in [marketplace, operators, tampered, quorums, chains, overlap, handovers] {
+        add(&mut cases);
+    }
+    cases.list
+}
+
+fn marketplace(cases: &mut Cases) {
+    cases.certified("bundle", &Record::bundle("order-81"));
+    cases.certified("repeated key", &Record { first_height: Some(17), ..Record::bundle("order-81") });
+    let verdict = Verdict { leg: Some(1), ..Verdict::refused(Reason::SoldOut) };
+    cases.certified("sold out", &Record { verdict, holds: Vec::new(), ..Record::bundle("order-82") });
+    let verdict = Verdict::refused(Reason::Retired);
+    cases.certified("the last reason", &Record { verdict, holds: Vec::new(), ..Record::bundle("ключ") });
+
+    let (composed, decomposed) = ("Zürich/Suite", "Zu\u{308}rich/Suite");
+    let op = json!({"op": "book", "key": "0f8fad5b-d9cb-469f-a165-70867728950e", "hold_ms": 600_000,
+        "replaces": "0F8FAD5B-D9CB-469F-A165-70867728950E", "legs": [
+        {"ledger": "hotel", "same_units": true, "any_of": [
+            {"pools": ["a", "b"], "count": 2}, {"pools": [decomposed], "units": [900, 3, 4]}]},
+        {"ledger": "air", "any_of": [{"pools": ["c"], "count": 1, "same_units": true}, {"pools": ["d"], "count": 1}]},
+        {"ledger": "hotel", "pools": ["e"], "units": [65_535]}]});
+    let mut record = Record::of(op.clone()).holding(0, HOTEL, composed, "3-4,900").holding(1, 0, "d", "0");
+    record = record.holding(2, HOTEL, "e", "65535");
+    record.verdict.expires_ms = Some(1_800_000_600_040);
+    cases.certified("every option of a booking", &record)["op"] = op;
+
+    for (op, effect) in [("cancel", Effect::Preempted), ("confirm", Effect::AlreadyConfirmed)] {
+        let mut record = Record::of(json!({"op": op, "key": "k", "partition": "hotel+rail", "booking": "order-81"}));
+        record.verdict.effect = Some(effect);
+        cases.certified(op, &record);
+    }
+}
+
+fn operators(cases: &mut Cases) {
+    let card = cases.forge.sets[&SetId { ledger: HOTEL, epoch: 1 }].validators[0].card.clone();
+    let (from, to) = ("hotel+rail", "air+hotel");
+    let bodies = [
+        json!({"op": "stock", "pool": "Zu\u{308}rich", "units": "200-299, 7,0-6", "partition": from}),
+        json!({"op": "stock", "pools": ["a", "b"], "units": "0-65535", "partition": "hotel"}),
+        json!({"op": "move", "pools": ["a", "b"], "count": 20, "from": from, "to": to}),
+        json!({"op": "move", "pools": ["a"], "units": [9, 2, 3], "from": from, "to": "hotel"}),
+        json!({"op": "move", "all": true, "page": 2, "from": to, "to": "hotel"}),
+        json!({"op": "withdraw", "pools": ["a"], "units": "2-3,9", "partition": from}),
+        json!({"op": "retire", "pools": ["a", "b"]}),
+        json!({"op": "admit_account", "account": "new", "identities": [card.identity]}),
+        json!({"op": "limit_account", "account": "new", "max_units": 0}),
+        json!({"op": "limit_account", "account": "new"}),
+        json!({"op": "suspend_account", "account": "new", "suspended": true}),
+        json!({"op": "rotate_operator", "identities": [card.identity]}),
+        json!({"op": "set_validators", "min_margin": 500, "require_overlap": false,
+            "validators": [{"name": "v0", "weight": 0}, {"name": card.name, "weight": 4, "card": card}]}),
+    ];
+    for (nth, mut op) in bodies.into_iter().enumerate() {
+        (op["key"], op["ledger"]) = ("k".into(), "hotel".into());
+        let mut record = Record::of(op.clone());
+        let business = record.verdict.business.as_mut().unwrap();
+        business.sent.push(Sent { to: 3, count: 70_000 });
+        match &record.op {
+            Operation::Move(Move { all: true, .. }) => {
+                (business.moved, business.pages) =
+                    (vec![Lot { pool: "a".into(), units: "0-9,12".parse().unwrap() }], Some(3));
+            }
+            Operation::Move(_) | Operation::Withdraw(_) => record = record.holding(0, HOTEL, "a", "2-3,9"),
+            Operation::SetValidators(_) => business.epoch = Some(1),
+            _ => {}
+        }
+        let name = format!("operator {nth}: {}", op["op"].as_str().unwrap());
+        cases.certified(&name, &record)["op"] = op;
+    }
+}
+
+fn tampered(cases: &mut Cases) {
+    let (record, other) = (Record::bundle("order-81"), json!(Hash::of("other", &0u8)));
+    let outcome = cases.forge.certify(&record);
+    let another_signature = cases.forge.quorum(Kind::OneB, &cases.forge.header(HOTEL_RAIL, 40), EVERYONE).signature;
+    let changes = [
+        ("/outcome/holds/0/units", json!([40, 42])),
+        ("/outcome/holds/0/units", json!([41, 40])),
+        ("/outcome/holds/0/units", json!([40, 40, 41])),
+        ("/outcome/holds/0/units", json!(["40", "41"])),
+        ("/outcome/holds/0/pool", json!("Wien-Linz/2027-07-14")),
+        ("/outcome/holds/1/ledger", json!("rail")),
+        ("/outcome/holds/1/leg", json!(257)),
+        ("/outcome/holds/1/leg", json!(true)),
+        ("/outcome/holds", json!([])),
+        ("/outcome/key", json!("order-80")),
+        ("/outcome/status", json!("refused")),
+        ("/outcome/partition", json!("air+hotel")),
+        ("/outcome/height", json!(39)),
+        ("/outcome/index", json!(1)),
+        ("/outcome/token", json!(outcome.token.as_ref().unwrap().0.replace("all-40", "all-4"))),
+        ("/outcome/certificate", Value::Null),
+        ("/outcome/certificate/format", json!(2)),
+        ("/outcome/certificate/block", other.clone()),
+        ("/outcome/certificate/author", json!({"account": "rival"})),
+        ("/outcome/certificate/salt", json!("00".repeat(16))),
+        ("/outcome/certificate/position", json!(3)),
+        ("/outcome/certificate/path/0", other.clone()),
+        ("/outcome/certificate/path", json!([])),
+        ("/outcome/certificate/proof/header/results/outcomes", other),
+        ("/outcome/certificate/proof/header/draft/time_ms", json!(0)),
+        ("/outcome/certificate/proof/quorums", json!([])),
+        ("/outcome/certificate/proof/quorums/0/signers", json!("7f")),
+        ("/outcome/certificate/proof/quorums/0/signers", json!("ff00")),
+        ("/outcome/certificate/proof/quorums/0/signature", json!(another_signature)),
+        ("/outcome/certificate/proof/quorums/0/signature", json!(format!("c0{}", "00".repeat(47)))),
+        ("/outcome/certificate/proof/quorums/0/statement/ballot/term", json!(4)),
+        ("/op/key", json!("order-80")),
+        ("/op/traveler", json!("t-205")),
+        ("/op/legs/0/count", json!(1)),
+        ("/op/legs/1/pools/0", json!("Graz/Suite/2027-07-14")),
+    ];
+    for (pointer, value) in changes {
+        let case = cases.add(
+            &format!("{pointer} changed to {:.20}", value.to_string()),
+            "invalid",
+            "none",
+            &record.op,
+            &outcome,
+        );
+        *case.pointer_mut(pointer).unwrap() = value;
+    }
+    for (field, value) in
+        [("expires_ms", json!(0)), ("epoch", json!(0)), ("free", json!(0)), ("effect", json!("released"))]
+    {
+        cases.add(&format!("{field} added"), "invalid", "none", &record.op, &outcome)["outcome"][field] = value;
+    }
+    cases.add("another network", "invalid", "none", &record.op, &Forge::new("other").certify(&record));
+}
+
+fn quorums(cases: &mut Cases) {
+    let (forge, bundle, full) = (cases.forge, Record::bundle("order-81"), Assurance::Full);
+    let moved = Record::of(
+        json!({"op": "move", "key": "m", "ledger": "hotel", "all": true, "from": "hotel+rail", "to": "hotel"}),
+    );
+    cases.proven("a bare quorum of both", "valid", &bundle, full, |header| forge.decided(header, &[0, 1, 2, 4, 6]));
+    cases.proven("no quorum", "invalid", &bundle, full, |header| forge.decided(header, &[0, 1, 4, 5, 6, 7]));
+    cases.proven("one ledger's quorum", "invalid", &bundle, full, |header| forge.decided(header, HOTEL_ONLY));
+    cases.proven("own business by its ledger", "valid", &moved, full, |header| forge.decided(header, HOTEL_ONLY));
+    cases.proven("own business by the other", "invalid", &moved, full, |header| forge.decided(header, RAIL_ONLY));
+    for (name, kind, partition) in [("a polka alone", Kind::OneB, HOTEL_RAIL), ("another partition", Kind::TwoA, 3)] {
+        cases.proven(name, "invalid", &bundle, full, |header| {
+            let quorums = vec![forge.sign(partition, statement(kind, &header), EVERYONE)];
+            Proof { header, descendants: Vec::new(), quorums }
+        });
+    }
+}
+
+/// The hotel decides the block itself, and rail a solo block that may or may not descend from it.
+fn chains(cases: &mut Cases) {
+    let forge = cases.forge;
+    for (name, expect, descends) in [("a solo descendant", "valid", true), ("a solo stranger", "invalid", false)] {
+        cases.proven(name, expect, &Record::bundle("order-81"), Assurance::Full, |header| {
+            let mut solo = forge.header(HOTEL_RAIL, 41);
+            solo.draft.links.retain(|link| link.set.ledger == RAIL);
+            if descends {
+                solo.draft.links[0].parent = header.hash();
+            }
+            let mut vote = statement(Kind::TwoA, &solo);
+            vote.ballot.round = 1;
+            let quorums = vec![forge.quorum(Kind::TwoA, &header, HOTEL_ONLY), forge.sign(HOTEL_RAIL, vote, EVERYONE)];
+            Proof { header, descendants: vec![solo], quorums }
+        });
+    }
+    cases.proven(
+        "a merge that extends it for one ledger",
+        "invalid",
+        &Record::bundle("k"),
+        Assurance::Full,
+        |header| {
+            let mut merge = forge.header(HOTEL_RAIL, 41);
+            merge.draft.links[0].parent = header.hash();
+            Proof { header, quorums: vec![forge.quorum(Kind::TwoA, &merge, EVERYONE)], descendants: vec![merge] }
+        },
+    );
+}
+
+fn overlap(cases: &mut Cases) {
+    let (forge, bundle, overlap) = (cases.forge, Record::bundle("order-81"), Assurance::Overlap);
+    cases.proven("overlap", "valid", &bundle, overlap, |header| forge.overlapping(header));
+    cases.proven("overlap claimed as full", "invalid", &bundle, Assurance::Full, |header| forge.overlapping(header));
+    cases.proven("overlap without a polka", "invalid", &bundle, overlap, |header| forge.decided(header, HOTEL_ONLY));
+    cases.proven("overlap with one ledger's polka", "invalid", &bundle, overlap, |header| {
+        let mut proof = forge.overlapping(header);
+        proof.quorums[0] = forge.quorum(Kind::OneB, &proof.header, HOTEL_ONLY);
+        proof
+    });
+    cases.proven("overlap across two ballots", "invalid", &bundle, overlap, |header| {
+        let mut proof = forge.overlapping(header);
+        let mut polka = proof.quorums[0].statement.clone();
+        polka.ballot.term -= 1;
+        proof.quorums[0] = forge.sign(HOTEL_RAIL, polka, EVERYONE);
+        proof
+    });
+    let legs = json!([{"ledger": "air", "pools": ["a"], "count": 1}, {"ledger": "hotel", "pools": ["b"], "count": 1}]);
+    let unconnected = Record::of(json!({"op": "book", "key": "k", "legs": legs}));
+    cases.proven("overlap without a margin", "invalid", &unconnected, overlap, |header| forge.overlapping(header));
+}
+
+fn handovers(cases: &mut Cases) {
+    let (forge, late) = (cases.forge, Record::bundle("order-81").at(HANDOVER_HEIGHT + 20));
+    let outcome = forge.certify(&late);
+    cases.add("after two handovers", "valid", "true", &late.op, &outcome);
+    cases.add("without the handovers", "unknown_set", "none", &late.op, &outcome);
+    let last = Record::bundle("order-81").at(HANDOVER_HEIGHT);
+    cases.add("the old set's last block", "valid", "true", &last.op, &forge.certify(&last));
+    for (name, record, epoch) in [("a retired set", &late, 0), ("a set before its time", &last, 1)] {
+        let outcome = forge.outcome(record, Assurance::Full, |mut header| {
+            header.draft.links[0].set.epoch = epoch;
+            forge.decided(header, EVERYONE)
+        });
+        cases.add(name, "invalid", "true", &record.op, &outcome);
+    }
+}
+
+/// Answers of `/v1/sets` by name, and whether a verifier takes them in.
+pub fn histories(forge: &Forge) -> Value {
+    let next = &forge.sets[&SetId { ledger: HOTEL, epoch: 1 }];
+    let changed = |change: &dyn Fn(&mut ValidatorSet)| {
+        let mut set = ValidatorSet::clone(next);
+        change(&mut set);
+        Arc::new(set)
+    };
+    let decided = |change: &dyn Fn(&mut ValidatorSet)| vec![forge.handover(changed(change), EVERYONE)];
+    let swapped =
+        Handover { set: changed(&|set| set.validators[0].weight = 9), ..Handover::clone(&forge.handovers()[0]) };
+    // The neutral point as a key, in an encoding that only ZIP 215 allows, with a signature that fits any message.
+    let odd_key = |set: &mut ValidatorSet| {
+        set.validators[0].card.identity = format!("ee{}7f", "ff".repeat(30)).parse().unwrap();
+        set.validators[0].card.signature = Signature([0; 64]);
+    };
+    let histories = [
+        ("none", true, Vec::new()),
+        ("true", true, forge.handovers()),
+        ("a card that is valid by ZIP 215 only", true, decided(&odd_key)),
+        ("a gap", false, forge.handovers().split_off(1)),
+        ("decided by the other ledger", false, vec![forge.handover(next.clone(), RAIL_ONLY)]),
+        ("another set than was decided", false, vec![Arc::new(swapped)]),
+        (
+            "a borrowed proof of possession",
+            false,
+            decided(&|set| set.validators[0].card.possession = next.validators[1].card.possession),
+        ),
+        (
+            "a card that its owner did not sign",
+            false,
+            decided(&|set| set.validators[0].card.address = "thief:1".into()),
+        ),
+        ("a validator twice", false, decided(&|set| set.validators.push(next.validators[0].clone()))),
+        ("no least margin", false, decided(&|set| set.min_margin = 0)),
+    ];
+    histories
+        .into_iter()
+        .map(|(name, valid, handovers)| (name, json!({"valid": valid, "answer": history(handovers)})))
+        .collect()
+}

@@ -1,0 +1,5 @@
+mod behaviour;
+mod cases;
+mod forge;
+mod gateway;
+mod vectors;
