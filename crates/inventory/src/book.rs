@@ -24,6 +24,7 @@ pub struct BookSummary {
     /// The next chunk of records to prune, and when.
     pub sweep_chunk: u64,
     pub sweep_after_ms: u64,
+    pub records_pruned: u64,
     pub work_since_snapshot: u64,
 }
 

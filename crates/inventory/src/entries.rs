@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use chimera_ops::codec::Var;
 use chimera_ops::limits::PAIRING_WORK;
+use chimera_ops::wire::Key;
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, SetId,
@@ -10,6 +12,7 @@ use chimera_types::{
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
 use crate::prepare::numbers_exist;
+use crate::records::{Name, Ordinal};
 use crate::side::{Side, SideSummary};
 use crate::track::Track;
 use crate::{Inventory, validators};
@@ -162,7 +165,23 @@ impl Inventory {
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
         let work = work.filter(|_| batch.is_signed()).ok_or(Rejection::Invalid)?;
-        if self.has_numbered_pools() { Ok(work) } else { Err(Rejection::Early) }
+        if !self.has_numbered_pools() {
+            return Err(Rejection::Early);
+        }
+        Ok(BLOCK_WORK_MAX.min(work + self.release_work(&head.author)))
+    }
+
+    /// The work of giving back the units of the bookings that the batch just decoded refers to. A short cancellation
+    /// can release a very large bundle.
+    fn release_work(&self, author: &Author) -> u64 {
+        let (Author::Account(name), book) = (author, &self.book.state) else { return 0 };
+        let Some(&number) = book.summary.accounts.get(name) else { return 0 };
+        let runs = |key: &Key| {
+            let found = book.records.find(&Name { account: Var(number.into()), key: key.clone() }, Ordinal::MAX);
+            let (_, _, answer, _) = found.booking(&book.records)?;
+            Some(answer.holds.iter().map(|held| held.units.runs().len() as u64).sum::<u64>())
+        };
+        self.commands.iter().filter_map(|command| runs(command.body.booking()?)).sum()
     }
 
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {

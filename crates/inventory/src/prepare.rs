@@ -38,10 +38,7 @@ impl Market<'_> {
     /// Fills `scratch`, and puts each pool's digest in its command.
     pub fn prepare(&self, account: Var, commands: &mut [Command], scratch: &mut Scratch) {
         let Scratch { numbers, slots, probes, .. } = scratch;
-        let referred = commands.iter().filter_map(|command| match &command.body {
-            Body::Cancel(key) | Body::Confirm(key) => Some(key),
-            _ => None,
-        });
+        let referred = commands.iter().filter_map(|command| command.body.booking());
         let keys = commands.iter().map(|command| &command.key).chain(referred);
         probes.clear();
         probes.extend(keys.map(|key| self.book.records.probe(account, key)));

@@ -48,10 +48,9 @@ impl Inventory {
     /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
     pub(crate) fn is_snapshot_due(&self) -> bool {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
-        let chunks = self.book.state.records.full_chunks();
-        let work = self.book.state.summary.work_since_snapshot;
-        work >= self.config.snapshot_work.max(2 * pools)
-            && work >= chunks.len() as u64 * crate::storage::CHUNK_ITEMS / 2
+        let Book { summary, records, .. } = &self.book.state;
+        let size = 2 * pools + (records.len() - summary.records_pruned) / 2;
+        summary.work_since_snapshot >= self.config.snapshot_work.max(size)
     }
 
     pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {

@@ -35,7 +35,7 @@ impl Market<'_> {
         let emptied = chunks[number + 1..].iter().take_while(|chunk| chunk.count() == 0).count();
         self.book.summary.sweep_chunk += 1 + emptied as u64;
 
-        let (first, mut kept, mut pruned) = (number as u64 * CHUNK_ITEMS, Vec::new(), false);
+        let (first, mut kept, mut pruned) = (number as u64 * CHUNK_ITEMS, Vec::new(), 0);
         for ordinal in first..first + chunk.count() as u64 {
             let Some(head) = self.book.records.head(ordinal) else {
                 kept.push(false);
@@ -52,10 +52,11 @@ impl Market<'_> {
                 // The booking that it preempts may yet arrive, and name any pool.
                 Role::Preempted | Role::Business => true,
             };
-            pruned |= !keep;
+            pruned += u64::from(!keep);
             kept.push(keep);
         }
-        if pruned {
+        if pruned > 0 {
+            self.book.summary.records_pruned += pruned;
             self.book.swap_chunk(number, chunk.retaining(&kept));
         }
     }

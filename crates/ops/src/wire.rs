@@ -255,6 +255,15 @@ impl Bundle {
 }
 
 impl Body {
+    /// The key of the booking that this cancels, confirms or replaces.
+    pub fn booking(&self) -> Option<&Key> {
+        match self {
+            Body::Book(bundle) => bundle.replaces.as_deref(),
+            Body::Cancel(key) | Body::Confirm(key) => Some(key),
+            _ => None,
+        }
+    }
+
     /// The operation's digest, if every pool in it is a digest. `scratch` only saves an allocation.
     pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
         scratch.clear();

@@ -1,4 +1,5 @@
 use chimera_ops::*;
+use chimera_types::{Application, Rejection};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -81,7 +82,7 @@ fn a_body_is_the_same_whether_its_pools_travel_as_digests_or_numbers() {
 
     let mut behind = World::new(u64::MAX);
     let chain = behind.main();
-    assert_eq!(chimera_types::Application::admit(&mut chain.app, &by_number), Err(chimera_types::Rejection::Early));
+    assert_eq!(chain.app.admit(&by_number), Err(Rejection::Early));
     let block = chain.commit(vec![by_number]);
     assert!(!chain.app.receipts(&block).unwrap().had_effect(0));
 }
@@ -132,6 +133,9 @@ fn the_largest_bundle_fits_a_batch_and_the_last_unit_can_be_sold() {
     let outcome =
         world.send(json!({"op": "book", "key": "a", "legs": vec![json!({"ledger": "hotel", "any_of": options}); 8]}));
     assert_eq!(outcome.holds.len(), 8 * 31);
+    let chain = world.chain("hotel");
+    let [large, unknown] = ["a", "z"].map(|key| chain.batch(&[with(amend("cancel", "c", key), "partition", "hotel")]));
+    assert_eq!(chain.app.admit(&large).unwrap().work, chain.app.admit(&unknown).unwrap().work + 8 * 31);
     world.send(json!({"op": "book", "key": "b", "legs": [{"ledger": "hotel", "pools": ["huge"], "units": [65535]}]}));
     assert_eq!(world.chain("hotel").pool(HOTEL, "huge"), ["3968-65534", "0-3967,65535", ""]);
 }

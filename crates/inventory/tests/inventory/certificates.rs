@@ -1,5 +1,7 @@
+use std::sync::Arc;
+
 use chimera_ops::*;
-use chimera_types::Sets;
+use chimera_types::{Kind, Sets, Statement};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -96,11 +98,24 @@ fn one_verified_proof_serves_every_outcome_of_its_block_and_no_other() {
 #[test]
 fn overlap_assurance_needs_a_joint_polka_and_a_ledgers_own_business_needs_that_ledger() {
     let mut world = World::stocked();
+    // So that validators 0 and 3 are a quorum of the hotel, and not of rail.
+    world.send(
+        json!({"op": "set_validators", "key": "v", "ledger": "hotel", "validators": [{"name": "v0", "weight": 6}]}),
+    );
     let chain = world.main();
     let (bundle, home) = (trip("a", 1), move_rooms("m", 1, "hotel+rail", "hotel"));
     let block = chain.commit([&bundle, &home].map(|op| chain.batch(std::slice::from_ref(op))).into());
     let mut outcome = chain.outcome(block, (0, 0), &bundle, &[HOTEL]);
     outcome.assurance = Some(Assurance::Overlap);
+    assert_eq!(verify(&outcome, None, &chain.sets), Err(VerifyError::Assurance));
+
+    let mut proof = chain.proof(block, &[HOTEL, RAIL]);
+    let statement = proof.quorums[0].statement.clone();
+    let polka = chain.quorum(Statement { kind: Kind::OneB, ..statement.clone() }, |_| true);
+    proof.quorums = vec![polka, chain.quorum(statement, |seed| seed != 4 && seed != 1)];
+    outcome.certificate.as_mut().unwrap().proof = Some(Arc::new(proof));
+    assert_eq!(verify(&outcome, None, &chain.sets), Ok(()));
+    outcome.assurance = Some(Assurance::Full);
     assert_eq!(verify(&outcome, None, &chain.sets), Err(VerifyError::Assurance));
     assert_eq!(verify(&chain.outcome(block, (1, 0), &home, &[RAIL]), None, &chain.sets), Err(VerifyError::Assurance));
 }

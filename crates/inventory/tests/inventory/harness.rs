@@ -186,14 +186,20 @@ impl Chain {
         let header = self.blocks[&block].header.clone();
         let sets = ledgers.iter().map(|&ledger| header.draft.link(ledger).unwrap().set).collect();
         let ballot = Ballot { term: 1, round: u32::from(ledgers.len() < self.tips.len()), sets };
-        let committee = self.sets.voters(&ballot).unwrap();
         let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block };
-        let (digest, mut signers) = (statement.digest(&NETWORK, self.id), Signers::none(committee.members().len()));
-        (0..committee.members().len()).for_each(|member| signers.insert(member));
-        let share = |member: &Member| secret(member.card.name[1..].parse().unwrap()).share(Scheme::Simulated, &digest);
-        let shares: Vec<_> = committee.members().iter().map(share).collect();
-        let signature = Scheme::Simulated.aggregate(shares.iter()).unwrap();
-        Proof { header, descendants: Vec::new(), quorums: vec![Quorum { statement, signers, signature }] }
+        Proof { header, descendants: Vec::new(), quorums: vec![self.quorum(statement, |_| true)] }
+    }
+
+    /// The votes of those of the ballot's validators whose seeds are chosen.
+    pub fn quorum(&self, statement: Statement, chosen: impl Fn(u8) -> bool) -> Quorum {
+        let (committee, digest) = (self.sets.voters(&statement.ballot).unwrap(), statement.digest(&NETWORK, self.id));
+        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
+        let seeds = committee.members().iter().map(|member| member.card.name[1..].parse().unwrap());
+        for (member, seed) in seeds.enumerate().filter(|&(_, seed)| chosen(seed)) {
+            signers.insert(member);
+            shares.push(secret(seed).share(Scheme::Simulated, &digest));
+        }
+        Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter()).unwrap() }
     }
 
     /// The outcome of `op`, at a position in a block that `ledgers` decided.
