@@ -40,10 +40,10 @@ pub fn sufficient(exhibits: &[Exhibit], mut passes: impl FnMut(&[&Exhibit]) -> b
 /// The least sets of facts on which this validator endorses the proposal.
 pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statement) -> Vec<Facts> {
     let ticket = Message::Quorum(world.ticket(&one_b.ballot));
-    let is_ancestor = |hash: &Hash| ancestry(world, one_b.block).contains(hash);
+    let ancestry = ancestry(world, one_b.block);
     let mut all: Vec<Hash> = world.nodes.iter().map(|node| node.hash).collect();
     all.sort_by_key(|hash| *hash != one_b.block);
-    let least: Vec<Hash> = all.iter().copied().filter(is_ancestor).collect();
+    let least: Vec<Hash> = all.iter().copied().filter(|hash| ancestry.contains(hash)).collect();
     // Other blocks can help, by carrying a decision, or hinder, by showing a conflict.
     let deliveries = [least, all].map(|blocks| proposals(world, one_b, &blocks));
 
@@ -58,7 +58,14 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
         let is_one_b = |message: &Message| matches!(message, Message::Vote(vote) if vote.statement == *one_b);
         replica.outputs().iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
     };
-    sufficient(exhibits, |shown| deliveries.iter().any(|blocks| endorses(shown, blocks)))
+    // A replica that sees a quorum from a later ballot of these ledgers has left this one.
+    let is_later = |exhibit: &&Exhibit| {
+        let shown = &exhibit.quorum.statement.ballot;
+        let concerned = one_b.ballot.ledgers().any(|ledger| facts::votes_of(ledger, exhibit.facts) != 0);
+        concerned && (shown.term, shown.round) > (one_b.ballot.term, one_b.ballot.round)
+    };
+    let earlier: Vec<_> = exhibits.iter().filter(|exhibit| !is_later(exhibit)).cloned().collect();
+    sufficient(&earlier, |shown| deliveries.iter().any(|blocks| endorses(shown, blocks)))
 }
 
 fn ancestry(world: &World, block: Hash) -> Vec<Hash> {

@@ -38,7 +38,7 @@ fn small_tree() -> Scenario {
 }
 
 fn locks() -> Scenario {
-    small_tree().ballot(0, 0, "A0", "X X2 Y").ballot(1, 0, "A0", "X Y").ballot(2, 0, "A0", "X2 Y").reaches("A:X A:Y")
+    small_tree().ballot(0, 0, "A0", "X X2 Y").ballot(1, 0, "A0", "X Y").ballot(2, 0, "A0", "Y Z").reaches("A:X A:Y")
 }
 
 fn burial() -> Scenario {
@@ -173,7 +173,7 @@ fn merge_large() -> Scenario {
         .reaches("A:Ma B:Jb A:D B:D")
 }
 
-/// Rival handovers G and H to one set, a child of each, and a block that keeps the old set.
+/// Rival handovers G and H to one set, their children, and a block that keeps the old set.
 fn handing_over(new_set: &'static str) -> Scenario {
     base_chain()
         .set("A1", new_set)
@@ -183,20 +183,21 @@ fn handing_over(new_set: &'static str) -> Scenario {
         .handing_over_to("A1")
         .block("G2", "A:G")
         .block("H2", "A:H")
+        .block("H3", "A:H")
         .block("Z", "A:origin")
         .reaches("A:H2")
 }
 
 fn handover() -> Scenario {
-    handing_over("n").ballot(0, 0, "A0", "G H H2").ballot(1, 0, "A0", "H Z").ballot(0, 0, "A1", "G2 H2")
+    handing_over("n").ballot(0, 0, "A0", "G H H2").ballot(1, 0, "A0", "H Z").ballot(0, 0, "A1", "G2 H2 H3")
 }
 
 fn handover_large() -> Scenario {
     handing_over("p q n x")
         .ballot(0, 0, "A0", "G H H2")
         .ballot(1, 0, "A0", "G H Z")
-        .ballot(0, 0, "A1", "G2 H2")
-        .ballot(1, 0, "A1", "G2 H2")
+        .ballot(0, 0, "A1", "G2 H2 H3")
+        .ballot(1, 0, "A1", "G2 H2 H3")
 }
 
 /// B's handover changes the joint ballot, but not its rank for A.
