@@ -19,7 +19,6 @@ use std::time::Duration;
 use chimera_ops::VerifyError;
 use chimera_types::Network;
 
-pub use chimera_ops::SetHistory as Handovers;
 pub use client::Client;
 pub use stream::{Attempt, Call, IN_FLIGHT_MAX, Stream};
 pub use tokens::ReadTokens;
