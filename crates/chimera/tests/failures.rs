@@ -58,6 +58,7 @@ fn the_others_go_on_while_a_ledger_is_dark_and_it_rejoins_by_itself() {
 
     net.bundle("meanwhile", "rail");
     net.run("move --ledger hotel --all --from air+hotel --record home.json", &[]).ok();
+    net.run("move --ledger hotel --all --from air+hotel --record home.json", &[]).fails_with("an earlier move");
     assert_eq!(net.partition("air+hotel")["mode"], "solo");
     let sold = net.run("book --json", &[&format!("hotel@41:{ROOM}")]).ok().json();
     assert_eq!(sold["partition"], "hotel");
@@ -95,10 +96,13 @@ fn validators_join_and_leave() {
     run(net.home.path(), verify.split(' ').chain(["--sets", "sets.json"])).ok();
 
     net.run("validators set --ledger hotel --require-overlap", &[]).ok();
-    assert_eq!(net.try_bundle("apart", "rail").exits(3).json()["reason"], "insufficient_overlap");
+    let apart = net.run("book --json --timeout 0 --key apart", &[&format!("rail:{TRAIN}"), &format!("hotel:{ROOM}")]);
+    assert_eq!(apart.exits(1).json()["error"]["code"], "partition_unavailable");
+    assert_eq!(net.free_rooms(ROOM, "hotel+rail"), 38);
+    assert_eq!(net.bundle("before", "rail")["holds"], before["holds"]);
     net.run("book", &[&format!("hotel:{ROOM}")]).ok();
     net.run("validators set --ledger rail newcomer=24", &[]).ok();
-    net.bundle("together", "rail");
+    net.bundle("apart", "rail");
 }
 
 #[test]

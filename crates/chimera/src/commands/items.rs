@@ -94,7 +94,8 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     let outcome = connection.send(Operation::Search(search)).await?;
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
     let row = |PoolCounts { pool, free, booked, pending, elsewhere }: &PoolCounts| {
-        let elsewhere: Vec<_> = elsewhere.iter().map(|(partition, free)| format!("{free} in {partition}")).collect();
+        let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
+        let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
         [pool.clone(), free.to_string(), booked.to_string(), pending.to_string(), elsewhere.join(", ")]
     };
     print_table(["POOL", "FREE", "BOOKED", "PENDING", "FREE ELSEWHERE"], pools.iter().map(row));
@@ -157,10 +158,31 @@ pub struct MoveArgs {
 #[serde(deny_unknown_fields)]
 struct Record {
     format: u32,
+    /// Present until the move is finished, so that running it again continues it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unfinished_key: Option<String>,
     ledger: String,
     from: String,
     to: String,
     moved: Vec<Lot>,
+}
+
+impl Record {
+    fn read(path: &Path) -> Result<Record> {
+        let record: Record = files::read_json(path)?;
+        ensure!(record.format == RECORD_FORMAT, "{} has format {}, not {RECORD_FORMAT}", path.display(), record.format);
+        Ok(record)
+    }
+
+    /// Claims the file before anything moves, and returns the key to move under.
+    fn begin(&self, path: &Path) -> Result<String> {
+        if !path.exists() {
+            files::create(path, &files::json_text(self)?, PUBLIC)?;
+        }
+        let Record { unfinished_key, ledger, from, to, .. } = Record::read(path)?;
+        let key = unfinished_key.filter(|_| (&ledger, &from, &to) == (&self.ledger, &self.from, &self.to));
+        key.with_context(|| format!("{} records an earlier move; choose another file", path.display()))
+    }
 }
 
 pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
@@ -181,11 +203,9 @@ pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
 
 async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, json: bool) -> Result<ExitCode> {
     let Move { key, ledger, from, to, .. } = route.clone();
-    let mut record = Record { format: RECORD_FORMAT, ledger, from, to, moved: Vec::new() };
-    if let Some(path) = path {
-        // Finds a bad path before anything moves, and keeps an earlier record from being lost.
-        files::create(path, &files::json_text(&record)?, PUBLIC)?;
-    }
+    let mut record =
+        Record { format: RECORD_FORMAT, unfinished_key: Some(key.clone()), ledger, from, to, moved: vec![] };
+    let key = path.map(|path| record.begin(path)).transpose()?.unwrap_or(key);
     let page = |page: u32| Move { key: format!("{key}/{page}"), all: true, page: Some(page), ..route.clone() };
     let mut pages = 0;
     let mut result = send_moves(connection, vec![page(0)], |outcome| {
@@ -196,15 +216,16 @@ async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, jso
     if result.is_ok() {
         result = send_moves(connection, (1..pages).map(page).collect(), |rest| record.moved.extend(rest.moved)).await;
     }
-    path.map(|path| files::replace(path, &files::json_text(&record)?, PUBLIC)).transpose()?;
     result.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
+    record.unfinished_key = None;
+    path.map(|path| files::replace(path, &files::json_text(&record)?, PUBLIC)).transpose()?;
     let units = record.moved.iter().map(|lot| lot.units.len()).sum();
     report_moved(&route, record.moved.len(), units, json)
 }
 
 async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) -> Result<ExitCode> {
-    let Record { format, ledger, from, to, moved } = files::read_json(path)?;
-    ensure!(format == RECORD_FORMAT, "{} has format {format}, and not {RECORD_FORMAT}", path.display());
+    let Record { unfinished_key, ledger, from, to, moved, .. } = Record::read(path)?;
+    ensure!(unfinished_key.is_none(), "the move in {} is unfinished; first repeat its command", path.display());
     let route = Move { ledger, from: to, to: from, ..Move::default() };
     let mut pools_by_units = BTreeMap::<(String, usize), Vec<String>>::new();
     for Lot { pool, units } in moved {

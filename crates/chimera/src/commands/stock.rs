@@ -49,9 +49,8 @@ pub struct Summary {
 }
 
 pub async fn run(Command::Import { file, dry_run, target }: Command) -> Result<()> {
-    let connection = target.connect()?;
-    let rows = parse_inventory(&Source::read(&file)?, &connection.network)?;
-    let summary = if dry_run { Summary::of(&rows) } else { load(&connection, &rows).await };
+    let rows = parse_inventory(&Source::read(&file)?, &*target.network()?)?;
+    let summary = if dry_run { Summary::of(&rows) } else { load(&target.connect()?, &rows).await };
     let Summary { rows, units, loaded, already_loaded, .. } = &summary;
     match (target.json, dry_run) {
         (true, _) => print_json(&summary)?,

@@ -47,20 +47,29 @@ pub struct Target {
 }
 
 impl Target {
+    /// For work that needs the genesis, and no gateway.
+    pub fn network(&self) -> Result<Arc<Network>> {
+        let path = match (&self.genesis, &self.dir) {
+            (Some(path), _) => path.clone(),
+            (None, Some(dir)) => Manifest::read(dir)?.genesis,
+            (None, None) => bail!("give --dir for a localnet, or else --genesis"),
+        };
+        chimera_node::read_genesis(&path)
+    }
+
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
     pub fn connect(&self) -> Result<Connection> {
         let manifest = self.dir.as_deref().map(Manifest::read).transpose()?;
         let manifest = manifest.as_ref();
         let urls = Some(self.url.clone()).filter(|urls| !urls.is_empty()).or(manifest.map(gateway_urls));
         let urls = urls.context("give --dir for a localnet, or --url, --genesis and a token")?;
-        let genesis = self.genesis.as_ref().or(manifest.map(|m| &m.genesis)).context("--url needs --genesis")?;
         let from_file = self.token_file.as_deref().map(files::read_text).transpose()?;
         let (token, operator_tokens) = match (from_file.or(self.token.clone()), manifest) {
             (Some(token), _) => (token.trim().to_owned(), BTreeMap::new()),
             (None, Some(manifest)) => (manifest.token.clone(), manifest.operator_tokens.clone()),
             (None, None) => bail!("--url needs a token: set CHIMERA_TOKEN, or give --token-file"),
         };
-        let mut config = Config::new(chimera_node::read_genesis(genesis)?, urls, token);
+        let mut config = Config::new(self.network()?, urls, token);
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
         Connection::new(config, operator_tokens)

@@ -130,7 +130,10 @@ impl Site {
             members.push(make_validator_key(&layout, &mut ports, &seat.name, &seat.region)?);
             bar.inc(1);
         }
-        for region in topology.regions() {
+        // Commands try the gateways in this order, so the most central comes first.
+        let mut regions: Vec<_> = topology.regions().into_iter().collect();
+        regions.sort_by_key(|region| trips.get(*region).map(|trips| trips.values().sum::<u32>()));
+        for region in regions {
             let name = format!("gateway-{region}");
             ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
             let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
