@@ -65,6 +65,12 @@ impl Acceptor {
         self.cast(statement, mine, allowed, |votes| &mut votes.lock)
     }
 
+    /// Acts from now on as if it had cast both votes for a decided block.
+    pub fn advance_to(&mut self, ledger: LedgerId, decision: Mark) {
+        let votes = self.0.entry(ledger).or_default();
+        (votes.voted, votes.lock) = (votes.voted.max(Some(decision)), votes.lock.max(Some(decision)));
+    }
+
     fn cast(
         &mut self,
         statement: &Statement,

@@ -52,6 +52,6 @@ impl Archive {
                 _ => break,
             }
         }
-        Message::Blocks { blocks, quorums }
+        Message::Blocks { blocks, quorums, settled_to: last }
     }
 }

@@ -42,6 +42,8 @@ pub enum Message {
     Blocks {
         blocks: Vec<Arc<Block>>,
         quorums: Vec<Quorum>,
+        /// If they are settled blocks, the height above which to ask for more. Otherwise 0.
+        settled_to: Height,
     },
     /// Answers a fetch for blocks that are pruned.
     Snapshot {

@@ -175,7 +175,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Unknown => self.peers.entry(from).or_default().introduced = false,
             Message::Follow { proposals } => self.on_follow(from, proposals),
             Message::Fetch { above, block } => self.on_fetch(from, above, block),
-            Message::Blocks { blocks, quorums } => self.on_blocks(from, blocks, quorums),
+            Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
             Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum),
             Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
             Message::Piece(piece) => self.on_piece(from, piece),

@@ -29,6 +29,9 @@ pub(crate) struct Node {
     /// The block that holds the polka and quorum which give this one overlap assurance.
     pub overlap_through: Option<Hash>,
     pub committed: bool,
+    /// The highest block that this one's ancestors record as decided by every ledger in one ballot.
+    /// A merge on top of this block may bring in nothing that forks below that height.
+    pub base: Height,
     /// Its proposal promised another, which will bring the news of this one's decision.
     pub followed: bool,
 }
@@ -47,6 +50,7 @@ impl Node {
             decided_through: BTreeMap::new(),
             overlap_through: None,
             committed: false,
+            base: 0,
             followed: false,
         }
     }
@@ -118,8 +122,27 @@ impl Tree {
         self.nodes.values()
     }
 
-    pub fn insert(&mut self, node: Node) {
+    pub fn insert(&mut self, mut node: Node) {
+        let parents = node.draft().links.iter().filter_map(|link| self.get(&link.parent));
+        let inherited = parents.map(|parent| parent.base).max().unwrap_or(0);
+        node.base = if self.raises_base(node.draft()) { node.draft().settled } else { inherited };
         self.nodes.insert(node.hash, node);
+    }
+
+    /// Whether a block is joint, and settles more than its parent without being the child of a merge.
+    pub fn raises_base(&self, draft: &Draft) -> bool {
+        let parent = self.get(&draft.links[0].parent).map(Node::draft);
+        draft.links.len() == self.root().draft().links.len()
+            && !draft.is_merge()
+            && parent.is_some_and(|parent| !parent.is_merge() && parent.settled < draft.settled)
+    }
+
+    /// Whether every path down from a block passes through one block at its base.
+    pub fn stands_on_base(&self, node: &Node) -> bool {
+        let base = node.base.max(self.root().height());
+        let links = self.ancestry(&node.hash, base).into_iter().flat_map(|above| &above.draft().links);
+        let mut feet = links.filter_map(|link| self.get(&link.parent)).filter(|parent| parent.height() <= base);
+        feet.next().is_some_and(|first| first.height() == base && feet.all(|foot| foot.hash == first.hash))
     }
 
     /// A block and its ancestors on one ledger's chain, down to the root.
@@ -154,7 +177,7 @@ impl Tree {
         self.root = root;
         for node in old {
             if node.hash == root || node.draft().links.iter().all(|link| self.contains(&link.parent)) {
-                self.insert(node);
+                self.nodes.insert(node.hash, node);
             }
         }
     }

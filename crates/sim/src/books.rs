@@ -161,14 +161,18 @@ impl World {
             return Ok(());
         }
         let process = &self.processes[seat.process];
-        let inventory = process.hosts[&seat.partition].replica.app();
-        let height = inventory.height(None);
+        let replica = &process.hosts[&seat.partition].replica;
+        let (inventory, height) = (replica.app(), replica.app().height(None));
         for &ledger in self.network.ledgers_of(seat.partition) {
+            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet.
+            let tip = replica.block(&replica.decided(ledger).1);
+            let recorded = tip.map_or(height, |tip| height.max(tip.header.draft.settled));
             for (pool, name) in POOLS.iter().enumerate() {
-                let booked = self.books.booked_at(seat.partition, height, ledger, pool);
+                let [committed, booked] =
+                    [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
                 let [settled, latest] =
                     [View::Committed, View::Decided].map(|view| inventory.read_pool(view, ledger, name));
-                let agrees = settled.booked == booked
+                let agrees = settled.booked == committed
                     && settled.pending.is_empty()
                     && latest.booked == booked.without(&latest.pending)
                     && latest.free.intersection(&booked).is_empty();

@@ -70,7 +70,7 @@ impl World {
 
     fn sell_a_unit(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
         self.demand("P5: gateways follow the base chain", |world| world.has_settled(home, ledger))?;
-        let free = |name: &&str| self.gateway(home).read_pool(View::Decided, ledger, name).free.len() > 0;
+        let free = |name: &&str| !self.gateway(home).read_pool(View::Decided, ledger, name).free.is_empty();
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let name = self.network.ledger(ledger).name.clone();
         let leg = Leg { ledger: name, pools: vec![pool.into()], count: Some(1), ..Leg::default() };

@@ -41,7 +41,7 @@ fn message(message: &Message) -> String {
         Message::Handovers(handovers) => {
             format!("Handovers {:?}", handovers.iter().map(|h| h.set.id).collect::<Vec<_>>())
         }
-        Message::Blocks { blocks, quorums: proofs } => {
+        Message::Blocks { blocks, quorums: proofs, .. } => {
             let heights: Vec<_> = blocks.iter().map(|block| block.header.draft.height).collect();
             format!("Blocks {heights:?}{}", quorums(&proofs[proofs.len().saturating_sub(2)..]))
         }

@@ -1,6 +1,6 @@
 //! Fetches the blocks that this replica lacks, and serves those that others lack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ pub(super) struct Fetching {
     cursor: Height,
     next_at: Option<Duration>,
     turn: usize,
+    peer_turn: usize,
+    /// Peers that were asked in vain. They aren't asked again until all the others have been.
+    unhelpful: BTreeSet<Identity>,
 }
 
 impl Fetching {
@@ -39,6 +42,21 @@ impl Fetching {
         if self.asked == Some(*peer) {
             self.next_at = Some(Duration::ZERO);
         }
+    }
+
+    pub fn pass_over(&mut self, peer: Identity) {
+        self.unhelpful.insert(peer);
+    }
+
+    /// A peer has no blocks up to `height`, and this replica has executed those already.
+    pub fn skip_to(&mut self, peer: Identity, height: Height, now: Duration) {
+        if height > self.cursor {
+            (self.asked, self.helper, self.cursor, self.next_at) = (None, Some(peer), height, Some(now));
+        }
+    }
+
+    pub fn finish(&mut self) {
+        (self.asked, self.helper, self.cursor, self.next_at) = (None, None, 0, None);
     }
 
     pub fn was_asked(&self, peer: &Identity) -> bool {
@@ -65,13 +83,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn fetch_wanted(&mut self) {
         let (wanted, now) = (self.wanted(), self.now.monotonic);
         if wanted.is_empty() {
-            self.fetching = Fetching { hint: self.fetching.hint, turn: self.fetching.turn, ..Fetching::default() };
-            return;
+            return self.fetching.finish();
         }
         if now < *self.fetching.next_at.get_or_insert(now + GRACE) || self.snapshots.is_downloading() {
             return;
         }
-        if self.fetching.asked.take().is_some() {
+        if let Some(peer) = self.fetching.asked.take() {
+            self.fetching.pass_over(peer);
             (self.fetching.helper, self.fetching.hint, self.fetching.cursor) = (None, None, 0);
         }
         self.fetching.turn += 1;
@@ -81,8 +99,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Lineage::Missing(hash) => Some(hash),
             Lineage::Complete(_) | Lineage::Dead => None,
         };
-        let chosen = self.fetching.helper.or(self.fetching.hint.take()).filter(|peer| *peer != self.me);
-        let peer = chosen.unwrap_or_else(|| self.any_peer(self.fetching.turn));
+        let hint = self.fetching.hint.take().filter(|peer| *peer != self.me && !self.fetching.unhelpful.contains(peer));
+        let peer = self.fetching.helper.or(hint).unwrap_or_else(|| self.next_peer());
         let above = self.fetching.cursor.max(self.tree.root().height());
         (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
         self.send([peer], Message::Fetch { above, block });
@@ -90,15 +108,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Validators take turns, and on every other turn a near one. Those that just retired may have what new ones lack.
-    pub(super) fn any_peer(&self, turn: usize) -> Identity {
-        let usable = |peer: &&Identity| **peer != self.me && !self.is_down(peer);
+    pub(super) fn next_peer(&mut self) -> Identity {
+        self.fetching.peer_turn += 1;
+        let turn = self.fetching.peer_turn;
+        let reachable = |peer: &&Identity| **peer != self.me && !self.is_down(peer);
+        let usable = |peer: &&Identity| reachable(peer) && !self.fetching.unhelpful.contains(*peer);
         let region = self.everyone().regions.iter().find(|region| region.name == self.config.region);
         let mut peers: Vec<_> = region.iter().flat_map(|region| &region.members).filter(usable).collect();
         if peers.is_empty() || turn % 2 == 1 {
             peers = self.validators.iter().filter(usable).collect();
         }
-        let start = turn / 2 + usize::from(self.me.0[0]);
-        peers.get(start % peers.len().max(1)).map_or_else(|| self.everyone().member(turn), |peer| **peer)
+        let peer = peers.get((turn / 2 + usize::from(self.me.0[0])) % peers.len().max(1)).map(|peer| **peer);
+        peer.unwrap_or_else(|| {
+            self.fetching.unhelpful.clear();
+            self.everyone().member(turn)
+        })
     }
 
     pub(super) fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
@@ -116,12 +140,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     break;
                 }
             }
-            Some(Message::Blocks { blocks, quorums: Vec::new() })
+            Some(Message::Blocks { blocks, quorums: Vec::new(), settled_to: 0 })
         };
-        self.send([from], message.unwrap_or(Message::Blocks { blocks: Vec::new(), quorums: Vec::new() }));
+        self.send(
+            [from],
+            message.unwrap_or(Message::Blocks { blocks: Vec::new(), quorums: Vec::new(), settled_to: 0 }),
+        );
     }
 
-    pub(super) fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>) {
+    pub(super) fn on_blocks(
+        &mut self,
+        from: Identity,
+        blocks: Vec<Arc<Block>>,
+        quorums: Vec<Quorum>,
+        settled_to: Height,
+    ) {
         if !self.fetching.was_asked(&from) || blocks.len() > 2 * FETCH_BLOCKS_MAX {
             return;
         }
@@ -136,10 +169,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             (replica.sides.values().map(|side| side.decided.0).sum::<Height>(), missing.collect::<Vec<_>>())
         };
         let before = progress(self);
-        let heights = || blocks.iter().map(|block| block.header.draft.height);
-        // Settled blocks come lowest first, and unsettled ones highest first.
-        let settled_to = heights().max().filter(|_| heights().is_sorted() && (blocks.len() > 1 || !quorums.is_empty()));
-        let cursor = settled_to.unwrap_or(0).max(self.fetching.cursor);
+        let highest = blocks.iter().map(|block| block.header.draft.height).max().unwrap_or(0);
+        let cursor = settled_to.min(highest).max(self.fetching.cursor);
         for whole in blocks.into_iter().filter_map(Whole::check).filter(|whole| !self.tree.contains(&whole.hash)) {
             self.orphans.insert(whole);
         }
@@ -159,6 +190,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let now = self.now.monotonic;
         if helped {
             (self.fetching.asked, self.fetching.helper, self.fetching.cursor) = (None, Some(from), cursor);
+            self.fetching.unhelpful.remove(&from);
         }
         self.fetching.next_at = Some(if helped { now } else { now + RETRY_DELAY });
     }

@@ -20,8 +20,11 @@ pub(super) struct Learning {
     known: BTreeMap<Statement, Vec<LedgerId>>,
     /// Verified polkas and decisions whose block hasn't been executed.
     pub waiting: Vec<(Quorum, Vec<LedgerId>)>,
-    /// The highest block that every ledger decided in one joint ballot. Nothing that can still be decided has an
-    /// ancestor that forks below it.
+    /// The highest block that every ledger decided in one joint ballot, with that quorum. No ledger within its fault
+    /// bound can still decide a block with an ancestor that forks below it.
+    pub unanimous: Option<Quorum>,
+    /// The highest block that every ledger's own chain records as such. Only then can't a Byzantine partner's side of
+    /// a merge fork below it either.
     pub prunable: Option<(Height, Hash)>,
     /// `prunable` as of the last outputs taken, whose blocks the driver has finished with.
     pub reported: Option<(Height, Hash)>,
@@ -29,6 +32,10 @@ pub(super) struct Learning {
 }
 
 impl Learning {
+    pub fn unanimous_height(&self) -> Height {
+        self.unanimous.as_ref().map(|quorum| quorum.statement.height).max(self.prunable.map(|root| root.0)).unwrap_or(0)
+    }
+
     pub fn restart_at(&mut self, height: Height, root: Hash) {
         (self.prunable, self.reported, self.committed) = (Some((height, root)), None, height);
         self.known.retain(|statement, _| self.waiting.iter().any(|(quorum, _)| quorum.statement == *statement));
@@ -58,7 +65,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
         let unknown = self.learning.known.get(statement).is_none_or(|known| !ledgers.iter().all(|l| known.contains(l)));
         let open = self.tree.get(&statement.block).map_or(statement.height > self.tree.root().height(), |node| {
-            !node.committed || statement.height > self.learning.prunable.map_or(0, |(height, _)| height)
+            !node.committed || statement.height > self.learning.unanimous_height()
         });
         let raises = |&ledger: &LedgerId| Mark::of(statement, ledger) > self.best(ledger);
         match statement.kind {
@@ -174,14 +181,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             ledgers.iter().for_each(|&ledger| self.decide(ledger, hash));
             let committed = self.tree.get(&hash).is_some_and(|node| node.committed);
-            if committed && ballot.is_joint() && ledgers == self.ledgers && !header.draft.is_merge() {
-                self.learning.prunable = self.learning.prunable.max(Some((height, hash)));
+            let unanimous = committed && ballot.is_joint() && ledgers == self.ledgers && !header.draft.is_merge();
+            if unanimous && height > self.learning.unanimous_height() {
+                self.learning.unanimous = Some(quorum.clone());
             }
+            self.learning.prunable = self.learning.prunable.max(self.next_root());
             for set in next_sets.into_iter().filter(|set| ledgers.contains(&set.id.ledger)) {
                 self.adopt_handover(&Arc::new(Handover { set, header: header.clone(), decision: quorum.clone() }));
             }
         }
         self.assure_by_overlap(hash);
+    }
+
+    fn next_root(&self) -> Option<(Height, Hash)> {
+        let (ledger, tip) = (self.ledgers[0], self.sides[&self.ledgers[0]].decided);
+        if self.ledgers.len() == 1 {
+            return Some(tip);
+        }
+        let bases = self.sides.values().map(|side| self.tree.get(&side.decided.1).map_or(0, |node| node.base));
+        let base = bases.min()?.min(self.learning.committed);
+        let root = self.tree.chain(ledger, &tip.1).find(|node| node.height() <= base)?;
+        (root.committed && root.height() == base && !root.draft().is_merge()).then_some((base, root.hash))
     }
 
     /// `ledger` has a quorum on `through`, which decides it and its ancestors.

@@ -17,6 +17,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
 const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
 const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
+/// A message takes no further handover once it has this size, since a stranger's frames must be small.
+const HANDOVER_BYTES_FULL: usize = 128 << 10;
 const QUORUMS_PER_STATUS_MAX: usize = 32;
 
 #[derive(Default)]
@@ -110,7 +112,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return false;
         }
         let missing = self.sets.history().into_iter().filter(|handover| lacks(handover.set.id));
-        self.send([to], Message::Handovers(missing.take(HANDOVERS_PER_MESSAGE_MAX).collect()));
+        let mut bytes = 0;
+        let fitting = missing.take(HANDOVERS_PER_MESSAGE_MAX).take_while(|handover| {
+            let room = bytes < HANDOVER_BYTES_FULL;
+            bytes += borsh::object_length(handover).unwrap_or(HANDOVER_BYTES_FULL);
+            room
+        });
+        self.send([to], Message::Handovers(fitting.collect()));
         true
     }
 

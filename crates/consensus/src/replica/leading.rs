@@ -196,7 +196,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if after_merge && !draft.is_merge() {
             draft.settled = parent.height();
         } else if !draft.is_merge() {
-            let settleable = self.settleable(ledger, parent);
+            let settleable = self.settleable(&draft, parent);
             let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
                 || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
             if stale || picked.has_own_business {
@@ -268,11 +268,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// What shows that this ballot has begun, and why it builds where it does.
     fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
         let sides = ballot.ledgers().map(|ledger| &self.sides[&ledger]);
-        distinct(sides.flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten())
+        let quorums = sides.flat_map(|side| [&side.ticket, &side.best, &side.decision]);
+        distinct(quorums.chain([&self.learning.unanimous]).flatten())
     }
 
     /// The decisions that show the block at `draft.settled` committed.
     fn verdict(&self, draft: &Draft) -> Vec<Quorum> {
+        if let Some(unanimous) = self.learning.unanimous.clone().filter(|_| self.tree.raises_base(draft)) {
+            return vec![unanimous];
+        }
         let link = draft.links[0];
         let settled = self.tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
         settled.and_then(|node| self.proof(&node.hash)).map_or_else(Vec::new, |proof| proof.quorums)

@@ -55,6 +55,10 @@ struct Item {
 }
 
 impl Item {
+    fn owner(&self) -> Option<LedgerId> {
+        self.admission?.owner
+    }
+
     fn waits_for(&self, ledger: LedgerId, joint: bool) -> bool {
         self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
     }
@@ -260,11 +264,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.mine.is_empty() || watched || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
             return;
         }
-        let undecided = |(&ledger, side): (&LedgerId, &super::Side)| {
-            let mut chain = self.tree.chain(ledger, &side.latest).take_while(|node| node.height() > side.decided.0);
-            chain.find(|node| node.entry_hashes.contains(&hash)).map(|node| node.hash)
-        };
-        match self.sides.iter().find_map(undecided) {
+        let ledger = self.pending.get_mut(&hash).and_then(|item| item.owner()).unwrap_or(self.ledgers[0]);
+        let side = &self.sides[&ledger];
+        let proposed = side.proposed.iter().flat_map(|mark| self.tree.chain(ledger, &mark.block));
+        let holder =
+            proposed.take_while(|node| node.height() > side.decided.0).find(|n| n.entry_hashes.contains(&hash));
+        match holder.map(|node| node.hash) {
             Some(block) => self.pending.mark_included(&[hash], block),
             None => self.offer(&hash),
         }
@@ -303,8 +308,25 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn chase_pending(&mut self) {
         let now = self.now.monotonic;
         let mut due = Vec::new();
+        let lagging: Vec<_> = self.ledgers.iter().copied().filter(|&ledger| !self.has_caught_up(ledger)).collect();
         for item in self.pending.items.values_mut() {
-            item.included_in = item.included_in.filter(|block| self.tree.contains(block));
+            let ledger = item.owner().unwrap_or(self.ledgers[0]);
+            // A block that the leader isn't building on holds nothing.
+            let leads_to = |tip: Hash, block| !self.tree.contains(&tip) || self.tree.extends(ledger, &tip, block);
+            let tip = self.sides[&ledger].proposed.map(|mark| mark.block);
+            if !item
+                .included_in
+                .as_ref()
+                .zip(tip)
+                .is_some_and(|(block, tip)| self.tree.contains(block) && leads_to(tip, block))
+            {
+                item.included_in = None;
+            }
+            // The blocks that this replica lacks may well hold it, so its time hasn't begun to run.
+            if item.offered_at.is_some() && lagging.contains(&ledger) {
+                item.offered_at = Some(now);
+                continue;
+            }
             let expired = item.role == Role::Queued && now >= item.born_at + QUEUED_LIFETIME;
             if item.included_in.is_none()
                 && (expired || (now >= item.offer_at && (item.role != Role::Queued || item.admission.is_none())))

@@ -147,7 +147,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         // The certified snapshot comes first, since peers that fetch it need every block above it from this log.
+        // If there has never been one, they need every block from the origin, and none was dropped.
         let certified = self.snapshots.certified_manifest();
+        manifests.retain(|_| !survey.certificates.is_empty());
         certified
             .iter()
             .chain(manifests.iter().rev())
@@ -276,6 +278,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     self.begin_read();
                 }
             } else if side.resume_at.is_some_and(|height| side.decided.0 >= height) {
+                // Otherwise a peer could show a vote from before as proof of another rollback, at the next start.
+                if let Some(decision) = side.decision.as_ref().and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
+                    self.acceptor.advance_to(ledger, decision);
+                    self.log(Record::Votes(self.acceptor.clone()));
+                }
                 self.note(Note::Rejoined(ledger));
                 self.resume(ledger);
             } else if side.standing == Standing::Starting && self.may_trust_log(ledger) {

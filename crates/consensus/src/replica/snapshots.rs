@@ -21,9 +21,8 @@ struct Download {
     manifest: Arc<Manifest>,
     quorum: Quorum,
     missing: BTreeSet<Hash>,
-    asked: BTreeMap<Hash, Duration>,
+    asked: BTreeMap<Hash, (Identity, Duration)>,
     progressed_at: Duration,
-    turn: usize,
 }
 
 #[derive(Default)]
@@ -152,26 +151,29 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_fetch_piece(&mut self, from: Identity, hash: Hash) {
-        if let Some(piece) = self.disk.piece(&hash) {
-            self.send([from], Message::Piece(piece));
+        // The asker's snapshot may be too old.
+        if let Some(message) = self.disk.piece(&hash).map(Message::Piece).or_else(|| self.snapshots.offer()) {
+            self.send([from], message);
         }
     }
 
     pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, quorum: Quorum) {
-        let ahead =
-            manifest.header.draft.height > self.tree.root().height() && !self.tree.contains(&manifest.header.hash());
-        if !self.fetching.was_asked(&from)
-            || !ahead
-            || self.snapshots.is_downloading()
-            || manifest.statement() != quorum.statement
-        {
+        let wanted = self.snapshots.download.as_ref().map_or(self.fetching.was_asked(&from), |download| {
+            download.asked.values().any(|(peer, _)| *peer == from)
+                && download.quorum.statement.height < quorum.statement.height
+        });
+        let height = manifest.header.draft.height;
+        if !wanted || height <= self.tree.root().height() || manifest.statement() != quorum.statement {
             return;
+        }
+        if self.tree.contains(&manifest.header.hash()) {
+            return self.fetching.skip_to(from, height, self.now.monotonic);
         }
         if self.sets.verify(&quorum).is_ok_and(|ledgers| ledgers == self.ledgers) {
             let missing = manifest.pieces.iter().filter(|hash| self.disk.piece(hash).is_none()).copied().collect();
             let progressed_at = self.now.monotonic;
             self.snapshots.download =
-                Some(Download { manifest, quorum, missing, asked: BTreeMap::new(), progressed_at, turn: 0 });
+                Some(Download { manifest, quorum, missing, asked: BTreeMap::new(), progressed_at });
             self.download_pieces();
         }
     }
@@ -191,19 +193,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Asks for one more piece, of a peer that has just delivered or else of the next in turn.
     fn ask_for_piece(&mut self, peer: Option<Identity>) -> Option<()> {
         let download =
-            self.snapshots.download.as_mut().filter(|download| download.asked.len() < PIECES_IN_FLIGHT_MAX)?;
+            self.snapshots.download.as_ref().filter(|download| download.asked.len() < PIECES_IN_FLIGHT_MAX)?;
         let hash = *download.missing.iter().find(|hash| !download.asked.contains_key(hash))?;
-        download.asked.insert(hash, self.now.monotonic);
-        download.turn += 1;
-        let turn = download.turn;
-        self.send([peer.unwrap_or_else(|| self.any_peer(turn))], Message::FetchPiece(hash));
+        let peer = peer.unwrap_or_else(|| self.next_peer());
+        self.snapshots.download.as_mut()?.asked.insert(hash, (peer, self.now.monotonic));
+        self.send([peer], Message::FetchPiece(hash));
         Some(())
     }
 
     pub(super) fn download_pieces(&mut self) {
         let now = self.now.monotonic;
         let Some(download) = &mut self.snapshots.download else { return };
-        download.asked.retain(|_, at| now < *at + PIECE_TIMEOUT);
+        for (_, (peer, _)) in download.asked.extract_if(.., |_, (_, at)| now >= *at + PIECE_TIMEOUT) {
+            self.fetching.pass_over(peer);
+        }
         if !download.missing.is_empty() && now < download.progressed_at + DOWNLOAD_STALL {
             while self.ask_for_piece(None).is_some() {}
             return;
@@ -215,7 +218,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.emit(Output::Restored);
             self.snapshots.quorum = Some(quorum);
             self.certify_snapshot();
-            self.fetching = Default::default();
+            self.fetching.finish();
             self.reoffer_pending();
         }
     }

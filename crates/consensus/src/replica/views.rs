@@ -9,6 +9,8 @@ use crate::{Message, Note, Output, Record};
 
 /// After this many fruitless terms a ledger stops trying its partners' leaders.
 const TERMS_BEFORE_SOLO: u32 = 4;
+/// How many terms and rounds beyond the latest handover an older set's ticket may lead.
+const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
 const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
 const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
@@ -65,10 +67,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn enter_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
         let (ballot, now) = (&quorum.statement.ballot, self.now.monotonic);
         let view = (ballot.term, ballot.round);
-        // Only the latest set and the one that handed over to it are believed.
-        let recent =
-            |ledger| ballot.rank(ledger).is_some_and(|(epoch, ..)| epoch + 1 >= self.sets.latest(ledger).id.epoch);
-        let entering: Vec<_> = ledgers.iter().copied().filter(|&l| self.sides[&l].view < view && recent(l)).collect();
+        let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
+        let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
         for &ledger in &entering {
             let side = self.side_mut(ledger);
             let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
@@ -82,6 +82,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
             self.on_new_ballots(&entering);
         }
+    }
+
+    /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:
+    /// those who followed its ticket in time would wait for the rest for ever.
+    fn is_credible(&self, ballot: &Ballot, ledger: LedgerId) -> bool {
+        let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(self.sets.handovers(ledger).last()) else {
+            return true;
+        };
+        let last = &handover.decision.statement.ballot;
+        epoch + 1 >= handover.set.id.epoch
+            || (term <= last.term.saturating_add(RETIRED_VIEWS_MAX)
+                && round <= last.round.saturating_add(RETIRED_VIEWS_MAX))
     }
 
     /// The view or the sets of these ledgers have changed, and so perhaps their leader.

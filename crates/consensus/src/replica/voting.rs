@@ -1,6 +1,8 @@
 //! Casts this validator's votes, and counts those of others.
 
-use chimera_types::{Application, Ballot, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement, Vote};
+use chimera_types::{
+    Application, Ballot, Disk, Draft, Hash, Height, Identity, Kind, LedgerId, Quorum, Statement, Vote,
+};
 
 use super::{Knowledge, Replica};
 use crate::acceptor::Mark;
@@ -77,24 +79,29 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.is_timely(node, ballot)
     }
 
-    /// Whether the verdict that a block records is one that this replica has seen.
+    /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
     fn settles_truly(&self, node: &Node) -> bool {
         let draft = node.draft();
         let link = draft.links[0];
-        let Some(parent) = self.tree.get(&link.parent).filter(|_| !draft.is_merge()) else { return true };
+        if draft.is_merge() {
+            return self.tree.stands_on_base(node);
+        }
+        let Some(parent) = self.tree.get(&link.parent) else { return true };
         if parent.draft().is_merge() && draft.links.len() > 1 {
             return parent.committed;
         }
-        draft.settled == parent.draft().settled || draft.settled <= self.settleable(link.set.ledger, parent)
+        draft.settled == parent.draft().settled || draft.settled <= self.settleable(draft, parent)
     }
 
-    /// The greatest height that a child of `parent` may settle, other than the joint child of a merge.
-    pub(super) fn settleable(&self, ledger: LedgerId, parent: &Node) -> u64 {
-        let settled = parent.draft().settled;
+    /// The greatest height that `draft` may settle on top of `parent`, unless it is the joint child of a merge.
+    pub(super) fn settleable(&self, draft: &Draft, parent: &Node) -> Height {
+        let (ledger, settled) = (draft.links[0].set.ledger, parent.draft().settled);
+        // What a joint block settles becomes the base of all that follows.
+        let limit = if draft.links.len() > 1 { self.learning.unanimous_height() } else { Height::MAX };
         let unsettled: Vec<_> =
             self.tree.chain(ledger, &parent.hash).take_while(|node| node.height() > settled).collect();
         let committed = unsettled.iter().rev().take_while(|node| node.committed && !node.draft().is_merge());
-        committed.last().map_or(settled, |node| node.height())
+        committed.take_while(|node| node.height() <= limit).last().map_or(settled, |node| node.height())
     }
 
     fn is_timely(&self, node: &Node, ballot: &Ballot) -> bool {
