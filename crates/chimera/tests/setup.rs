@@ -103,6 +103,19 @@ fn the_deployment_script_gives_a_network_that_books() {
     chimera(&format!("book hotel:p rail:p {at} account.token")).ok();
     chimera(&format!("book hotel:p rail:p {at} account.token")).exits(3);
 
+    // An operator's own gateway follows only its ledger's partitions, and must be enough for its work.
+    chimera("keygen gateway desk --out localhost").ok();
+    let files = "--genesis genesis.json --key desk.gateway.key --data-dir data/desk --tokens tokens.toml";
+    let own = format!("--region eu --operator-key hotel=hotel.operator.key --api 127.0.0.1:{}", api_port + 4);
+    chimera(&format!("configure gateway --out localhost/desk.gateway.toml {files} {own}")).ok();
+    let _desk = start("gateway", "desk");
+    let desk = format!("--url http://localhost:{} --genesis genesis.json --token-file hotel.token", api_port + 4);
+    chimera(&format!("pool p --ledger hotel {desk}")).ok();
+    assert!(chimera(&format!("status --stop c {desk}")).exits(3).out.contains("rail would be left with"));
+    chimera(&format!("validators set --ledger hotel d=1 {desk}")).fails_with("give its card");
+    let joined = chimera(&format!("validators set --ledger hotel c=1 {desk}")).ok();
+    assert!(joined.out.contains("now has validator set 1"), "{joined:?}");
+
     std::fs::write(out.join("new.token"), chimera("token add --file localhost/tokens.toml").ok().out).unwrap();
     let old = std::fs::File::open(out.join("account.token")).unwrap();
     finish(command(&out).args("token revoke --file localhost/tokens.toml".split(' ')).stdin(old)).ok();

@@ -43,8 +43,9 @@ async fn objections(connection: &Connection, status: &Status, name: &str) -> Res
     let mut objections = Vec::new();
     let mut known = false;
     for (ledger, id) in connection.network.genesis().ledgers.iter().zip(0..) {
-        let Some(seen) = status.ledgers.iter().find(|seen| seen.name == ledger.name) else {
-            objections.push(format!("this node doesn't follow {}; ask a gateway", ledger.name));
+        let seen = status.ledgers.iter().find(|seen| seen.name == ledger.name);
+        let Some((seen, sets)) = seen.zip(connection.sets_with(id, status).await?) else {
+            objections.push(format!("this node doesn't follow {}; ask one that does", ledger.name));
             continue;
         };
         if let Some(validator) = seen.validators.iter().find(|validator| validator.name == name) {
@@ -56,7 +57,6 @@ async fn objections(connection: &Connection, status: &Status, name: &str) -> Res
                 objections.push(format!("{name} would be left with weight {left} of {weight}, and needs {quorum}"));
             }
         }
-        let sets = connection.client.sets(connection.network.base_chain(id)).await?;
         known |= served_from(&sets, SetId { ledger: id, epoch: 0 }, name);
         let lagging = status.handovers.iter().filter(|handover| handover.ledger == ledger.name);
         for handover in lagging.filter(|handover| served_from(&sets, SetId { ledger: id, epoch: handover.epoch }, name))

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use chimera_client::{Client, Config};
-use chimera_gateway::status::Status;
+use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::{Outcome, Request};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{LedgerId, Network, PartitionId, Sets};
 
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
@@ -145,6 +145,19 @@ impl Connection {
         };
         let answers = asked.join_all().await.into_iter();
         answers.max_by_key(|answer| answer.as_ref().ok().map(sight)).context("no gateway is given")?
+    }
+
+    /// Verified sets from a partition that has the ledger's newest, if the gateway follows any of its partitions.
+    /// An operator's own gateway doesn't follow its partners' base chains.
+    pub async fn sets_with(&self, ledger: LedgerId, status: &Status) -> Result<Option<Sets>> {
+        let name = &self.network.ledger(ledger).name;
+        let epoch = |partition: &PartitionStatus| Some(partition.sides.iter().find(|side| side.ledger == *name)?.epoch);
+        let newest = status.partitions.iter().max_by_key(|partition| epoch(partition));
+        let partition = newest.and_then(|partition| self.network.partition_named(&partition.name));
+        match partition.filter(|&partition| self.network.ledgers_of(partition).contains(&ledger)) {
+            Some(partition) => Ok(Some(self.client.sets(partition).await?)),
+            None => Ok(None),
+        }
     }
 
     pub fn ledger(&self, name: &str) -> Result<(LedgerId, String)> {

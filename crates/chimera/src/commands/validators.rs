@@ -65,6 +65,7 @@ pub async fn run(Command::Set(args): Command) -> Result<ExitCode> {
     let connection = args.target.connect()?;
     let (id, ledger) = connection.ledger(&args.ledger)?;
     let before = latest_sets(&connection).await?;
+    ensure!(!before[usize::from(id)].validators.is_empty(), "the gateway doesn't follow {ledger}");
     let (mut changes, newcomers) = args.changes(&before, id.into())?;
     let mut after = before.clone();
     after[usize::from(id)] = Arc::new(args.apply(&before[usize::from(id)], &changes)?);
@@ -104,13 +105,16 @@ pub async fn run(Command::Set(args): Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Each ledger's newest set, in the order of their ids.
+/// Each ledger's newest set, in the order of their ids. That of a ledger which the gateway doesn't see is empty.
 async fn latest_sets(connection: &Connection) -> Result<Vec<Arc<ValidatorSet>>> {
-    let mut sets = Vec::new();
-    for ledger in connection.network.genesis().ledgers.iter().map(|ledger| ledger.set.id.ledger) {
-        sets.push(connection.client.sets(connection.network.base_chain(ledger)).await?.latest(ledger).clone());
+    let (status, mut latest) = (connection.status().await?, Vec::new());
+    for first in connection.network.genesis().ledgers.iter().map(|ledger| &*ledger.set) {
+        latest.push(match connection.sets_with(first.id.ledger, &status).await? {
+            Some(sets) => sets.latest(first.id.ledger).clone(),
+            None => Arc::new(ValidatorSet { validators: Vec::new(), ..*first }),
+        });
     }
-    Ok(sets)
+    Ok(latest)
 }
 
 fn warning(old: &Pair, new: &Pair) -> Option<String> {
