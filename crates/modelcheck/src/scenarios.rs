@@ -15,6 +15,7 @@ pub const QUICK: &[Entry] = &[
     ("breached-margin", breached_margin),
     ("verdict", verdict),
     ("merge", merge),
+    ("second-merge", second_merge),
     ("handover", handover),
     ("joint-handover", joint_handover),
     ("lost-disk", lost_disk),
@@ -161,13 +162,21 @@ fn merge() -> Scenario {
 
 fn merge_large() -> Scenario {
     merging(Scenario::default().set("A0", "a").set("B0", "p q r x").byzantine("x"))
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(1, 0, "A0 B0", "M C C2")
+        .ballot(1, 1, "A0", "Ca")
+        .ballot(1, 1, "B0", "Jb")
+        .reaches("A:C2 B:C2")
+}
+
+/// Only A keeps the first merge, and a second one finds J on both chains after all.
+fn second_merge() -> Scenario {
+    merging(disjoint())
         .block("M2", "A:Ma B:Jb")
         .block("D", "A:M2 B:M2")
         .settling("M2")
-        .ballot(0, 0, "A0 B0", "J")
-        .ballot(0, 1, "B0", "b")
-        .ballot(1, 0, "A0 B0", "M C C2")
-        .ballot(1, 1, "A0", "Ma Ca")
+        .ballot(1, 0, "A0 B0", "M C")
+        .ballot(1, 1, "A0", "Ma")
         .ballot(1, 1, "B0", "Jb")
         .ballot(2, 0, "A0 B0", "M2 D")
         .reaches("A:Ma B:Jb A:D B:D")
