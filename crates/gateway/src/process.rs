@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use chimera_node::{Node, Role, read_genesis};
 use prometheus_client::registry::Registry;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::authority::Authority;
@@ -21,7 +21,7 @@ use crate::tokens::Keyring;
 use crate::{ApiConfig, GatewayConfig, ValidatorConfig};
 
 const VALIDATOR_WORKERS: usize = 1;
-const GATEWAY_WORKERS_MAX: usize = 4;
+const GATEWAY_WORKERS_MAX: usize = 8;
 const BACKLOG: u32 = 4_096;
 
 /// Runs a gateway until the process is interrupted or terminated, or fails.
@@ -36,7 +36,8 @@ pub fn run_validator(config: &Path) -> Result<()> {
 
 /// A running node and its API. Dropping it stops both, and must not happen inside an async runtime.
 pub struct Server {
-    runtime: Runtime,
+    /// One thread each.
+    workers: Vec<Runtime>,
     node: Node<Vec<Job>>,
     address: SocketAddr,
 }
@@ -74,12 +75,10 @@ impl Server {
         let office = Arc::new(office);
         let keyring = Keyring::open(&api.tokens, office.network.clone())?;
         let tls = api.tls.as_ref().map(listen::acceptor).transpose()?;
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(api.workers.map_or(workers, NonZeroUsize::get))
-            .thread_name("api")
-            .enable_all()
-            .build()?;
-        let listener = runtime.block_on(async { bind(api.listen) });
+        let worker = |_| Builder::new_multi_thread().worker_threads(1).thread_name("api").enable_all().build();
+        let workers: Vec<_> =
+            (0..api.workers.map_or(workers, NonZeroUsize::get)).map(worker).collect::<Result<_, _>>()?;
+        let listener = workers[0].block_on(async { bind(api.listen) });
         let listener = listener.with_context(|| format!("the API cannot listen on {}", api.listen))?;
         let address = listener.local_addr()?;
         if tls.is_none() && !address.ip().is_loopback() {
@@ -92,13 +91,11 @@ impl Server {
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);
-        runtime.spawn(listen::serve(
-            listener,
-            tls,
-            routes::router(Arc::new(Api { office, keyring, metrics, registry })),
-        ));
+        let router = routes::router(Arc::new(Api { office, keyring, metrics, registry }));
+        let handles = workers.iter().map(|worker| worker.handle().clone()).collect();
+        workers[0].spawn(listen::serve(listener, tls, router, handles));
         tracing::info!(%address, "serving the API");
-        Ok(Server { runtime, node, address })
+        Ok(Server { workers, node, address })
     }
 
     /// Where the API listens.
@@ -108,10 +105,10 @@ impl Server {
 
     /// Serves until the process is interrupted or terminated, or the node fails.
     pub fn run(self) -> Result<()> {
-        let _entered = self.runtime.enter();
+        let _entered = self.workers[0].enter();
         for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
             let (mut signals, node) = (signal(kind)?, self.node.handle());
-            self.runtime.spawn(async move {
+            self.workers[0].spawn(async move {
                 signals.recv().await;
                 node.stop();
             });

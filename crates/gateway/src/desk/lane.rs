@@ -162,8 +162,11 @@ impl Lane {
         });
         let batches = &self.batches;
         self.placements.retain(|_, placement| placement.entries.iter().any(|(_, bytes)| batches.contains_key(bytes)));
-        let oldest_wait_ms = self.oldest_sealed_ms().map_or(0, |sealed_ms| now_ms.saturating_sub(sealed_ms));
-        self.throttle.adjust(&self.gate, oldest_wait_ms, now_ms);
+        // An operator's writes cross two partitions, and can take longer than the target with no queue at all.
+        if self.operator().is_none() {
+            let oldest_wait_ms = self.oldest_sealed_ms().map_or(0, |sealed_ms| now_ms.saturating_sub(sealed_ms));
+            self.throttle.adjust(&self.gate, oldest_wait_ms, now_ms);
+        }
     }
 
     pub fn observe(&mut self, output: &Output, context: &mut Context) {

@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -41,28 +42,33 @@ pub fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
     Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+/// Gives each connection to the worker that has the fewest, for good: tasks that move between threads cost more in
+/// wake-ups and cold caches than the balance is worth.
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, workers: Vec<Handle>) {
+    let workers: Vec<_> = workers.into_iter().map(Arc::new).collect();
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     while let Ok(place) = places.clone().acquire_owned().await {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => socket,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             }
         };
-        let (tls, router) = (tls.clone(), router.clone());
-        tokio::spawn(async move {
+        let Some(worker) = workers.iter().min_by_key(|worker| Arc::strong_count(worker)) else { return };
+        let (tls, router, seat) = (tls.clone(), router.clone(), worker.clone());
+        worker.spawn(async move {
             if let Err(error) = greet(socket, tls, router).await {
                 tracing::debug!(%error, "a client's connection failed");
             }
-            drop(place);
+            drop((place, seat));
         });
     }
 }
 
-async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> Result<(), axum::BoxError> {
+async fn greet(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> Result<(), axum::BoxError> {
+    let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
     timeout(SILENCE_MAX, socket.readable()).await??;
     match tls {

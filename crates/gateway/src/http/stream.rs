@@ -73,8 +73,7 @@ impl Stream {
                 slot = output.reserve(), if !idle => {
                     let Ok(slot) = slot else { break };
                     slot.send(std::mem::take(&mut self.unsent).into());
-                    // Lets the connection write before more is parsed.
-                    tokio::task::yield_now().await;
+                    self.pause().await;
                 }
                 () = mailbox.arrival() => self.render(),
                 () = std::future::ready(()), if has_room && !self.unparsed.is_empty() => {}
@@ -89,11 +88,18 @@ impl Stream {
             }
             if has_room && !self.unparsed.is_empty() {
                 self.parse_slice();
-                tokio::task::yield_now().await;
+                self.pause().await;
             }
             mailbox.set_unsent(self.unsent.len());
         }
         mailbox.close();
+    }
+
+    /// Lets this connection write, and others run, before more is parsed.
+    async fn pause(&mut self) {
+        if !self.unparsed.is_empty() {
+            tokio::task::yield_now().await;
+        }
     }
 
     fn parse_slice(&mut self) {

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use chimera_gateway::{ApiConfig, GatewayConfig, Server, Tokens, ValidatorConfig};
+use chimera_net::{Conditions, Process};
 use chimera_node::{Existing, PRIVATE, write_file, write_key};
 use chimera_ops::{Outcome, Request, SetHistory, Status};
 use chimera_types::*;
@@ -91,6 +92,7 @@ impl Cluster {
         std::fs::write(dir.path().join("genesis.json"), serde_json::to_vec(network.genesis()).unwrap()).unwrap();
         let cluster = Cluster { servers: BTreeMap::new(), peers, network, dir, _turn };
         cluster.set_account_tokens(&[ACCOUNT]);
+        cluster.set_round_trip_to_r(0.0);
         VALIDATORS.iter().for_each(|(name, _)| chimera_node::initialize(&cluster.node(name)).unwrap());
         cluster
     }
@@ -101,6 +103,18 @@ impl Cluster {
             Tokens { account: tokens.iter().map(|&token| token.into()).collect(), operators: operators.into() };
         let path = self.dir.path().join("tokens.toml");
         write_file(&path, toml::to_string(&tokens).unwrap().as_bytes(), PRIVATE, Existing::Replace).unwrap();
+    }
+
+    pub fn set_round_trip_to_r(&self, round_trip_ms: f64) {
+        let mut conditions = Conditions::default();
+        for (name, _) in VALIDATORS {
+            let region = if name == "r" { "far" } else { "near" };
+            conditions.processes.insert(secret(name).identity(), Process { name: name.into(), region: region.into() });
+        }
+        for (from, to) in [("near", "far"), ("far", "near")] {
+            conditions.round_trips_ms.insert(from.into(), [(to.into(), round_trip_ms), (from.into(), 0.0)].into());
+        }
+        conditions.write(&self.dir.path().join("conditions.json")).unwrap();
     }
 
     pub fn key(&self, name: &str) -> PathBuf {
@@ -114,6 +128,7 @@ impl Cluster {
     fn node(&self, name: &str) -> chimera_node::Config {
         let dir = self.dir.path();
         let mut node = chimera_node::Config::new(self.key(name), dir.join("genesis.json"), dir.join(name));
+        node.conditions = Some(dir.join("conditions.json"));
         node.listen = self.peers.get(name).copied().unwrap_or(node.listen);
         node
     }

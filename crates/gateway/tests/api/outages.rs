@@ -1,5 +1,6 @@
 use chimera_gateway::status::{Mode, Status};
-use serde_json::json;
+use chimera_ops::{Assurance, Outcome};
+use serde_json::{Value, json};
 
 use crate::cluster::*;
 
@@ -66,4 +67,38 @@ fn the_hotel_goes_on_while_rail_is_dark() {
     cluster.commit(ACCOUNT, &bundle("late"));
     let doomed = json!({"op": "read_booking", "partition": SHARED, "booking": "doomed"});
     assert_eq!(at(&cluster.send(&doomed), "/booking/state"), "unknown", "an error means that nothing changed");
+}
+
+/// Books until an answer comes that has only the hotel's quorum, which takes a slow rail.
+fn book_on_overlap(cluster: &Cluster) -> (Value, Outcome) {
+    let (mut attempts, mut found) = (0, None);
+    eventually("an outcome has overlap assurance", || {
+        attempts += 1;
+        let op = bundle(&format!("b-{attempts}"));
+        let outcome = cluster.send(&with(op.clone(), json!({"assurance": "overlap"})));
+        found = (outcome.assurance == Some(Assurance::Overlap)).then_some((op, outcome));
+        found.is_some()
+    });
+    found.unwrap()
+}
+
+#[test]
+fn overlap_answers_first_and_readers_wait_for_the_verdict() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9999");
+    cluster.set_round_trip_to_r(350.0);
+    eventually("a local read sees the bundle pending", || {
+        let (op, early) = book_on_overlap(&cluster);
+        let room = early.holds[1].units[0];
+        let local = cluster.send(&with(read_rooms(SHARED), json!({"consistency": "local"})));
+        assert!(!at(&local, "/free").as_array().unwrap().contains(&json!(room)));
+        let pending_seen = at(&local, "/pending") == json!([room]);
+
+        let latest = cluster.send(&read_rooms(SHARED));
+        assert_eq!(at(&latest, "/pending"), json!([]));
+        assert!(at(&latest, "/booked").as_array().unwrap().contains(&json!(room)));
+        let full = cluster.commit(ACCOUNT, &op);
+        assert_eq!((full.assurance, full.height, full.holds), (Some(Assurance::Full), early.height, early.holds));
+        pending_seen
+    });
 }
