@@ -7,6 +7,7 @@
 pub mod admission;
 mod authority;
 mod config;
+mod console;
 mod desk;
 mod http;
 mod job;

@@ -53,7 +53,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
 
 pub fn router(api: Arc<Api>) -> Router {
     let missing = async || respond(404, error_json(OpError::new(ErrorCode::Invalid, "there is no such route")));
-    Router::from(documented()).fallback(missing).with_state(api)
+    Router::from(documented()).fallback(missing).with_state(api).merge(crate::console::router())
 }
 
 /// A request that failed before it became an operation.

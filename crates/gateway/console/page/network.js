@@ -1,0 +1,87 @@
+// Shows the status: warnings, ledgers, their overlap, and partitions.
+
+/** @import {Ledger, Margin, Partition, Status, Validator} from "./api.js" */
+import { badge, drawing, element, figure, muted, shape, show, table } from "./dom.js";
+
+/** @param {Status} status */
+export function showNetwork({ warnings, ledgers, partitions }) {
+  show("#warnings", ...warnings.map((warning) => element("li", "", warning)));
+  show("#ledgers", ...ledgers.map((ledger) => ledgerSummary(ledger, ledgers)));
+  show("#overlap", table(["Ledgers", "Shared validators", "Margins", "State"], overlapRows(ledgers, partitions)));
+  const rows = partitions.map((partition) => partitionRow(partition, ledgers));
+  show("#partitions", table(["Partition", "Mode", "Leader", "Height", "In flight"], rows));
+}
+
+/** @type {(ledger: Ledger, name: string) => boolean} */
+const has = (ledger, name) => ledger.validators.some((validator) => validator.name === name);
+
+/** @type {(ledger: Ledger, ledgers: Ledger[]) => HTMLElement} */
+function ledgerSummary(ledger, ledgers) {
+  const facts = muted(`${ledger.validators.length} validators · set ${ledger.epoch}`);
+  const heading = element("div", "spread", element("h3", "", ledger.name), facts, reach(ledger));
+  return element("div", "ledger-summary", heading, weights(ledger, ledgers));
+}
+
+/** @param {Ledger} ledger */
+function reach({ reachable_weight: reachable, weight, quorum }) {
+  if (reachable === null) return badge("warn", "reach unknown");
+  const share = `${Math.floor((100 * reachable) / weight)}% of weight reachable`;
+  if (reachable < quorum) return badge("bad", `no quorum: ${share}`);
+  return badge(reachable < weight ? "warn" : "good", share);
+}
+
+/**
+ * A bar with a part for each validator. The unreachable come last, so the rest must pass the quorum's mark.
+ * @type {(ledger: Ledger, ledgers: Ledger[]) => SVGElement}
+ */
+function weights(ledger, ledgers) {
+  /** @param {Validator} validator */
+  const kindOf = ({ name }) => {
+    if (ledger.missing.includes(name)) return "missing";
+    return ledgers.some((other) => other !== ledger && has(other, name)) ? "shared" : "own";
+  };
+  const parts = [];
+  let x = 0;
+  for (const kind of ["shared", "own", "missing"]) {
+    for (const { name, region, weight } of ledger.validators.filter((validator) => kindOf(validator) === kind)) {
+      const width = (100 * weight) / ledger.weight;
+      const title = shape("title", {}, `${name}, ${region}, weight ${weight}`);
+      parts.push(shape("rect", { class: kind, x, y: 15, width, height: 70 }, title));
+      x += width;
+    }
+  }
+  const mark = (100 * ledger.quorum) / ledger.weight;
+  parts.push(shape("line", { class: "quorum", x1: mark, x2: mark, y1: 0, y2: 100 }));
+  return drawing("weights", `The weights of ${ledger.name}'s validators`, parts);
+}
+
+/** @type {(ledgers: Ledger[], partitions: Partition[]) => (Node | string)[][]} */
+function overlapRows(ledgers, partitions) {
+  // Partitions differ during a handover, and the least margin is the one to know.
+  const margins = partitions.flatMap((partition) => partition.margins).sort((a, b) => a.percent - b.percent);
+  /** @type {(from: Ledger, to: Ledger) => Margin | undefined} */
+  const least = (from, to) => margins.find(({ ledger, toward }) => ledger === from.name && toward === to.name);
+  /** @type {(one: Ledger, other: Ledger) => (Node | string)[][]} */
+  const rowIfPartners = (one, other) => {
+    const both = [least(one, other), least(other, one)].filter((margin) => margin !== undefined);
+    if (both.length === 0) return [];
+    const shared = one.validators.filter(({ name }) => has(other, name)).length;
+    const shares = both.map(({ ledger, percent }) => `${ledger} ${percent}%`).join(" · ");
+    const state = both.every(({ connected }) => connected) ? badge("good", "connected") : badge("warn", "too little");
+    return [[`${one.name} and ${other.name}`, figure(shared), shares, state]];
+  };
+  return ledgers.flatMap((one, index) => ledgers.slice(index + 1).flatMap((other) => rowIfPartners(one, other)));
+}
+
+/** @type {(partition: Partition, ledgers: Ledger[]) => (Node | string)[]} */
+function partitionRow({ name, mode, ready, leader, sides, height, in_flight }, ledgers) {
+  /** @type {(prefix: string, leader: string | null) => HTMLElement} */
+  const led = (prefix, leader) => {
+    const region = ledgers.flatMap((ledger) => ledger.validators).find(({ name }) => name === leader)?.region;
+    return element("div", "", `${prefix}${leader ?? "none"} `, muted(region ?? ""));
+  };
+  const leaders = mode === "joint" ? [led("", leader)] : sides.map((side) => led(`${side.ledger}: `, side.leader));
+  const state = element("span", "", badge(mode === "joint" ? "good" : "bad", mode));
+  if (!ready) state.append(" ", badge("warn", "catching up"));
+  return [name, state, element("div", "", ...leaders), figure(height), figure(in_flight)];
+}

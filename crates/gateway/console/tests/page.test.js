@@ -1,0 +1,205 @@
+// Uses the page as a person would, in Chromium, against a real network.
+
+/** @import {Locator, Page} from "playwright-core" */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { chimera, startBrowser, startLocalnet } from "./localnet.js";
+
+const WAIT_MS_MAX = 60_000;
+const MARKUP = "<img src=x onerror=alert(1)><b>Zürich &amp; 東京</b>";
+const INVENTORY = [
+  "ledger,pool,units,partition",
+  "rail,train,0-99,hotel+rail",
+  "hotel,room,0-9,hotel+rail",
+  "hotel,room,10-14,hotel",
+  "hotel,suite,0-0,hotel+rail",
+  `hotel,${MARKUP},0-0,hotel+rail`,
+  ...Array.from({ length: 10 }, (_, number) => `air,flight-${number},0-9,air+hotel`),
+].join("\n");
+
+const browser = await startBrowser();
+after(() => browser.close());
+const net = await startLocalnet(INVENTORY);
+after(() => net.stop());
+
+/**
+ * Every test also fails on a script error, a breach of the policy, a request elsewhere, or a token in a URL.
+ * @type {(name: string, body: (page: Page) => Promise<void>, token?: string) => void}
+ */
+function pageTest(name, body, token = net.token) {
+  test(name, async (context) => {
+    const page = await browser.newPage();
+    context.after(() => page.close());
+    page.setDefaultTimeout(WAIT_MS_MAX);
+    /** @type {string[]} */
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (line) => /Failed to load resource/.test(line.text()) || faults.push(line.text()));
+    page.on("request", (request) => {
+      if (!request.url().startsWith(net.url) || request.url().includes(token)) faults.push(request.url());
+    });
+    await page.goto(net.url);
+    await connect(page, token);
+    await body(page);
+    assert.deepEqual(faults, []);
+  });
+}
+
+/** @type {(page: Page, token: string) => Promise<void>} */
+async function connect(page, token) {
+  await page.getByLabel("API token").fill(token);
+  await page.getByRole("button", { name: "Connect" }).click();
+}
+
+/** @type {(locator: Locator, text: string | RegExp) => Promise<void>} */
+const shows = (locator, text) => locator.filter({ hasText: text }).first().waitFor();
+
+/** @type {(page: Page) => Promise<void>} */
+const submit = (page) => page.getByRole("button", { name: "Book", exact: true }).click();
+
+/** @type {(page: Page, room: string, count?: number) => Promise<void>} */
+async function fillTrip(page, room, count = 1) {
+  for (const [position, leg] of [
+    { ledger: "rail", pool: "train" },
+    { ledger: "hotel", pool: room },
+  ].entries()) {
+    const row = page.locator(".leg").nth(position);
+    await row.getByLabel("Ledger").selectOption(leg.ledger);
+    await row.getByLabel("Pool").fill(leg.pool);
+    await row.getByLabel("Units").fill(String(count));
+  }
+}
+
+test("the policy allows only the node's own files", async () => {
+  const response = await fetch(`${net.url}/console`);
+  const policy = response.headers.get("content-security-policy") ?? "";
+  assert.equal(response.url, `${net.url}/console/`);
+  for (const directive of ["default-src", "form-action", "frame-ancestors", "base-uri", "trusted-types"]) {
+    assert.ok(policy.includes(`${directive} 'none'`), directive);
+  }
+  assert.doesNotMatch(policy, /unsafe|\*|https?:|data:/);
+});
+
+pageTest(
+  "a wrong token shows nothing, and a right one is stored nowhere",
+  async (page) => {
+    await shows(page.getByRole("alert"), "does not accept");
+    assert.ok(await page.locator("main").isHidden());
+    await connect(page, net.token);
+    await shows(page.getByRole("status"), "gateway ready");
+    assert.deepEqual(await page.context().storageState(), { cookies: [], origins: [] });
+    assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+    assert.equal(page.url(), `${net.url}/console/`);
+    await page.getByRole("button", { name: "Forget token" }).click();
+    await page.getByLabel("API token").waitFor();
+    assert.equal(await page.getByLabel("API token").inputValue(), "");
+  },
+  "not-a-token-of-this-node",
+);
+
+pageTest("it shows the ledgers, their overlap and the partitions", async (page) => {
+  await shows(page.locator("#ledgers .ledger-summary"), /^rail5 validators.*100% of weight reachable/);
+  await shows(page.locator("#overlap tr"), /^hotel and rail4hotel [\d.]+% · rail [\d.]+%connected$/);
+  await shows(page.locator("#partitions tr"), /^hotel\+railjoint(core|rail)-\d (us|eu)-/);
+  assert.equal(await page.locator("#partitions tbody tr").count(), 7);
+});
+
+pageTest("a bundle takes its units, and its saved certificate verifies", async (page) => {
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  await shows(page.locator("#inventory tr"), /^room5 \/ 5.*10 \/ 10/);
+  await fillTrip(page, "room", 2);
+  await submit(page);
+  await shows(page.locator("#outcome tr"), "hotelroom0, 1");
+  await shows(page.locator("#inventory tr"), /^room5 \/ 5.*8 \/ 10/);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Save outcome.json").click()]);
+  const file = join(net.scratch, "outcome.json");
+  await download.saveAs(file);
+  await chimera("verify", "--genesis", net.genesis, file);
+
+  await fillTrip(page, "room", 9);
+  await submit(page);
+  await shows(page.locator("#outcome"), /^refused.*sold out at leg 2.*Certificate/);
+});
+
+pageTest("after a lost answer, booking again takes nothing more", async (page) => {
+  await fillTrip(page, "suite");
+  await page.route("**/v1/ops", async (route) => {
+    if (route.request().postDataJSON().op !== "book") return route.continue();
+    await route.fetch();
+    await route.abort();
+  });
+  await submit(page);
+  await shows(page.locator("#outcome"), /^no answer.*may still take effect/);
+  await page.unrouteAll({ behavior: "wait" });
+  // There is only one suite, so a second booking would be refused.
+  await submit(page);
+  await shows(page.locator("#outcome"), /^committed.*hotelsuite0/);
+});
+
+pageTest("markup in a pool's name or a key stays text", async (page) => {
+  await page.locator("#inventory-ledger").selectOption("rail");
+  await page.getByRole("button", { name: "train" }).click();
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  await page.getByRole("button", { name: MARKUP }).click();
+  await page.getByLabel("Booking key").fill(MARKUP);
+  await submit(page);
+  await shows(page.locator("#outcome td"), MARKUP);
+  await shows(page.locator("#outcome code"), MARKUP);
+  assert.equal(await page.locator("main img").count(), 0);
+});
+
+pageTest("the inventory pages and filters", async (page) => {
+  const pools = page.locator("#inventory button");
+  await page.locator("#inventory-ledger").selectOption("air");
+  await shows(pools, "flight-7");
+  await page.getByRole("button", { name: "Next" }).click();
+  await shows(pools, "flight-9");
+  assert.deepEqual(await pools.allTextContents(), ["flight-8", "flight-9"]);
+  await page.getByRole("button", { name: "Previous" }).click();
+  await shows(pools, "flight-0");
+  await page.getByLabel("Pools that start with").fill("flight-9");
+  await shows(pools, "flight-9");
+  assert.equal(await pools.count(), 1);
+});
+
+pageTest(
+  "an operator's token can look but not book",
+  async (page) => {
+    await fillTrip(page, "room");
+    await submit(page);
+    await shows(page.locator("#outcome"), /^error.+/);
+    assert.ok(await page.locator("#partitions table").isVisible());
+  },
+  net.operator_tokens.hotel,
+);
+
+pageTest("throughput and latency follow the load", async (page) => {
+  await shows(page.locator(".committed strong"), /^0$/);
+  await Promise.all([
+    chimera("bench", "--dir", net.dir, "--workload", "holiday", "--rate", "50", "--seconds", "6"),
+    ...["committed", "reads", "p50", "p99"].map((tile) => shows(page.locator(`.${tile} strong`), /[1-9]/)),
+  ]);
+});
+
+pageTest("it says when the node stops answering, and recovers", async (page) => {
+  await shows(page.getByRole("status"), "gateway ready");
+  await page.context().setOffline(true);
+  await shows(page.getByRole("status"), "no answer");
+  await page.context().setOffline(false);
+  await shows(page.getByRole("status"), "gateway ready");
+});
+
+pageTest("it shows a ledger going dark and coming back", async (page) => {
+  await chimera("localnet", "cut", "--dir", net.dir, "air-1", "air-2");
+  await shows(page.locator("#ledgers .ledger-summary"), /^air.*no quorum/);
+  await shows(page.locator("#warnings li"), "air has no quorum");
+  // An idle partition has no reason to go solo.
+  await page.locator(".leg").first().getByLabel("Pool").fill("flight-0");
+  await page.locator(".leg").last().getByLabel("Pool").fill("room");
+  await submit(page);
+  await shows(page.locator("#partitions tr"), /^air\+hotelsolo.*hotel: core-\d/);
+  await chimera("localnet", "heal", "--dir", net.dir);
+  await shows(page.locator("#partitions tr"), /^air\+hoteljoint/);
+  await shows(page.locator("#ledgers .ledger-summary"), /^air.*100% of weight/);
+});
