@@ -31,9 +31,9 @@ A fixed bound on work in flight keeps memory flat, but a bound that allows 50,00
 partition. So the bound shrinks to 750 ms of the measured throughput while writes wait longer than that, with a floor that rides out
 a change of leader. Refusing only while the oldest write is late was rejected on paper: by then twice the target is queued.
 
-Offered 250,000 bookings/s for 14 s, one gateway stayed between 367 and 507 MB, and the mean wait of accepted bookings in each
-sample of about 2.5 s stayed between 0.49 and 0.80 s after the first. It turned away only 0.5 of the 3.5 million, though: its few
-streams could not be parsed at that rate, and the rest waited in the client.
+Offered 250,000 bookings/s for 14 s, one gateway (with the pool of 4) stayed under 510 MB, and the mean wait of accepted bookings in
+each sample of about 2.5 s was between 0.49 and 1.09 s, with no trend. It committed 0.76 million and turned away 0.5 million of the 3.5
+million, though: its few streams could not be parsed at that rate, and most of the rest never reached admission.
 
 ## An error must mean that nothing changed
 
