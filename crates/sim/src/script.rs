@@ -2,7 +2,7 @@
 
 use chimera_inventory::View;
 use chimera_ops::{Book, Leg, Operation};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Height, LedgerId, PartitionId};
 
 use crate::clients::Order;
 use crate::wire::{Traffic, group};
@@ -69,7 +69,7 @@ impl World {
     }
 
     fn sell_a_unit(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
-        self.demand("P5: gateways follow the base chain", |world| world.has_settled(home, ledger))?;
+        self.await_witnesses(home, ledger)?;
         let free = |name: &&str| !self.gateway(home).read_pool(View::Decided, ledger, name).free.is_empty();
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let name = self.network.ledger(ledger).name.clone();
@@ -97,7 +97,7 @@ impl World {
         for ledger in self.cast.ledgers().filter(|&ledger| rogue != Some(ledger)) {
             self.demand("transfers arrive", |world| world.transfers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {
-                self.demand("replicas catch up", |world| world.has_settled(partition, ledger))?;
+                self.await_witnesses(partition, ledger)?;
                 for seat in self.witnesses(partition, ledger) {
                     self.check_reads(seat)?;
                     self.check_stock(seat, ledger)?;
@@ -160,11 +160,17 @@ impl World {
         Ok(())
     }
 
-    /// Whether every witness has the ledger's latest set and last block, and is ready.
-    fn has_settled(&self, partition: PartitionId, ledger: LedgerId) -> Verdict {
+    /// The goal is what has been decided by now, since an adversary can keep a chain growing.
+    fn await_witnesses(&mut self, partition: PartitionId, ledger: LedgerId) -> Verdict {
+        let goal = self.chains.seen(partition, ledger);
+        self.demand("replicas catch up", |world| world.have_reached(partition, ledger, goal))
+    }
+
+    /// Whether every witness has the ledger's latest set and the block at `goal`, and is ready.
+    fn have_reached(&self, partition: PartitionId, ledger: LedgerId, goal: Height) -> Verdict {
         for seat in self.witnesses(partition, ledger) {
             let replica = self.replica(seat).ok_or_else(|| format!("{seat:?} isn't running"))?;
-            let (height, goal) = (replica.decided(ledger).0, self.chains.seen(partition, ledger));
+            let height = replica.decided(ledger).0;
             let weights = self.cast.weights_of(replica.sets().latest(ledger));
             ensure!(weights == *self.chains.latest_weights(ledger), "{seat:?} has an old set of ledger {ledger}");
             ensure!(height >= goal, "{seat:?} is at height {height} of ledger {ledger}'s {goal}");

@@ -170,7 +170,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.fetching.skip_to(from, height, self.now.monotonic);
         }
         if self.sets.verify(&quorum).is_ok_and(|ledgers| ledgers == self.ledgers) {
-            let missing = manifest.pieces.iter().filter(|hash| self.disk.piece(hash).is_none()).copied().collect();
+            // A piece that can be read may be about to be dropped, and one that is there may be damaged.
+            let lacks = |hash: &Hash| !self.disk.has_piece(hash) || self.disk.piece(hash).is_none();
+            let missing = manifest.pieces.iter().copied().filter(lacks).collect();
             let progressed_at = self.now.monotonic;
             self.snapshots.download =
                 Some(Download { manifest, quorum, missing, asked: BTreeMap::new(), progressed_at });

@@ -1,8 +1,6 @@
 //! Casts this validator's votes, and counts those of others.
 
-use chimera_types::{
-    Application, Ballot, Disk, Draft, Hash, Height, Identity, Kind, LedgerId, Quorum, Statement, Vote,
-};
+use chimera_types::{Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Statement, Vote};
 
 use super::{Knowledge, Replica};
 use crate::acceptor::Mark;
@@ -146,14 +144,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Sends the highest votes of a ballot again.
     pub(super) fn repeat_votes(&mut self, ballot: &Ballot) {
-        let Some(&ledger) = self.voting_for(ballot).first() else { return };
-        let votes = self.acceptor.votes(ledger);
-        for (kind, mark) in [(Kind::OneB, votes.voted), (Kind::TwoA, votes.lock)] {
-            let sets_match = |hash: &Hash| {
-                self.tree.get(hash).is_some_and(|n| ballot.sets.iter().all(|set| n.draft().sets().contains(set)))
+        let mine = self.voting_for(ballot);
+        for kind in [Kind::OneB, Kind::TwoA] {
+            let highest = |&ledger: &LedgerId| {
+                let votes = self.acceptor.votes(ledger);
+                let mark = if kind == Kind::OneB { votes.voted } else { votes.lock };
+                mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map(|mark| (mark.height, mark.block))
             };
-            if let Some(mark) = mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger) && sets_match(&mark.block)) {
-                self.send_vote(Statement { kind, ballot: ballot.clone(), height: mark.height, block: mark.block });
+            let Some((height, block)) = mine.first().and_then(highest) else { continue };
+            let sets = self.tree.get(&block).map_or_else(Vec::new, |node| node.draft().sets());
+            // One signature counts for all of this validator's ledgers, so each must have that vote on record.
+            if mine.iter().all(|ledger| highest(ledger) == Some((height, block)))
+                && ballot.sets.iter().all(|set| sets.contains(set))
+            {
+                self.send_vote(Statement { kind, ballot: ballot.clone(), height, block });
             }
         }
     }
