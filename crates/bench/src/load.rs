@@ -100,7 +100,7 @@ fn progress(announcement: String, steps: u64) -> ProgressBar {
 fn stock(session: &Session, pools: &Pools) -> Result<()> {
     let stockings = LEDGERS.map(|ledger| (ledger, pools.stocking(ledger)));
     let steps = stockings.iter().map(|(_, requests)| requests.len() as u64).sum();
-    let bar = progress(format!("Stocking {} shares of pools named {}/...", pools.audit_length(), pools.run()), steps);
+    let bar = progress(format!("Stocking pools whose names start with {}/", pools.run()), steps);
     let stock_ledger = |ledger: &str, requests: Vec<_>| {
         let stocked = session.run_errands(
             &Route::Operator(ledger.into()),

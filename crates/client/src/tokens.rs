@@ -9,10 +9,13 @@ use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use crate::lock;
 
+/// For each chain, the greatest height and the token that named it.
+type Highest = BTreeMap<Option<LedgerId>, (Height, Token)>;
+
 pub struct ReadTokens {
     network: Arc<Network>,
     /// By partition.
-    seen: Vec<Mutex<BTreeMap<Option<LedgerId>, Height>>>,
+    seen: Vec<Mutex<Highest>>,
 }
 
 impl ReadTokens {
@@ -24,25 +27,30 @@ impl ReadTokens {
     pub fn note(&self, token: &Token) {
         for Place { partition, ledger, height } in token.places(&self.network).unwrap_or_default() {
             let mut seen = lock(&self.seen[usize::from(partition)]);
-            let highest = seen.entry(ledger).or_default();
-            *highest = height.max(*highest);
+            if seen.get(&ledger).is_none_or(|(highest, _)| *highest < height) {
+                seen.insert(ledger, (height, token.clone()));
+            }
         }
     }
 
     /// One token for all that was seen of the partition.
     pub fn latest(&self, partition: PartitionId) -> Option<Token> {
         let seen = lock(self.seen.get(usize::from(partition))?);
-        let places = seen.iter().map(|(&ledger, &height)| Place { partition, ledger, height });
+        let places = seen.iter().map(|(&ledger, &(height, _))| Place { partition, ledger, height });
         (!seen.is_empty()).then(|| Token::new(&self.network, places))
     }
 
-    /// A linearizable read needs no token: it includes everything that was answered before it began.
+    /// Adds tokens as they were received, so that a history shows where each came from.
+    ///
+    /// A linearizable read needs none: it includes everything that was answered before it began.
     pub(crate) fn attach(&self, request: &mut Request) {
-        if request.consistency == Some(Consistency::Local)
-            && request.after.len() < AFTER_MAX
-            && let Ok(partition) = request.op.partition(&self.network)
-        {
-            request.after.extend(self.latest(partition).map(After::Token));
-        }
+        let partition = (request.consistency == Some(Consistency::Local)).then(|| request.op.partition(&self.network));
+        let Some(Ok(partition)) = partition else { return };
+        let seen = lock(&self.seen[usize::from(partition)]);
+        // A block on every ledger's chain stands for the lower ones of each.
+        let joint = seen.get(&None).map(|(height, _)| *height);
+        let needed = seen.iter().filter(|(ledger, (height, _))| ledger.is_none() || Some(*height) > joint);
+        let room = AFTER_MAX.saturating_sub(request.after.len());
+        request.after.extend(needed.take(room).map(|(_, (_, token))| After::Token(token.clone())));
     }
 }

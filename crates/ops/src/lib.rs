@@ -14,6 +14,8 @@ pub mod limits;
 mod operation;
 mod outcome;
 mod request;
+#[cfg(feature = "openapi")]
+mod schema;
 mod token;
 mod units;
 mod validate;

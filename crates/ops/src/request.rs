@@ -44,7 +44,6 @@ pub enum After {
 
 /// An operation, and how its sender wants to be answered.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Request {
     #[serde(flatten)]
     pub op: Operation,

@@ -78,14 +78,18 @@ impl<'a> Churn<'a> {
 
     /// Steps, by the share of the run at which they are due.
     fn schedule(&self, length: Duration) -> Vec<(f64, Step)> {
+        use Step::*;
         let cards = self.plain.iter().flat_map(|set| &set.validators).map(|validator| validator.card.identity);
         let validators = cards.collect::<std::collections::BTreeSet<_>>().len();
         let count = ((validators as f64 * TURNOVER_PER_SECOND * length.as_secs_f64()) as u32).max(TURNOVER_STEPS_MIN);
         let turnover = (0..count).map(|nth| {
-            let step = [Step::Join, Step::Reweigh, Step::Leave][nth as usize % 3](nth as usize / 3 % LEDGERS.len());
+            // The hotel's newcomer stays while the margin is gone, since a small hotel has no other outside rail.
+            let partner = RAIL + nth as usize / 6 % 2;
+            let cycle = [Join(HOTEL), Join(partner), Reweigh(partner), Leave(partner), Reweigh(HOTEL), Leave(HOTEL)];
+            let step = cycle[nth as usize % cycle.len()];
             ((f64::from(nth) + 0.5) / f64::from(count), step)
         });
-        let mut steps: Vec<_> = turnover.chain([(0.33, Step::LoseMargin), (0.67, Step::RegainMargin)]).collect();
+        let mut steps: Vec<_> = turnover.chain([(0.33, LoseMargin), (0.67, RegainMargin)]).collect();
         steps.sort_by(|a, b| a.0.total_cmp(&b.0));
         steps
     }

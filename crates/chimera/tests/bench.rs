@@ -1,0 +1,150 @@
+//! `chimera bench` against real processes, with each history judged by `chimera check`.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use chimera_localnet::Request;
+use common::*;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+const OUTPUT: [&str; 4] = ["--history", "history", "--report", "report"];
+
+fn report(net: &Net, name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(net.path(name)).unwrap()).unwrap()
+}
+
+/// The history's lines, once the checker has passed them.
+fn checked(net: &Net) -> Vec<Value> {
+    run(net.home.path(), ["check", "history"]).ok();
+    let history = std::fs::read_to_string(net.path("history")).unwrap();
+    history.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Returns once the load is under way.
+fn start_load(net: &Net, seconds: u32) -> Guard {
+    let mut command = net.command(&format!("bench --workload holiday --rate 100 --seconds {seconds}"), &OUTPUT);
+    let log = std::fs::File::create(net.path("log")).unwrap();
+    let bench = Guard(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    eventually("load", || std::fs::read_to_string(net.path("log")).unwrap().contains("Offering").then_some(()));
+    std::thread::sleep(Duration::from_secs(1));
+    bench
+}
+
+#[test]
+fn every_workload_runs_on_one_localnet_with_one_seed() {
+    let net = Net::up(&[]);
+    for workload in ["holiday", "hot-city", "moves", "churn"] {
+        let words = format!("bench --workload {workload} --rate 200 --seconds 3 --seed 5 --validator-reads 0.1");
+        net.run(&words, &OUTPUT).ok();
+        let (report, history) = (report(&net, "report"), checked(&net));
+        assert_eq!(
+            (&report["offered_per_s"], &report["by_region"]["us-east"]["offered"]),
+            (&json!(200.0), &json!(120))
+        );
+        let tags = report["by_tag"].as_object().unwrap();
+        assert!(tags.values().all(|figures| figures["missed"] == 0), "{report}");
+        for (tag, figures) in tags {
+            assert_eq!(figures["attempts"], history.iter().filter(|line| line["tag"] == **tag).count(), "{tag}");
+            assert!(
+                tag == "hot" || figures["refused_by_reason"].as_object().unwrap().keys().all(|why| why == "cancelled")
+            );
+        }
+        let audited = history.iter().filter(|line| line["tag"] == "audit");
+        let margins = report["validator_changes"].as_array().unwrap().iter().map(|change| &change["margin_percent"]);
+        match workload {
+            "hot-city" => {
+                let rooms = audited.filter(|line| line["op"]["pool"].as_str().unwrap().contains("Festival Inn"));
+                assert_eq!(rooms.map(|line| line["outcome"]["booked"].as_array().unwrap().len()).sum::<usize>(), 200);
+            }
+            "moves" => assert!(tags["move"]["committed_per_s"].as_f64() > Some(0.0)),
+            "churn" => {
+                let mut has_margin: Vec<_> = margins.map(|margin| margin.as_f64() > Some(0.0)).collect();
+                has_margin.dedup();
+                assert_eq!(has_margin, [true, false, true]);
+            }
+            _ => assert!(audited.count() > 1_000),
+        }
+    }
+}
+
+#[test]
+fn a_killed_gateway_costs_nothing_and_an_interrupt_keeps_the_history() {
+    let net = Net::up(&[]);
+    let mut bench = start_load(&net, 4);
+    net.control().ask(Request::Kill("gateway-us-east".into())).unwrap();
+    assert!(bench.0.wait().unwrap().success());
+    assert_eq!((&report(&net, "report")["offered"], &report(&net, "report")["missed"]), (&json!(400), &json!(0)));
+    assert!(checked(&net).iter().any(|line| line["outcome"]["lost"].is_string()));
+
+    let mut bench = start_load(&net, 100);
+    signal(bench.0.id(), Signal::INT);
+    assert!(!bench.0.wait().unwrap().success());
+    let history = checked(&net);
+    let keys: BTreeSet<_> =
+        history.iter().filter(|line| line["op"]["op"] == "book").map(|line| line["op"]["key"].as_str()).collect();
+    assert!(!keys.is_empty() && report(&net, "report")["offered"] == keys.len());
+}
+
+#[test]
+fn a_trace_is_checked_whole_and_then_replayed() {
+    let net = Net::up(&[]);
+    let legs =
+        json!([{"ledger": "rail", "pools": [TRAIN], "count": 1}, {"ledger": "hotel", "pools": [ROOM], "count": 1}]);
+    let trace = [
+        json!({"at_ms": 250, "region": "eu-west", "tag": "b", "op": "book", "key": "k", "legs": legs}),
+        json!({"at_ms": 0, "region": "us-east", "tag": "m", "op": "move", "key": "m", "ledger": "hotel", "pools": [ROOM],
+            "count": 1, "from": "air+hotel", "to": "hotel"}),
+        json!({"at_ms": 9, "region": "us-west", "tag": "x", "op": "read_booking", "partition": "sea", "booking": "k"}),
+    ];
+    let text = trace.map(|line| format!("{line}\n")).concat();
+    net.write("trace", text.replace("us-west", "mars"));
+    net.run("bench --trace trace", &OUTPUT).fails_with("line 3");
+    assert!(!net.path("history").exists());
+
+    net.write("trace", text);
+    net.run("bench --trace trace --certificates", &OUTPUT).ok();
+    let (report, history) = (report(&net, "report"), checked(&net));
+    assert_eq!(report["by_tag"]["x"]["missed_by_cause"], json!({"invalid": 1}));
+    assert_eq!((&report["offered"], &report["by_tag"]["m"]["missed"]), (&json!(1), &json!(0)));
+    let booking = history.iter().rfind(|line| line["tag"] == "b").unwrap();
+    assert_eq!((&booking["due_ms"], &booking["region"]), (&json!(250.0), &json!("eu-west")));
+    net.write("outcome", &booking["outcome"]);
+    run(net.home.path(), ["verify", "--genesis", net.manifest().genesis.to_str().unwrap(), "outcome"]).ok();
+}
+
+#[test]
+fn generators_with_urls_run_side_by_side_and_merge() {
+    let net = Net::up(&[]);
+    let manifest = net.manifest();
+    let operators: Vec<_> =
+        manifest.operator_tokens.iter().map(|(ledger, token)| format!("{ledger}={token}")).collect();
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20;
+    let generators = [1, 2].map(|nth| {
+        let words = format!(
+            "bench --workload holiday --rate 100 --seconds 1 --generator {nth}/2 --start-at {start_at} \
+             --gateway site-{nth}={} --history history-{nth} --report report-{nth} --genesis",
+            manifest.gateways[nth].url
+        );
+        let mut command = command(net.home.path());
+        command.args(words.split(' ')).arg(&manifest.genesis).stdout(Stdio::null());
+        command.env("CHIMERA_TOKEN", &manifest.token).env("CHIMERA_OPERATOR_TOKENS", operators.join(","));
+        Guard(command.spawn().unwrap())
+    });
+    generators.into_iter().for_each(|mut generator| assert!(generator.0.wait().unwrap().success()));
+
+    run(net.home.path(), "bench --merge report-1 report-2 --report report".split(' ')).ok();
+    let merged = report(&net, "report");
+    assert_eq!((&merged["offered_per_s"], &merged["by_region"]["site-2"]["offered"]), (&json!(100.0), &json!(50)));
+    net.write(
+        "history",
+        ["history-1", "history-2"].map(|name| std::fs::read_to_string(net.path(name)).unwrap()).concat(),
+    );
+    assert_eq!(
+        checked(&net).iter().filter(|line| line["op"]["op"] == "book" && line["outcome"]["height"].is_u64()).count(),
+        100
+    );
+}
