@@ -27,9 +27,12 @@ pub enum Adversary {
     Replayer,
     /// Restarts on an old copy of its disks. That may be undetectable, so it counts against the fault bound.
     Amnesiac,
+    /// With its fellows it is a ledger's quorum; see `sabotage`. It also holds its 2a votes back at times.
+    Saboteur,
 }
 
 impl Adversary {
+    /// Those that need no accomplices, as often as each is drawn.
     pub const ALL: [Adversary; 11] = {
         use Adversary::*;
         [Twin, Twin, Equivocator, Equivocator, Censor, Sluggard, Withholder, Liar, Forger, Replayer, Amnesiac]
@@ -42,6 +45,17 @@ impl World {
         match (self.processes[seat.process].adversary, message) {
             (Some(Adversary::Censor), Message::Submit(_) | Message::Complain(_)) => return false,
             (Some(Adversary::Equivocator), Message::Proposal(proposal)) => self.vote_blindly(seat, proposal),
+            (Some(Adversary::Saboteur), Message::Fetch { block: Some(hash), .. }) => {
+                if let Some(fork) = self.storm.forks.get(hash).cloned() {
+                    self.send(
+                        seat,
+                        from,
+                        Message::Blocks { blocks: vec![fork], quorums: Vec::new(), settled_to: 0 },
+                        0,
+                    );
+                    return false;
+                }
+            }
             (Some(Adversary::Replayer), _) if self.dice.percent(10) => {
                 let elsewhere = self.dice.any(self.processes[seat.process].hosts.keys().copied());
                 let partition = elsewhere.filter(|_| self.dice.percent(20)).unwrap_or(seat.partition);
@@ -83,6 +97,12 @@ impl World {
                 (Adversary::Withholder, Message::Proposal(_), _) if peer.0[0] % 3 == me.0[0] % 3 => continue,
                 (Adversary::Withholder, Message::Quorum(_), _) if self.dice.percent(40) => {
                     self.send_later(seat, peer, message.clone(), 3 * SECOND);
+                    continue;
+                }
+                (Adversary::Saboteur, Message::Vote(vote), _)
+                    if vote.statement.kind == Kind::TwoA && (self.now / SECOND).is_multiple_of(3) =>
+                {
+                    self.send_later(seat, peer, message.clone(), 4 * SECOND);
                     continue;
                 }
                 _ => (&message, 0),
@@ -142,14 +162,20 @@ impl World {
         let entries: Vec<_> = kept.cloned().collect();
         draft.body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
 
-        let replica = &mut self.host(seat).replica;
-        let header = Header { results: replica.app_mut().execute(&draft, &entries).ok()?.results, draft };
-        if replica.block(&header.hash()).is_none() {
-            replica.app_mut().discard(&header.hash());
-        }
+        let header = self.rehearse(seat, draft, &entries)?;
         let proposal = self.signed(seat, original, Block { header, entries });
         self.vote_blindly(seat, &proposal);
         Some(Message::Proposal(Arc::new(proposal)))
+    }
+
+    /// The true header of a block that the adversary's own replica knows nothing of.
+    pub fn rehearse(&mut self, seat: Seat, draft: Draft, entries: &[Entry]) -> Option<Header> {
+        let replica = &mut self.host(seat).replica;
+        let header = Header { results: replica.app_mut().execute(&draft, entries).ok()?.results, draft };
+        if replica.block(&header.hash()).is_none() {
+            replica.app_mut().discard(&header.hash());
+        }
+        Some(header)
     }
 
     fn with_wrong_outcomes(&mut self, seat: Seat, original: &Proposal) -> Message {

@@ -56,16 +56,19 @@ pub struct Cast {
 
 impl Cast {
     pub fn draw(dice: &mut Dice) -> Cast {
-        let ledgers = if dice.percent(75) { 2 } else { 3 };
-        let weights = draw_weights(dice, ledgers);
+        let ledgers = if dice.percent(82) { 2 } else { 3 };
+        let villainy = dice.below(100);
+        // A ledger can be wholly Byzantine only if it shares little.
+        let shared = dice.pick::<usize>(if villainy < 85 { &[0, 0, 1, 1, 2, 3, 3, 4] } else { &[0, 1] });
+        let weights = draw_weights(dice, ledgers, shared);
         let regions = 1 + dice.below(REGIONS.len());
         let cards: Vec<_> = (0..weights[0].len()).map(|id| KEYS.cards[id][dice.below(regions)].clone()).collect();
         let genesis = genesis(dice, &cards, &weights);
         let network = Network::with_scheme(genesis, Scheme::Simulated).expect("the drawn genesis is well formed");
         let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None };
-        match dice.below(10) {
-            0..4 => {}
-            4..9 => cast.corrupt_within_bounds(dice),
+        match villainy {
+            0..35 => {}
+            35..85 => cast.corrupt_within_bounds(dice),
             _ => cast.corrupt_a_ledger(dice),
         }
         cast
@@ -114,7 +117,7 @@ impl Cast {
 
     fn corrupt_a_ledger(&mut self, dice: &mut Dice) {
         let rogue = dice.below(self.weights.len());
-        let adversary = dice.pick(&[Adversary::Twin, Adversary::Twin, Adversary::Equivocator]);
+        let adversary = dice.pick(&[Adversary::Twin, Adversary::Equivocator, Adversary::Saboteur, Adversary::Saboteur]);
         let mut candidates: Vec<_> = (0..self.cards.len()).filter(|&id| self.weights[rogue][id] > 0).collect();
         candidates.sort_by_key(|&id| self.weights.iter().filter(|weights| weights[id] > 0).count());
         for candidate in candidates {
@@ -138,8 +141,7 @@ pub fn within_bound(weights: &Weights, faulty: impl Fn(ValidatorId) -> bool) -> 
 }
 
 /// A core that all ledgers share, from nobody to everybody, and for each ledger some validators of its own.
-fn draw_weights(dice: &mut Dice, ledgers: usize) -> Vec<Weights> {
-    let shared = dice.pick(&[0, 1, 2, 3, 3, 4, 4]);
+fn draw_weights(dice: &mut Dice, ledgers: usize, shared: usize) -> Vec<Weights> {
     let own = |dice: &mut Dice| (4 - shared + usize::from(dice.percent(20))).min(if ledgers == 2 { 4 } else { 2 });
     let owners: Vec<_> = (0..ledgers).flat_map(|ledger| vec![ledger; own(dice)]).collect();
     let spares = dice.below(3);

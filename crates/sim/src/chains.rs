@@ -193,12 +193,12 @@ impl World {
     }
 
     pub fn record_overlap(&mut self, seat: Seat, hash: Hash) -> Verdict {
-        let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
-        let proof = replica.proof(&hash).ok_or("a block with overlap assurance has no proof")?;
-        let proven = proof.verify(replica.sets());
         if !self.is_sound(seat.partition) {
             return Ok(());
         }
+        let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
+        let proof = replica.proof(&hash).ok_or("a block with overlap assurance has no proof")?;
+        let proven = proof.verify(replica.sets());
         ensure!(proven.as_ref().is_ok_and(|p| p.overlap || p.full), "the overlap proof of {hash:?} gives {proven:?}");
         let voters = proof.quorums.iter().filter_map(|quorum| replica.sets().voters(&quorum.statement.ballot).ok());
         if voters.into_iter().any(|voters| self.cast.margin_is_breached(voters.sets())) {

@@ -45,6 +45,8 @@ paths! {
     Evidence,
     /// A wholly Byzantine ledger decided two conflicting blocks.
     PartnerForked,
+    /// A wholly Byzantine ledger certified something that no correct validator would.
+    Sabotage,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
     SoldAlone,
 }

@@ -1,9 +1,11 @@
 //! The faults of the storm. Each run draws its own mix, since a few kinds at a time go deeper than all at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
-use chimera_types::{Kind, LedgerId};
+use chimera_types::{Block, Draft, Hash, Kind, LedgerId};
 
 use crate::Verdict;
 use crate::adversary::Adversary;
@@ -11,7 +13,7 @@ use crate::cast::{ValidatorId, Weights, within_bound};
 use crate::dice::Dice;
 use crate::process::ProcessId;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
-use crate::world::{Event, MS, Micros, SECOND, World};
+use crate::world::{Event, MS, Micros, SECOND, Seat, World};
 
 /// Clocks differ by less than acceptors tolerate in the end, and by more for a while.
 const SKEWS_MS: [u64; 4] = [0, 700, 9_000, 40_000];
@@ -54,18 +56,25 @@ pub struct Storm {
     pub mean_gap: Micros,
     /// Validators that have lost their votes for a ledger, and haven't rejoined all of its partitions.
     pub lost: BTreeSet<(ValidatorId, LedgerId)>,
+    /// The earliest time for the next ambush.
+    ambush_at: Micros,
+    /// Blocks that saboteurs have made up, and serve when asked.
+    pub forks: BTreeMap<Hash, Arc<Block>>,
     /// An amnesiac's disks at some earlier time.
     backups: Vec<(ProcessId, Vec<MemoryDirectory>)>,
 }
 
 impl Storm {
     pub fn draw(dice: &mut Dice) -> Storm {
-        let chosen = Fault::MIX.into_iter().filter(|_| dice.percent(55));
+        let share = dice.pick(&[15, 40, 70]);
+        let chosen = Fault::MIX.into_iter().filter(|_| dice.percent(share));
         Storm {
             mix: chosen.flat_map(|(fault, share)| vec![fault; share]).collect(),
             length: dice.within(2 * SECOND..10 * SECOND),
             mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
             lost: BTreeSet::new(),
+            ambush_at: dice.pick(&[0, Micros::MAX]),
+            forks: BTreeMap::new(),
             backups: Vec::new(),
         }
     }
@@ -75,13 +84,17 @@ impl World {
     pub fn strike(&mut self) -> Verdict {
         self.regroup_twins();
         self.roll_back_an_amnesiac();
+        self.sabotage();
         let Some(fault) = self.dice.any(self.storm.mix.iter().copied()) else { return Ok(()) };
         let longest = self.dice.pick(&[300 * MS, 2 * SECOND, 4 * SECOND]);
         let (victim, until) = (self.victim(), self.now + self.dice.within(longest / 5..longest));
         self.trace(|| format!("fault {fault:?}, perhaps of {}, until {}", self.processes[victim].name, until / MS));
         match fault {
             Fault::Cut => self.cut(victim, until),
-            Fault::DarkLedger => self.darken_a_ledger(until),
+            Fault::DarkLedger => {
+                let quorum = self.any_quorum();
+                self.isolate(quorum, Traffic::All, until + SECOND);
+            }
             Fault::Starve => self.starve(until),
             Fault::Weather => self.spoil_the_weather(until),
             Fault::Pause => self.processes[victim].paused_until = until.max(self.processes[victim].paused_until),
@@ -144,37 +157,60 @@ impl World {
         }
     }
 
-    /// One ledger's quorum, with nobody to spare, and perhaps the gateways.
-    fn bare_quorum(&mut self) -> Group {
-        let weights = self.chains.latest_weights(self.dice.below(self.cast.weights.len()) as LedgerId).clone();
+    /// A ledger's quorum with nobody to spare, and perhaps the gateways. It does without `avoided` if it can, and
+    /// then without those who serve other ledgers too.
+    fn bare_quorum(&mut self, ledger: LedgerId, avoided: Option<ProcessId>) -> Group {
+        let weights = self.chains.latest_weights(ledger).clone();
+        let mut candidates = self.dice.shuffled(0..weights.len());
+        let exclusive =
+            |id: ValidatorId| self.cast.ledgers().all(|l| l == ledger || self.chains.latest_weights(l)[id] == 0);
+        candidates.sort_by_key(|&id| (Some(id) != avoided, exclusive(id)));
         let mut left_out = BTreeSet::new();
-        for id in self.dice.shuffled(0..weights.len()) {
+        for id in candidates {
             if within_bound(&weights, |other| other == id || left_out.contains(&other)) {
                 left_out.insert(id);
             }
         }
-        let gateways = self.dice.percent(80);
+        let gateways = self.dice.percent(60);
         let kept = |id: &ProcessId| self.processes[*id].validator.map_or(gateways, |id| !left_out.contains(&id));
         group((0..self.processes.len()).filter(kept))
     }
 
-    /// Often the cut begins with 2a votes only, which leaves a block that one ledger decides and another doesn't.
-    fn darken_a_ledger(&mut self, until: Micros) {
-        let quorum = self.bare_quorum();
-        if self.dice.percent(50) {
-            return self.isolate(quorum, Traffic::All, until + SECOND);
+    fn any_quorum(&mut self) -> Group {
+        let ledger = self.dice.below(self.cast.weights.len()) as LedgerId;
+        self.bare_quorum(ledger, None)
+    }
+
+    /// Just as a joint block goes out, makes one ledger deaf. Its 1b votes still count, so its partners may decide
+    /// the block while it goes on without. Random cuts would seldom fall on a merge or a handover.
+    pub fn ambush(&mut self, seat: Seat, proposal: &Proposal) {
+        let header = &proposal.block.header;
+        let rare = header.draft.is_merge() || !header.results.handovers.is_empty() || self.follows_merge(&header.draft);
+        let chance = if rare { 40 } else { 3 * u64::from(!proposal.block.entries.is_empty()) };
+        let ready = (self.storm.ambush_at..self.storm.length).contains(&self.now) && proposal.ballot.sets.len() > 1;
+        if !(ready && self.dice.percent(chance)) {
+            return;
         }
-        let harm = Harm::Lose { percent: 100, refused: false };
-        self.trouble(EVERYONE, !quorum, Traffic::Quorums(Kind::OneB), harm, until + SECOND);
-        self.trouble(EVERYONE, !quorum, Traffic::Quorums(Kind::TwoA), harm, until + SECOND);
-        self.trouble(!quorum, EVERYONE, Traffic::Votes(Kind::TwoA), harm, until + SECOND);
+        let (ledger, until) =
+            (self.dice.pick(&proposal.ballot.sets).ledger, self.now + self.dice.within(SECOND..3 * SECOND));
+        let (deaf, traffic) = (self.bare_quorum(ledger, Some(seat.process)), Traffic::Partition(seat.partition));
+        self.storm.ambush_at = until;
+        let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
+        self.trouble(!deaf, deaf, traffic, harm, until);
+        if self.dice.percent(50) {
+            self.trouble(deaf, !deaf, Traffic::Votes(Kind::TwoA), harm, until);
+        }
+    }
+
+    fn follows_merge(&self, draft: &Draft) -> bool {
+        self.chains.blocks.get(&draft.links[0].parent).is_some_and(|parent| parent.block.header.draft.is_merge())
     }
 
     /// Loses one kind of message, which leaves polkas and locks that only a few know of.
     fn starve(&mut self, until: Micros) {
         let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Wish]);
         let traffic = self.dice.pick(&[Traffic::Votes(kind), Traffic::Quorums(kind), Traffic::Proposals]);
-        let groups = [EVERYONE, EVERYONE, self.some(), !self.bare_quorum()];
+        let groups = [EVERYONE, EVERYONE, self.some(), !self.any_quorum()];
         let (from, to) = (self.dice.pick(&groups), self.dice.pick(&groups));
         self.trouble(from, to, traffic, Harm::Lose { percent: 100, refused: false }, until);
     }

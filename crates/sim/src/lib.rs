@@ -12,6 +12,7 @@ mod coverage;
 mod dice;
 mod faults;
 mod process;
+mod sabotage;
 mod script;
 mod survey;
 mod trace;

@@ -124,6 +124,9 @@ impl World {
         let deadline = self.now + PATIENCE;
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
+            if self.dice.percent(10) {
+                self.sabotage();
+            }
             self.send_orders()?;
             self.run_for(POLL_INTERVAL)?;
         }

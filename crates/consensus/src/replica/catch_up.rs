@@ -27,7 +27,9 @@ pub(super) struct Fetching {
     /// Settled blocks up to here have been fetched, though not all executed.
     cursor: Height,
     next_at: Option<Duration>,
-    turn: usize,
+    /// The block whose ancestry is being fetched.
+    target: Option<Hash>,
+    turn: u64,
     peer_turn: usize,
     /// Peers that were asked in vain. They aren't asked again until all the others have been.
     unhelpful: BTreeSet<Identity>,
@@ -92,10 +94,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.fetching.pass_over(peer);
             (self.fetching.helper, self.fetching.hint, self.fetching.cursor) = (None, None, 0);
         }
-        self.fetching.turn += 1;
-        // Taking turns keeps a block that nobody has from blocking the rest.
-        let index = if self.fetching.helper.is_some() { wanted.len() - 1 } else { self.fetching.turn % wanted.len() };
-        let block = match self.orphans.lineage(wanted[index].1, &self.tree, &mut BTreeMap::new()) {
+        let target = self.choose_target(&wanted);
+        let block = match self.orphans.lineage(target, &self.tree, &mut BTreeMap::new()) {
             Lineage::Missing(hash) => Some(hash),
             Lineage::Complete(_) | Lineage::Dead => None,
         };
@@ -105,6 +105,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
         self.send([peer], Message::Fetch { above, block });
         self.subscribe();
+    }
+
+    /// Keeps to one block while that gets anywhere. Otherwise it draws one, often some ledger's highest decision, so
+    /// that neither a block that nobody has nor a ledger that certifies many such can hold up the rest.
+    fn choose_target(&mut self, wanted: &[(Height, Hash)]) -> Hash {
+        let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
+        let kept = self.fetching.target.filter(|target| self.fetching.helper.is_some() && is_wanted(target));
+        self.fetching.turn += 1;
+        let [side, any, kind, ..] = Hash::of("chimera/1/fetch", &self.fetching.turn).0.map(usize::from);
+        let decision = self.sides[&self.ledgers[side % self.ledgers.len()]].decision.as_ref();
+        let decided = decision.map(|quorum| quorum.statement.block).filter(|block| kind % 4 > 0 && is_wanted(block));
+        *self.fetching.target.insert(kept.or(decided).unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1))
     }
 
     /// Validators take turns, and on every other turn a near one. Those that just retired may have what new ones lack.

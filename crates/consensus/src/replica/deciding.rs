@@ -12,6 +12,7 @@ use crate::acceptor::Mark;
 use crate::tree::{Decision, Node};
 use crate::{Message, Note, Output, Record};
 
+/// For each combination of ledgers, so that none can crowd out another's.
 const WAITING_MAX: usize = 256;
 
 #[derive(Default)]
@@ -53,7 +54,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Err(ProofError::UnknownSet(_)) => return self.prompt(from),
             Err(_) => return,
         };
-        if quorum.statement.kind != Kind::TwoA && ledgers.len() < quorum.statement.ballot.sets.len() {
+        // A joint polka still counts for the other ledgers once one has handed over below it, since they may be locked on it.
+        let ballot = &quorum.statement.ballot;
+        let quorate = match quorum.statement.kind {
+            Kind::OneB => self.sets.voters(ballot).map_or(0, |voters| voters.quorate(quorum.signers.iter()).len()),
+            Kind::TwoA => ballot.sets.len(),
+            Kind::Wish | Kind::Snapshot => ledgers.len(),
+        };
+        if quorate < ballot.sets.len() {
             return;
         }
         if self.is_news(&quorum.statement, &ledgers) && self.sets.verify(&quorum).is_ok() {
@@ -111,9 +119,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.tree.contains(&statement.block) {
             return self.apply(quorum, ledgers);
         }
-        if self.learning.waiting.len() >= WAITING_MAX {
+        let alike = self.learning.waiting.iter().enumerate().filter(|(_, (_, others))| *others == ledgers);
+        let alike: Vec<_> = alike.map(|(index, _)| index).collect();
+        if alike.len() >= WAITING_MAX {
             // The lowest are needed to move at all, and the newest to know where to.
-            let (dropped, _) = self.learning.waiting.remove(WAITING_MAX / 2);
+            let (dropped, _) = self.learning.waiting.remove(alike[WAITING_MAX / 2]);
             self.learning.known.remove(&dropped.statement);
         }
         self.learning.waiting.push((quorum, ledgers));
@@ -161,6 +171,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let Some(node) = self.tree.get_mut(&hash).filter(fits) else { return };
         if kind == Kind::OneB {
+            if ledgers.len() < ballot.sets.len() {
+                return;
+            }
             if ballot.is_joint() && node.overlap_through.is_none() {
                 node.joint_polka = Some(quorum.clone());
             }

@@ -142,7 +142,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // A lock that will never be decided is replaced only by a new block.
         if stuck
-            && !self.is_behind()
+            && self.has_caught_up(ledger)
             && !self.reads.nudges.get(&ledger).is_some_and(|nudge| self.pending.contains(nudge))
         {
             let nonce = Hash::of("chimera/1/nudge", &(self.config.nonce, self.reads.asked));

@@ -214,8 +214,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let Some(Download { manifest, quorum, missing, .. }) = self.snapshots.download.take() else { return };
-        // No ledger may have decided beyond the snapshot, or restoring would take a decision back.
-        let ahead = self.sides.values().all(|side| side.decided.0 < manifest.header.draft.height);
+        // Restoring must take no decision back. A chain that has passed the snapshot by is a forked ledger's.
+        let ahead =
+            manifest.header.draft.height > self.tree.root().height() && !self.tree.contains(&manifest.header.hash());
         if missing.is_empty() && ahead && self.restore(&manifest) {
             self.emit(Output::Restored);
             self.snapshots.quorum = Some(quorum);
