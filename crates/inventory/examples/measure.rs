@@ -1,22 +1,35 @@
 //! Measures what a booking, a read, stock and a snapshot cost one replica, on skewed data.
 //!
 //! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK]`
+//!
+//! Times are the thread's CPU time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use chimera_inventory::{Config, Inventory, SNAPSHOT_WORK_DEFAULT, View};
 use chimera_ops::{Amend, Author, BatchSigner, Book, Leg, Operation, Stock, TravelerKey};
 use chimera_types::*;
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const LEDGERS: [&str; 2] = ["hotel", "rail"];
 const JOINT: PartitionId = 2;
 const UNDECIDED_BLOCKS: usize = 10;
-const BOOKINGS_PER_BATCH: usize = 25;
+const BOOKINGS_PER_BATCH: usize = 5;
+const GATEWAYS: usize = 5;
+const SMALL_BLOCK: usize = GATEWAYS * BOOKINGS_PER_BATCH;
+const COLD_BLOCKS: usize = 400;
 /// More than a core's caches, which it shares with other validators in a large localnet.
 const EVICTION_BYTES: usize = 64 << 20;
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
 
 fn secret() -> Secret {
     Secret::from_seed([1; 32])
@@ -64,7 +77,7 @@ impl Replica {
         let links = ledgers.iter().map(|&ledger| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
         let settled = self.app.height(None);
         let draft = Draft { partition, height, links, time_ms: height, settled, body: Hash::ZERO };
-        let start = Instant::now();
+        let start = cpu_time();
         let Execution { results, frozen, .. } = self.app.execute(&draft, entries).unwrap();
         let header = self.tip.insert(Header { draft, results });
         self.undecided.push_back(header.hash());
@@ -73,8 +86,8 @@ impl Replica {
             ledgers.iter().for_each(|&ledger| self.app.decide(ledger, &block));
             self.app.prune(&block);
         }
-        self.busy += start.elapsed();
-        self.longest = self.longest.max(start.elapsed());
+        let spent = cpu_time() - start;
+        (self.busy, self.longest) = (self.busy + spent, self.longest.max(spent));
         self.frozen = frozen.map(|frozen| (header.clone(), frozen)).or(self.frozen.take());
     }
 
@@ -164,15 +177,15 @@ fn micros(time: Duration, count: usize) -> f64 {
 /// Books these numbers, and returns the bytes of their batches. With `eviction`, each block starts on cold caches.
 fn book(joint: &mut Replica, traffic: &mut Traffic, numbers: &[usize], per_block: usize, eviction: &mut [u8]) -> usize {
     let network = joint.network.clone();
-    let mut signer = BatchSigner::new(network.clone(), JOINT, Author::Account("market".into()), secret());
-    let mut bytes = 0;
+    let signer = |_| BatchSigner::new(network.clone(), JOINT, Author::Account("market".into()), secret());
+    let (mut signers, mut bytes): ([_; GATEWAYS], _) = (std::array::from_fn(signer), 0);
     (joint.busy, joint.longest) = Default::default();
     for block in numbers.chunks(per_block) {
         let mut seal = |numbers: &[usize]| {
             let compile = |op: Operation| op.compile(&network, TravelerKey([2; 32]).salt(&op)).unwrap();
             let mut commands: Vec<_> = numbers.iter().flat_map(|&n| traffic.operations(n)).map(compile).collect();
             commands.iter_mut().for_each(|command| command.shorten(|ledger, pool| joint.app.pool_number(ledger, pool)));
-            signer.seal(0, &commands).0
+            signers[numbers[0] / BOOKINGS_PER_BATCH % GATEWAYS].seal(0, &commands).0
         };
         let entries: Vec<Entry> = block.chunks(BOOKINGS_PER_BATCH).map(&mut seal).collect();
         bytes += entries.iter().map(Entry::size).sum::<usize>();
@@ -185,7 +198,8 @@ fn book(joint: &mut Replica, traffic: &mut Traffic, numbers: &[usize], per_block
 fn main() {
     let argument = |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));
     let (pools, bookings, per_block) = (argument(1, 200_000), argument(2, 2_000_000), argument(3, 250));
-    let (network, numbers): (_, Vec<usize>) = (network(), (0..bookings + 200 * per_block).collect());
+    let (network, numbers): (_, Vec<usize>) =
+        (network(), (0..bookings + COLD_BLOCKS * (per_block + SMALL_BLOCK)).collect());
     let mut joint = Replica::new(&network, JOINT);
     let base = stock(&network, &mut joint, 0, pools) + stock(&network, &mut joint, 1, pools);
     let (on_base, here) = (micros(base, 2 * pools), micros(joint.busy, 2 * pools));
@@ -196,20 +210,23 @@ fn main() {
     let (each, memory) = (micros(joint.busy, bookings), (resident_bytes() - before) / bookings as f64);
     let longest = joint.longest;
     println!("booking: {each:.2} µs, {bytes} bytes in a block, {memory:.0} in memory; longest block {longest:.1?}");
-    book(&mut joint, &mut traffic, &numbers[bookings..], per_block, &mut vec![0; EVICTION_BYTES]);
-    println!("booking on cold caches: {:.2} µs", micros(joint.busy, numbers.len() - bookings));
+    let (large, small) = numbers[bookings..].split_at(COLD_BLOCKS * per_block);
+    for (numbers, per_block) in [(large, per_block), (small, SMALL_BLOCK)] {
+        book(&mut joint, &mut traffic, numbers, per_block, &mut vec![0; EVICTION_BYTES]);
+        println!("booking on cold caches, {per_block} in a block: {:.2} µs", micros(joint.busy, numbers.len()));
+    }
 
-    let (names, start): (Vec<_>, _) = ((0..200_000).map(|_| traffic.pool()).collect(), Instant::now());
+    let (names, start): (Vec<_>, _) = ((0..200_000).map(|_| traffic.pool()).collect(), cpu_time());
     names.iter().for_each(|name| drop(black_box(joint.app.read_pool(View::Decided, 0, name))));
-    println!("read: {:.2} µs with {UNDECIDED_BLOCKS} blocks undecided", micros(start.elapsed(), names.len()));
+    println!("read: {:.2} µs with {UNDECIDED_BLOCKS} blocks undecided", micros(cpu_time() - start, names.len()));
 
     if let Some((header, frozen)) = joint.frozen.take() {
-        let start = Instant::now();
+        let start = cpu_time();
         let pieces: Vec<_> = frozen.pieces().collect();
         let (made, bytes, count) =
-            (start.elapsed(), pieces.iter().map(|piece| piece.len()).sum::<usize>(), pieces.len());
+            (cpu_time() - start, pieces.iter().map(|piece| piece.len()).sum::<usize>(), pieces.len());
         Replica::new(&network, JOINT).app.restore(&header, &mut pieces.into_iter()).unwrap();
-        let restored = start.elapsed() - made;
+        let restored = cpu_time() - start - made;
         println!(
             "snapshot: {} MB in {count} pieces, made in {made:.1?}, restored in {restored:.1?}",
             bytes / 1_000_000

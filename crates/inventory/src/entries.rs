@@ -164,7 +164,7 @@ impl Inventory {
             }
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
-        let work = work.filter(|_| batch.is_signed()).ok_or(Rejection::Invalid)?;
+        let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
         if !self.has_numbered_pools() {
             return Err(Rejection::Early);
         }

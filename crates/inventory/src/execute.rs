@@ -1,6 +1,5 @@
 //! Executing one block: find its parents' state, run its entries, and keep the result under its hash.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::{Author, Batch, Reason};
@@ -48,7 +47,7 @@ impl Inventory {
     pub(crate) fn execute_block(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
         let opened = entries.iter().map(open).collect::<Result<Vec<_>, _>>()?;
-        let result = check_signatures(&opened).and_then(|()| {
+        let result = self.signatures.check_block(self.network.scheme(), &opened).and_then(|()| {
             let mut run = self.begin(draft, entries.is_empty())?;
             for entry in opened {
                 self.run_entry(&mut run, entry)?;
@@ -254,17 +253,4 @@ impl Inventory {
             sides.flat_map(|side| side.summary.channels.iter().map(|(&peer, end)| (side.ledger, peer, end.head)));
         Heads(heads.collect())
     }
-}
-
-/// Checks the signature of each batch that no later batch of its signer vouches for.
-fn check_signatures(entries: &[Opened]) -> Result<(), String> {
-    let mut vouched = BTreeSet::new();
-    for entry in entries.iter().rev() {
-        let Opened::Batch(batch) = entry else { continue };
-        if !(vouched.contains(&(batch.digest, batch.head.signer)) || batch.is_signed()) {
-            return Err("a batch has a bad signature".into());
-        }
-        vouched.insert((batch.head.previous, batch.head.signer));
-    }
-    Ok(())
 }

@@ -17,6 +17,7 @@ mod reads;
 mod receipts;
 mod records;
 mod side;
+mod signatures;
 mod snapshot;
 mod storage;
 mod sweep;
@@ -44,6 +45,7 @@ use crate::prepare::Scratch;
 pub use crate::reads::{Audience, Counts, FeedPage, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
+use crate::signatures::Signatures;
 pub use crate::sweep::RETENTION_MS;
 use crate::track::Track;
 
@@ -81,6 +83,7 @@ pub struct Inventory {
     after_merge: bool,
     /// Carried entries whose proofs `admit` has checked.
     screened: BTreeSet<Hash>,
+    signatures: Signatures,
     /// The batch decoded last.
     commands: Vec<Command>,
     scratch: Scratch,
@@ -117,6 +120,7 @@ impl Inventory {
             blocks: BTreeMap::new(),
             after_merge: false,
             screened: BTreeSet::new(),
+            signatures: Signatures::default(),
             commands: Vec::new(),
             scratch: Scratch::default(),
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Scheme, Secret, Signature, encode};
+use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Signature, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
@@ -48,7 +48,6 @@ pub struct BatchHead {
 pub struct Batch<'a> {
     pub head: BatchHead,
     pub digest: Hash,
-    scheme: Scheme,
     signature: Signature,
     commands: &'a [u8],
 }
@@ -66,14 +65,14 @@ impl<'a> Batch<'a> {
         local.then(|| Batch {
             head,
             digest: digest(network, partition, signed),
-            scheme: network.scheme(),
             signature: Signature(*signature),
             commands,
         })
     }
 
-    pub fn is_signed(&self) -> bool {
-        self.scheme.signed(&self.head.signer, &self.digest, &self.signature)
+    /// What [`chimera_types::Scheme::all_signed`] checks.
+    pub fn claim(&self) -> (Identity, Hash, Signature) {
+        (self.head.signer, self.digest, self.signature)
     }
 
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.

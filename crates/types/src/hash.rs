@@ -56,12 +56,28 @@ byte_string!(
     32
 );
 
+struct Hasher(Sha256);
+
+impl std::io::Write for Hasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Hash {
     pub const ZERO: Hash = Hash([0; 32]);
 
     /// SHA-256 of the borsh encoding of `(domain, value)`.
     pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
-        Hash(Sha256::digest(encode(&(domain, value))).into())
+        let mut hasher = Hasher(Sha256::new());
+        (domain, value).serialize(&mut hasher).expect("hashing cannot fail");
+        Hash(hasher.0.finalize().into())
     }
 
     /// BLAKE3 of bytes that only replicas hash.

@@ -1,6 +1,8 @@
 //! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
 
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
+use chacha20::ChaCha20Rng;
+use chacha20::rand_core::SeedableRng;
 
 use crate::{Hash, byte_string};
 
@@ -120,6 +122,19 @@ impl Scheme {
             Scheme::Bls => signer.signed(digest, signature),
             Scheme::Simulated => signature.0 == padded(checksum(&signer.0, digest)),
         }
+    }
+
+    /// Whether each of the signatures passes [`Scheme::signed`]. Several of one signer cost little more than one.
+    pub fn all_signed(self, claims: &[(Identity, Hash, Signature)]) -> bool {
+        if self == Scheme::Simulated || claims.len() < 2 {
+            return claims.iter().all(|(signer, digest, signature)| self.signed(signer, digest, signature));
+        }
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        for (signer, digest, signature) in claims {
+            verifier.queue((signer.0.into(), ed25519_zebra::Signature::from_bytes(&signature.0), &digest.0));
+        }
+        // The weights of the sum follow from all the claims, so a forger can't choose claims to suit them.
+        verifier.verify(ChaCha20Rng::from_seed(Hash::of("chimera/1/weights", claims).0)).is_ok()
     }
 
     /// Whether `key` is a valid point whose owner made `proof`. Sums of keys are sound only after this check.
