@@ -175,7 +175,7 @@ impl Connection {
     }
 }
 
-pub async fn status_of(probe: &Client) -> Result<Status> {
+async fn status_of(probe: &Client) -> Result<Status> {
     Ok(tokio::time::timeout(STATUS_WAIT_MAX, probe.get("/v1/status")).await.context("no answer for /v1/status")??)
 }
 

@@ -1,21 +1,23 @@
 //! Runs a localnet's processes, and keeps `localnet.json` true.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_client::Client;
-use chimera_gateway::status::Status;
 use chimera_localnet::{GatewayEntry, MANIFEST_FILE, Manifest, Request, ValidatorEntry};
 use chimera_types::{Card, ValidatorSet};
 use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 use super::control::{self, Call};
 use super::plan::{Member, Site};
 use super::process::Process;
-use crate::commands::target::{Connection, status_of};
+use crate::commands::target::Connection;
 use crate::files::{self, PRIVATE};
 use crate::progress::{self, Progress};
 use crate::setup::tokens;
@@ -23,6 +25,7 @@ use crate::setup::tokens;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SETS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const READY_WAIT_MAX: Duration = Duration::from_secs(600);
+const PROBE_WAIT_MAX: Duration = Duration::from_secs(5);
 const STOP_WAIT_MAX: Duration = Duration::from_secs(2);
 const PROCESSES_MAX: usize = 2_000;
 
@@ -72,24 +75,25 @@ impl Supervisor {
     pub async fn ready(&mut self) -> Result<()> {
         let bar = progress::bar("Starting processes", self.processes.len());
         let deadline = Instant::now() + READY_WAIT_MAX;
-        let connection = Connection::to_localnet(&self.manifest)?;
-        let mut members = self.site.plan.members.clone();
-        // Gateways first, since they tell which validators are still in a ledger.
-        members.sort_by_key(|member| member.peer.is_some());
-        for member in &members {
-            if member.peer.is_none() || !self.weights_of(&member.name).is_empty() {
-                let status = self.wait_for(member, connection.probe(&url(member))?, deadline, &bar).await?;
-                self.learn_sets(status);
+        let (gateways, validators): (Vec<_>, Vec<_>) =
+            self.site.plan.members.iter().cloned().partition(|member| member.peer.is_none());
+        for gateway in &gateways {
+            self.wait_for(gateway, deadline, &bar).await?;
+        }
+        self.learn_sets(base_chain_sets(&Connection::to_localnet(&self.manifest)?.client).await);
+        for validator in &validators {
+            if !self.weights_of(&validator.name).is_empty() {
+                self.wait_for(validator, deadline, &bar).await?;
             }
-            bar.inc(1);
         }
         self.manifest = self.current_manifest();
         Ok(())
     }
 
-    fn learn_sets(&mut self, status: Status) {
-        for set in status.ledgers.into_iter().map(|ledger| ledger.set) {
-            if let Some(known) = self.sets.get_mut(usize::from(set.id.ledger)).filter(|known| known.id < set.id) {
+    fn learn_sets(&mut self, seen: Vec<Arc<ValidatorSet>>) {
+        for set in seen {
+            let known = &mut self.sets[usize::from(set.id.ledger)];
+            if known.id < set.id {
                 *known = set;
             }
         }
@@ -103,11 +107,8 @@ impl Supervisor {
         self.sets.iter().filter_map(weight).collect()
     }
 
-    async fn wait_for(&mut self, member: &Member, probe: Client, deadline: Instant, bar: &Progress) -> Result<Status> {
-        loop {
-            if let Some(status) = status_of(&probe).await.ok().filter(|status| status.ready) {
-                return Ok(status);
-            }
+    async fn wait_for(&mut self, member: &Member, deadline: Instant, bar: &Progress) -> Result<()> {
+        while !matches!(tokio::time::timeout(PROBE_WAIT_MAX, is_ready(member.api)).await, Ok(Ok(true))) {
             for (member, process) in self.site.plan.members.iter().zip(&mut self.processes) {
                 if let Some(status) = process.reap() {
                     let (log, words) = (process.log.display(), process.last_words());
@@ -119,6 +120,8 @@ impl Supervisor {
             bar.inc(0);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        bar.inc(1);
+        Ok(())
     }
 
     /// Writes `localnet.json`.
@@ -128,14 +131,14 @@ impl Supervisor {
 
     /// Serves requests and restarts processes, until an error or until the caller drops the future.
     pub async fn supervise(&mut self, restart: bool) -> Result<()> {
-        let (connection, (sender, mut statuses)) = (Connection::to_localnet(&self.manifest)?, mpsc::channel(1));
+        let (connection, (sender, mut seen)) = (Connection::to_localnet(&self.manifest)?, mpsc::channel(1));
         let gateways = connection.urls().iter().map(|url| connection.probe(url)).collect::<Result<_>>()?;
         tokio::spawn(follow_sets(gateways, sender));
         let mut poll = tokio::time::interval(POLL_INTERVAL);
         loop {
             tokio::select! {
                 _ = poll.tick() => self.tend(restart),
-                Some(status) = statuses.recv() => self.learn_sets(status),
+                Some(sets) = seen.recv() => self.learn_sets(sets),
                 Some((request, reply)) = self.calls.recv() => {
                     let result = self.obey(request);
                     self.republish();
@@ -249,14 +252,27 @@ fn url(member: &Member) -> String {
     format!("http://{}", member.api)
 }
 
+async fn is_ready(api: SocketAddr) -> std::io::Result<bool> {
+    let (mut stream, mut status_line) = (TcpStream::connect(api).await?, [0; b"HTTP/1.0 200".len()]);
+    stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").await?;
+    stream.read_exact(&mut status_line).await?;
+    Ok(status_line.ends_with(b"200"))
+}
+
+/// The newest set of each ledger that the gateway answers for. Unlike a status, this asks no validator.
+async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
+    let (network, mut newest) = (gateway.network(), Vec::new());
+    for ledger in network.genesis().ledgers.iter().map(|ledger| ledger.set.id.ledger) {
+        newest.extend(gateway.sets(network.base_chain(ledger)).await.ok().map(|sets| sets.latest(ledger).clone()));
+    }
+    newest
+}
+
 /// Anyone with an operator's token can change the validators, so the supervisor asks each gateway in turn.
-async fn follow_sets(gateways: Vec<Client>, seen: mpsc::Sender<Status>) {
+async fn follow_sets(gateways: Vec<Client>, seen: mpsc::Sender<Vec<Arc<ValidatorSet>>>) {
     for gateway in gateways.iter().cycle() {
         tokio::time::sleep(SETS_POLL_INTERVAL).await;
-        if let Ok(status) = status_of(gateway).await {
-            seen.send(status).await.ok();
-        }
-        if seen.is_closed() {
+        if seen.send(base_chain_sets(gateway).await).await.is_err() {
             return;
         }
     }
