@@ -146,10 +146,18 @@ impl World {
         self.turn(seat)
     }
 
-    /// P4: a fresh read includes all that any replica had seen decided when it began.
+    /// P4: a fresh read includes all that any replica had seen decided when it began, and a restarted replica
+    /// answers nothing from before its start.
     pub fn finish_reads(&mut self, seat: Seat) -> Verdict {
         let host = self.host(seat);
         let replica = &host.replica;
+        for (ledger, floor) in host.backlog.extract_if(.., |(ledger, _)| replica.is_ready(*ledger)) {
+            let height = replica.app().height(Some(ledger));
+            ensure!(
+                height >= floor,
+                "P4: {seat:?} restarted after height {floor} of ledger {ledger}, and answers at {height}"
+            );
+        }
         let mut finished = false;
         for Read { ledger, floor, .. } in host.reads.extract_if(.., |read| replica.read_is_fresh(read.id, read.ledger))
         {

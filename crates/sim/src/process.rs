@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Now, Record};
+use chimera_consensus::{Config, Message, Now, Record, Standing};
 use chimera_inventory::Inventory;
 use chimera_node::{Courier, Parcel, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Disk, Hash, Identity, LedgerId, PartitionId, Secret};
+use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId, Secret};
 
 use crate::adversary::Adversary;
 use crate::cast::{Cast, KEYS, ValidatorId};
@@ -54,6 +54,8 @@ pub struct Host {
     pub job: Option<Job>,
     pub timer_at: Option<Micros>,
     pub reads: Vec<crate::clients::Read>,
+    /// What each ledger had decided when the replica restarted, until it is ready for clients again.
+    pub backlog: Vec<(LedgerId, Height)>,
 }
 
 impl Process {
@@ -178,9 +180,16 @@ impl World {
             timing: self.timing,
         };
         let replica = Replica::open(config, inventory, store, process.now(self.now));
+        let first_start =
+            replica.status().ledgers.iter().all(|side| side.standing.is_none_or(|s| s == Standing::Ready));
+        let exempt = process.adversary.is_some() || (first_start && process.validator.is_some());
+        let ledgers =
+            self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
+        let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
         let mut courier = Courier::new(process.secret.identity());
         process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
-        let host = Host { replica, courier, held: VecDeque::new(), job: None, timer_at: None, reads: Vec::new() };
+        let host =
+            Host { replica, courier, held: VecDeque::new(), job: None, timer_at: None, reads: Vec::new(), backlog };
         process.hosts.insert(partition, host);
         Ok(())
     }

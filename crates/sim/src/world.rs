@@ -45,7 +45,7 @@ pub enum Event {
     Input {
         seat: Seat,
         life: u32,
-        input: Input,
+        input: Box<Input>,
     },
     Restart(ProcessId),
 }
@@ -57,7 +57,7 @@ pub struct World {
     pub timing: Timing,
     pub snapshot_work: u64,
     pub now: Micros,
-    queue: BTreeMap<(Micros, u64), Box<Event>>,
+    queue: BTreeMap<(Micros, u64), Event>,
     scheduled: u64,
     /// Validators in the order of the cast, then gateways, then twins.
     pub processes: Vec<Process>,
@@ -104,11 +104,11 @@ impl World {
 
     pub fn schedule(&mut self, at: Micros, event: Event) {
         self.scheduled += 1;
-        self.queue.insert((at.max(self.now), self.scheduled), Box::new(event));
+        self.queue.insert((at.max(self.now), self.scheduled), event);
     }
 
     pub fn schedule_input(&mut self, at: Micros, seat: Seat, input: Input) {
-        self.schedule(at, Event::Input { seat, life: self.processes[seat.process].life, input });
+        self.schedule(at, Event::Input { seat, life: self.processes[seat.process].life, input: Box::new(input) });
     }
 
     pub fn run_for(&mut self, duration: Micros) -> Verdict {
@@ -118,7 +118,7 @@ impl World {
             self.now = at;
             self.events += 1;
             ensure!(self.events < EVENTS_MAX, "the run has taken {EVENTS_MAX} events");
-            match *event {
+            match event {
                 Event::Restart(process) => self.start(process)?,
                 Event::Input { seat, life, input } => {
                     let process = &self.processes[seat.process];
@@ -126,9 +126,9 @@ impl World {
                         continue;
                     }
                     if process.paused_until > at {
-                        self.schedule_input(process.paused_until, seat, input);
+                        self.schedule_input(process.paused_until, seat, *input);
                     } else {
-                        self.take_input(seat, input)?;
+                        self.take_input(seat, *input)?;
                     }
                 }
             }

@@ -15,6 +15,8 @@ const LEASE: Duration = Duration::from_secs(3);
 const SUBSCRIBERS_MAX: usize = 1_024;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
+/// While a ledger is quiet, one in this many statuses also goes to one of its validators.
+const SECOND_OPINION_TURNS: usize = 4;
 const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
 const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
 /// A message takes no further handover once it has this size, since a stranger's frames must be small.
@@ -252,6 +254,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let turn = self.gossip.turn + usize::from(self.me.0[0]);
             peers.push(self.everyone().member(turn));
             peers.extend(self.config.seeds.iter().cycle().nth(turn % self.config.seeds.len().max(1)));
+        }
+        // Leaders may all be a Byzantine partner's, and say that nothing has happened.
+        let quiet = self.sides.values().any(|side| now > side.pace.progressed_at + 3 * STATUS_INTERVAL);
+        if quiet && self.gossip.turn.is_multiple_of(SECOND_OPINION_TURNS) {
+            let (turn, sides) = (self.gossip.turn / SECOND_OPINION_TURNS, self.ledgers.len());
+            let validators = &self.sets.latest(self.ledgers[turn % sides]).validators;
+            peers.push(validators[(turn / sides + usize::from(self.me.0[0])) % validators.len()].card.identity);
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if self.leads.keys().any(|ballot| !ballot.is_joint()) {

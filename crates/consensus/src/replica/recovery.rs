@@ -30,6 +30,8 @@ pub(super) struct Start {
     witnesses: BTreeMap<LedgerId, BTreeMap<Identity, Standing>>,
     /// The markers that this replica has asked for.
     markers: BTreeMap<LedgerId, Hash>,
+    /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
+    trusted: BTreeSet<LedgerId>,
     since: Duration,
     query_at: Duration,
 }
@@ -199,9 +201,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
     pub fn is_ready(&self, ledger: LedgerId) -> bool {
+        let fresh = self.reads.has_been_fresh(ledger);
         match self.mine.contains(&ledger) {
-            true => self.sides[&ledger].standing == Standing::Ready,
-            false => self.reads.has_been_fresh(ledger),
+            true => self.sides[&ledger].standing == Standing::Ready && (fresh || !self.start.trusted.contains(&ledger)),
+            false => fresh,
         }
     }
 
@@ -273,8 +276,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut unheard = Vec::new();
         for ledger in self.ledgers.clone().into_iter().filter(|&ledger| !self.is_ready(ledger)).collect::<Vec<_>>() {
             let side = &self.sides[&ledger];
-            if !self.mine.contains(&ledger) {
-                if query && (self.mine.is_empty() || self.reads.is_active(now)) {
+            let votes = self.mine.contains(&ledger);
+            if !votes || side.standing == Standing::Ready {
+                if query && (votes || self.mine.is_empty() || self.reads.is_active(now)) {
                     self.begin_read();
                 }
             } else if side.resume_at.is_some_and(|height| side.decided.0 >= height) {
@@ -286,7 +290,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.note(Note::Rejoined(ledger));
                 self.resume(ledger);
             } else if side.standing == Standing::Starting && self.may_trust_log(ledger) {
+                self.start.trusted.insert(ledger);
                 self.resume(ledger);
+                self.begin_read();
             } else if query {
                 let heard = self.start.witnesses.get(&ledger);
                 let members = self.sets.latest(ledger).validators.iter().map(|validator| validator.card.identity);

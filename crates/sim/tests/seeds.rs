@@ -1,0 +1,19 @@
+use chimera_sim::{run, survey};
+
+const SEEDS: std::ops::Range<u64> = 0..300;
+
+#[test]
+fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
+    let survey = survey(SEEDS, 2, |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_eq!(survey.coverage.unreached(), []);
+}
+
+#[test]
+fn a_seed_gives_the_same_run_twice_and_another_seed_does_not() {
+    let runs = || (0..8).map(|seed| run(seed, false).unwrap()).collect::<Vec<_>>();
+    let first = runs();
+    assert_eq!(first, runs());
+    assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
