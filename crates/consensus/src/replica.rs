@@ -13,6 +13,7 @@ mod reads;
 mod recovery;
 mod snapshots;
 mod status;
+mod tempo;
 mod views;
 mod voting;
 
@@ -112,6 +113,8 @@ struct Peer {
     /// When it was last sent a status that it hadn't asked for.
     prompted_at: Option<Duration>,
     caught: bool,
+    /// Since when a question for reads has had no useful answer.
+    unanswered_since: Option<Duration>,
     /// It was sent this follower's credentials.
     introduced: bool,
 }

@@ -58,6 +58,8 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
     let app = Inventory::new(network.clone(), partition, inventory);
     let mut timing = Timing::default();
     timing.block_interval = config.block_interval_ms.map_or(timing.block_interval, Duration::from_millis);
+    // A round of questions costs validators about as many messages as a block does.
+    timing.read_interval = timing.block_interval;
     let config = chimera_consensus::Config {
         network,
         partition,

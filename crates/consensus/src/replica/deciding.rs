@@ -103,6 +103,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.enter_view(&quorum, &ledgers);
         self.announce(&quorum, &ledgers);
         let now = self.now.monotonic;
+        if let Some(lead) = self.leads.get_mut(&statement.ballot).filter(|_| statement.kind == Kind::OneB) {
+            lead.tempo.on_polka(statement.height, now);
+        }
         for &ledger in &ledgers {
             let raises = Mark::of(statement, ledger) > self.best(ledger);
             let side = self.side_mut(ledger);

@@ -1,16 +1,16 @@
 //! A leader's choice of one hub in each region, and their replacement when they fail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Disk, Height, Identity};
 
 use super::Replica;
+use super::leading::Lead;
 use crate::placement::HUBS_MAX;
 
 /// How much longer than the round trip a region's votes may take.
 const LATE_BY: Duration = Duration::from_millis(120);
-const SENT_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Hubs {
@@ -18,8 +18,6 @@ pub(super) struct Hubs {
     chosen: BTreeMap<Identity, Height>,
     /// The highest block that each member has voted on.
     voted: BTreeMap<Identity, Height>,
-    /// Recent proposals, and when they went out.
-    sent: VecDeque<(Height, Duration)>,
 }
 
 impl Hubs {
@@ -28,10 +26,9 @@ impl Hubs {
         Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, 0)).collect(), ..Hubs::default() }
     }
 
-    /// Whether a hub and a fair part of its region have voted on what went out by `then`.
-    fn has_served(&self, hub: &Identity, region: &[Identity], then: Duration) -> bool {
-        let due = self.sent.iter().rev().find(|&&(height, at)| at <= then && height >= self.chosen[hub]);
-        let Some(&(due, _)) = due else { return true };
+    /// Whether a hub and a fair part of its region have voted on the block at `due`, if that went through it.
+    fn has_served(&self, hub: &Identity, region: &[Identity], due: Option<Height>) -> bool {
+        let Some(due) = due.filter(|&due| due >= self.chosen[hub]) else { return true };
         let prompt = |member: &&Identity| self.voted.get(member).is_some_and(|&voted| voted >= due);
         // A hub that votes and doesn't relay shows in its region's silence.
         prompt(&hub) && region.iter().filter(prompt).count() * 3 >= region.len()
@@ -49,21 +46,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The hubs for the proposal at `height`, with this leader first.
     pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height) -> Vec<Identity> {
         let (placement, now) = (self.placement(ballot).clone(), self.now.monotonic);
-        let state = &self.leads[ballot].hubs;
+        let Lead { hubs: state, tempo, .. } = &self.leads[ballot];
         let mut chosen = BTreeMap::new();
         for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
             let members = &region.members;
-            let then = now.saturating_sub(self.round_trip_to(&region.name) + LATE_BY);
+            let patience = self.round_trip_to(&region.name) + LATE_BY + 4 * tempo.drag();
+            let due = tempo.proposed_by(now.saturating_sub(patience));
             let old = members.iter().position(|member| state.chosen.contains_key(member));
-            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], members, then)));
+            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], members, due)));
             let hub = members.iter().cycle().skip(start).take(members.len()).find(|member| !self.is_down(member));
             chosen.extend(hub.map(|&hub| (hub, state.chosen.get(&hub).copied().unwrap_or(height))));
         }
         let hubs = [self.me].into_iter().chain(chosen.keys().copied()).collect();
-        if let Some(Hubs { chosen: old, sent, .. }) = self.leads.get_mut(ballot).map(|lead| &mut lead.hubs) {
-            *old = chosen;
-            sent.drain(..sent.len().saturating_sub(SENT_MAX));
-            sent.push_back((height, now));
+        if let Some(lead) = self.leads.get_mut(ballot) {
+            lead.hubs.chosen = chosen;
+            lead.tempo.on_proposal(height, now);
         }
         hubs
     }

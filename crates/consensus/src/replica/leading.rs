@@ -10,6 +10,7 @@ use chimera_types::{
 
 use super::Replica;
 use super::hubs::Hubs;
+use super::tempo::Tempo;
 use crate::tree::Node;
 use crate::{Message, Note, Proposal, SideStatus};
 
@@ -17,7 +18,7 @@ use crate::{Message, Note, Proposal, SideStatus};
 const IN_FLIGHT_SIXTEENTHS: Height = 11;
 /// Validators verify a decision, and record it, after this much of the window or this long.
 const SETTLE_SIXTEENTHS: Height = 4;
-const SETTLE_INTERVAL: Duration = Duration::from_millis(240);
+const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
 
@@ -34,6 +35,7 @@ pub(super) struct Lead {
     settled_at: Duration,
     retried_at: Duration,
     pub hubs: Hubs,
+    pub tempo: Tempo,
 }
 
 impl Lead {
@@ -68,6 +70,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     proposed_at: Duration::ZERO,
                     settled_at: now,
                     retried_at: now,
+                    tempo: Tempo::default(),
                     hubs: Hubs::new(&self.sides[&ballot.sets[0].ledger].hubs),
                 },
             };
@@ -154,7 +157,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return None;
         }
-        let paced = lead.proposed_at + self.config.timing.block_interval;
+        let timing = &self.config.timing;
+        let paced = lead.proposed_at + timing.block_interval + lead.tempo.drag().min(timing.timeout / 2);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);

@@ -4,15 +4,20 @@
 //! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
 //! has decided. A false height only keeps its own answer from counting.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
+use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId, Member};
 
 use super::Replica;
 use crate::{Message, Output, Standing};
 
 const ROUNDS_MAX: usize = 64;
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
+const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
+/// Weight beyond a quorum is asked too, by this part of it.
+const SPARE_PART: u64 = 12;
 /// How long after the last read a replica still asks.
 const ACTIVE_FOR: Duration = Duration::from_secs(10);
 
@@ -36,6 +41,7 @@ pub(super) struct Reads {
     asked: u64,
     needed: u64,
     asked_at: Duration,
+    roll_call_at: Duration,
     begun_at: Option<Duration>,
     rounds: VecDeque<Round>,
     fresh: BTreeMap<LedgerId, u64>,
@@ -93,6 +99,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn advance_reads(&mut self) {
         let now = self.now.monotonic;
         if self.next_ask_at().is_some_and(|at| at <= now) {
+            let asked = self.whom_to_ask();
             let reads = &mut self.reads;
             (reads.asked, reads.asked_at) = (reads.asked + 1, now);
             if reads.rounds.len() >= ROUNDS_MAX {
@@ -104,14 +111,56 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 answered: BTreeSet::new(),
                 counts: BTreeMap::new(),
             });
-            let everyone = self.everyone().clone();
-            self.send(everyone.members(), Message::Ask { round: self.reads.asked });
+            for peer in &asked {
+                self.peers.entry(*peer).or_default().unanswered_since.get_or_insert(now);
+            }
+            self.send(asked, Message::Ask { round: self.reads.asked });
         }
         if !self.reads.rounds.is_empty() {
             self.ledgers.clone().into_iter().for_each(|ledger| self.count_answers(ledger));
             let done = self.ledgers.iter().map(|ledger| self.reads.fresh.get(ledger).copied()).min().flatten();
             self.reads.rounds.retain(|round| Some(round.id) > done && now < round.asked_at + ACTIVE_FOR);
         }
+    }
+
+    /// The fewest validators that make a quorum soonest, with some to spare. Everyone is asked now and then, and
+    /// whenever a round is repeated.
+    fn whom_to_ask(&mut self) -> Vec<Identity> {
+        let (everyone, now) = (self.everyone().clone(), self.now.monotonic);
+        if self.reads.needed <= self.reads.asked || now >= self.reads.roll_call_at {
+            self.reads.roll_call_at = now + ROLL_CALL_INTERVAL;
+            return everyone.members().collect();
+        }
+        let members = everyone.committee.members();
+        let distance = |member: &Member| self.round_trip_to(&member.card.region);
+        let answers = |member: &&Member| {
+            let since = self.peers.get(&member.card.identity).and_then(|peer| peer.unanswered_since);
+            !self.is_down(&member.card.identity)
+                && since.is_none_or(|since| now < since + distance(member) + ANSWER_LATE_BY)
+        };
+        let mut candidates: Vec<_> = members.iter().filter(answers).map(|member| (distance(member), member)).collect();
+        let mut asked = Vec::new();
+        for (slot, &ledger) in self.ledgers.iter().enumerate() {
+            let quorum = everyone.committee.quorum_of(ledger);
+            let enough = |candidates: &[(Duration, &Member)], goal: u64| {
+                let mut sum = 0;
+                let short = |(_, member): &&(Duration, &Member)| {
+                    let before = sum;
+                    sum += u64::from(member.weights[slot]);
+                    before < goal
+                };
+                candidates.iter().take_while(short).count()
+            };
+            candidates.sort_by_key(|&(distance, _)| distance);
+            let radius =
+                candidates[..enough(&candidates, quorum)].last().map_or(Duration::MAX, |&(distance, _)| distance);
+            candidates.sort_by_key(|&(distance, member)| (distance > radius, Reverse(member.weights[slot])));
+            let chosen = &candidates[..enough(&candidates, quorum + quorum / SPARE_PART)];
+            asked.extend(
+                chosen.iter().filter(|(_, member)| member.weights[slot] > 0).map(|(_, member)| member.card.identity),
+            );
+        }
+        asked
     }
 
     fn count_answers(&mut self, ledger: LedgerId) {
@@ -167,6 +216,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_answer(&mut self, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
         let committee = self.everyone().committee.clone();
         let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return };
+        if !heights.is_empty() {
+            self.peers.entry(from).or_default().unanswered_since = None;
+        }
         let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };
         if !round.answered.insert(from) {
             return;

@@ -12,6 +12,8 @@ const TERMS_BEFORE_SOLO: u32 = 4;
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
+/// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
+const CALM_TIMEOUTS: u32 = 6;
 const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
 const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
 /// How many more validators each repeat of a wish goes to, in case those before were faulty.
@@ -35,6 +37,9 @@ pub(super) struct Pace {
     busy_since: Option<Duration>,
     /// Views entered since one did its job.
     failures: u32,
+    /// Views that have followed each other quickly. Each lengthens the timeout, and a calm spell takes one off.
+    unrest: u32,
+    calm_since: Duration,
     /// This view has decided a block of its own kind.
     fruitful: bool,
     /// Times gone solo since the last commit.
@@ -70,10 +75,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
         let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
         for &ledger in &entering {
+            let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let side = self.side_mut(ledger);
+            let short = side.ticket.is_some() && now < side.pace.entered_at + calm;
+            let unrest = (side.pace.unrest + u32::from(short)).min(TIMEOUT_DOUBLINGS_MAX + 1);
             let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
             let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
-            side.pace = Pace { entered_at: now, owed_since: Some(now), failures, solo_spells, ..Pace::default() };
+            side.pace = Pace {
+                entered_at: now,
+                owed_since: Some(now),
+                failures,
+                unrest,
+                calm_since: now,
+                solo_spells,
+                ..Pace::default()
+            };
             (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
             side.offers.clear();
         }
@@ -118,9 +134,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
         let ledgers = if committed && !solo { self.ledgers.clone() } else { vec![ledger] };
         for ledger in ledgers {
+            let calm = CALM_TIMEOUTS * self.config.timing.timeout;
             let pace = &mut self.side_mut(ledger).pace;
             pace.progressed_at = now;
             if fruit {
+                let spells = (now.saturating_sub(pace.calm_since).as_millis() / calm.as_millis().max(1)) as u32;
+                (pace.unrest, pace.calm_since) = (pace.unrest.saturating_sub(spells), pace.calm_since + calm * spells);
                 pace.fruitful = true;
                 pace.failures *= u32::from(starving);
                 pace.solo_spells *= u32::from(solo || starving);
@@ -129,7 +148,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn timeout(&self, ledger: LedgerId) -> Duration {
-        let doublings = self.sides[&ledger].pace.failures.saturating_sub(2).min(TIMEOUT_DOUBLINGS_MAX);
+        let doublings = self.sides[&ledger].pace.unrest.saturating_sub(1);
         self.config.timing.timeout * (1 << doublings)
     }
 
@@ -264,8 +283,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let placement = self.placement(&ballot);
             let Some(region) = placement.region_of(&from).filter(|_| self.leader(&ballot) == from) else { continue };
             let expected = self.round_trip_to(&placement.regions[region].name);
+            let slow_by = SLOW_BY + (self.timeout(ledger) - self.config.timing.timeout);
             let pace = &mut self.side_mut(ledger).pace;
-            pace.slow_pongs = if took > expected + SLOW_BY { pace.slow_pongs + 1 } else { 0 };
+            pace.slow_pongs = if took > expected + slow_by { pace.slow_pongs + 1 } else { 0 };
         }
     }
 }
