@@ -5,16 +5,24 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Secret, SetId, Signature, Vote,
+    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId, Signature,
+    Vote,
 };
 
 use crate::Manifest;
+use crate::acceptor::Mark;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// The 1a.
     Proposal(Arc<Proposal>),
-    Vote(Vote),
+    /// With a 1b come the voter's seals for the receiving hub's region.
+    Vote(Vote, Vec<Seal>),
+    /// A polka, and the sum of its signers' seals for the receiver.
+    SealedPolka {
+        polka: Quorum,
+        seal: Seal,
+    },
     Quorum(Quorum),
     /// An entry for the leader.
     Submit(Entry),
@@ -114,6 +122,8 @@ pub struct SideStatus {
     pub term: u32,
     pub round: u32,
     pub standing: Standing,
+    /// The sender's lock, which it may be unable to prove.
+    pub lock: Option<Mark>,
 }
 
 /// Whether a replica may vote and answer for a ledger.

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use chimera_types::{Committee, Hash, Identity, Network, PartitionId};
+use chimera_types::{Committee, Hash, Identity, Network, PartitionId, SealKeys};
 
 /// With more regions than this, the leader serves the rest itself.
 pub(crate) const HUBS_MAX: usize = 8;
@@ -17,12 +17,16 @@ pub(crate) struct Region {
     pub name: String,
     /// Those in the most ledgers first, and otherwise in an order that differs between partitions.
     pub members: Vec<Identity>,
+    /// The same members' places in the committee.
+    pub seats: Vec<usize>,
 }
 
 pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
+    /// This replica's keys with each member, made when it first votes.
+    pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
 
 impl Placement {
@@ -36,8 +40,11 @@ impl Placement {
         for member in ordered {
             by_name.entry(&member.card.region).or_default().push(member.card.identity);
         }
-        let mut regions: Vec<_> =
-            by_name.into_iter().map(|(name, members)| Region { name: name.into(), members }).collect();
+        let seats = |members: &[Identity]| members.iter().filter_map(|member| committee.index_of(member)).collect();
+        let mut regions: Vec<_> = by_name
+            .into_iter()
+            .map(|(name, members)| Region { name: name.into(), seats: seats(&members), members })
+            .collect();
         // A leader adds the way from a client to it, and from it to the voters. Far places weigh most, as in a p99.
         let remoteness = |region: &Region| -> u64 {
             let round_trip = |to: &str| network.round_trip_ms(&region.name, to).map_or(0, u64::from);
@@ -45,7 +52,7 @@ impl Placement {
         };
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
-        Placement { committee, regions }
+        Placement { committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {

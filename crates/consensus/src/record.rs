@@ -22,6 +22,8 @@ pub enum Record {
     Snapshot(Arc<Manifest>),
     /// The only record in the log of a key that has never voted. Writing it anywhere else breaks every promise.
     Born,
+    /// A polka that was believed for its seal. Its signature was not verified.
+    Sealed(Quorum),
 }
 
 impl Record {

@@ -11,6 +11,7 @@ mod pending;
 mod proposals;
 mod reads;
 mod recovery;
+mod seals;
 mod snapshots;
 mod status;
 mod tempo;
@@ -48,6 +49,8 @@ struct Side {
     ticket: Option<Quorum>,
     /// The highest polka, or a decision that implies one.
     best: Option<Quorum>,
+    /// The highest polka that was believed for its seal, and hasn't been verified.
+    sealed: Option<Quorum>,
     /// The highest decision that was verified. Its block may not have arrived.
     decision: Option<Quorum>,
     /// The highest executed block that the ledger has decided.
@@ -73,6 +76,7 @@ impl Side {
             view: (0, 0),
             ticket: None,
             best: None,
+            sealed: None,
             decision: None,
             decided: (0, root),
             latest: root,
@@ -168,7 +172,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         (peer.heard_at, peer.down) = (Some(now.monotonic), false);
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
-            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
+            Message::SealedPolka { polka, seal } => self.on_sealed_polka(from, polka, seal),
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
             Message::Submit(entry) => self.on_submit(from, entry),
             Message::Complain(entry) => self.on_complaint(from, entry),

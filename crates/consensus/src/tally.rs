@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Sets, Share, Signers, Statement, Vote,
+    Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Seal, Sets, Share, Signers, Statement, Vote,
 };
 
 /// How many statements one voter may be the first to bring.
@@ -26,6 +26,7 @@ struct Tally {
     committee: Arc<Committee>,
     opener: Identity,
     shares: BTreeMap<usize, (Share, Duration)>,
+    seals: BTreeMap<usize, Vec<Seal>>,
     /// The ledgers whose quorum was already given out.
     formed: Vec<LedgerId>,
 }
@@ -42,7 +43,14 @@ pub(crate) struct Tallies {
 
 impl Tallies {
     /// Counts a vote, and returns the verified quorum of all the ballot's ledgers that it completes.
-    pub fn add(&mut self, voter: Identity, vote: &Vote, sets: &Sets, now: Duration) -> Option<(Quorum, Vec<LedgerId>)> {
+    pub fn add(
+        &mut self,
+        voter: Identity,
+        vote: &Vote,
+        seals: Option<Vec<Seal>>,
+        sets: &Sets,
+        now: Duration,
+    ) -> Option<(Quorum, Vec<LedgerId>)> {
         let statement = &vote.statement;
         if self.liars.contains(&voter) {
             return None;
@@ -55,15 +63,18 @@ impl Tallies {
                 return None;
             }
             *opened += 1;
-            let tally = Tally { committee, opener: voter, shares: BTreeMap::new(), formed: Vec::new() };
+            let tally =
+                Tally { committee, opener: voter, shares: BTreeMap::new(), seals: BTreeMap::new(), formed: Vec::new() };
             self.open.insert(statement.clone(), tally);
         }
         let tally = self.open.get_mut(statement)?;
-        tally.shares.insert(tally.committee.index_of(&voter)?, (vote.share, now));
+        let member = tally.committee.index_of(&voter)?;
+        tally.shares.insert(member, (vote.share, now));
         let all = statement.ballot.sets.len();
         if tally.formed.len() == all {
             return None;
         }
+        tally.seals.extend(seals.map(|seals| (member, seals)));
         let quorate = tally.committee.quorate(tally.shares.keys().copied()).len();
         if quorate == all {
             return self.form(statement, sets);
@@ -72,6 +83,17 @@ impl Tallies {
             self.partial.insert(statement.clone(), now + PARTIAL_DELAY);
         }
         None
+    }
+
+    /// For each validator of this hub's region, the sum of the seals of a polka's signers, if they all sent theirs.
+    pub fn seals(&mut self, polka: &Quorum) -> Option<Vec<Seal>> {
+        let mut seals = std::mem::take(&mut self.open.get_mut(&polka.statement)?.seals);
+        let mut signers = polka.signers.iter();
+        let first = seals.remove(&signers.next()?)?;
+        signers.try_fold(first, |mut sums, signer| {
+            sums.iter_mut().zip(seals.get(&signer)?).for_each(|(sum, &seal)| *sum = *sum ^ seal);
+            Some(sums)
+        })
     }
 
     pub fn deadline(&self) -> Option<Duration> {

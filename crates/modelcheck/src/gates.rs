@@ -55,7 +55,7 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
             replica.receive(secret.identity(), message, Now::default());
         }
         replica.tick(Now::default());
-        let is_one_b = |message: &Message| matches!(message, Message::Vote(vote) if vote.statement == *one_b);
+        let is_one_b = |message: &Message| matches!(message, Message::Vote(vote, _) if vote.statement == *one_b);
         replica.outputs().iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
     };
     // A replica that sees a quorum from a later ballot of these ledgers has left this one.

@@ -95,7 +95,9 @@ impl World {
                     continue;
                 }
                 (Adversary::Withholder, Message::Proposal(_), _) if peer.0[0] % 3 == me.0[0] % 3 => continue,
-                (Adversary::Withholder, Message::Quorum(_), _) if self.dice.percent(40) => {
+                (Adversary::Withholder, Message::Quorum(_) | Message::SealedPolka { .. }, _)
+                    if self.dice.percent(40) =>
+                {
                     self.send_later(seat, peer, message.clone(), 3 * SECOND);
                     continue;
                 }
@@ -128,7 +130,7 @@ impl World {
             let ballot = proposal.ballot.clone();
             let statement = Statement { kind, ballot, height: header.draft.height, block: header.hash() };
             let share = secret.share(Scheme::Simulated, &statement.digest(&self.network, seat.partition));
-            let vote = Message::Vote(Vote { statement, share });
+            let vote = Message::Vote(Vote { statement, share }, Vec::new());
             proposal.hubs.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
         }
     }
@@ -195,8 +197,12 @@ impl World {
     fn lie(&mut self, truth: &Message) -> Option<Message> {
         let mut message = truth.clone();
         match &mut message {
-            Message::Vote(vote) if self.dice.percent(2) => vote.share.0[0] ^= 1,
+            Message::Vote(vote, _) if self.dice.percent(2) => vote.share.0[0] ^= 1,
             Message::Quorum(quorum) if self.dice.percent(10) => quorum.statement.kind = Kind::TwoA,
+            // Good seals on a bad signature make locks that nobody can prove.
+            Message::SealedPolka { polka, .. } if self.dice.percent(70) => polka.signature.0[0] ^= 1,
+            Message::SealedPolka { seal, .. } => seal.0 ^= 1,
+            Message::Vote(_, seals) if self.dice.percent(5) => seals.iter_mut().for_each(|seal| seal.0 ^= 1),
             Message::Answer { heights, .. } => {
                 heights.iter_mut().for_each(|(_, height)| *height = self.dice.pick(&[0, 0, Height::MAX]));
             }

@@ -29,7 +29,8 @@ fn block(block: &Block) -> String {
 fn message(message: &Message) -> String {
     match message {
         Message::Proposal(p) => format!("Proposal {} {}{}", ballot(&p.ballot), block(&p.block), quorums(&p.quorums)),
-        Message::Vote(vote) => format!("Vote {}", statement(&vote.statement)),
+        Message::SealedPolka { polka, .. } => format!("SealedPolka {}", statement(&polka.statement)),
+        Message::Vote(vote, _) => format!("Vote {}", statement(&vote.statement)),
         Message::Quorum(quorum) => format!("Quorum {} by {:?}", statement(&quorum.statement), quorum.signers.0),
         Message::Submit(entry) => format!("Submit {:?}", entry.hash()),
         Message::Complain(entry) => format!("Complain {:?}", entry.hash()),

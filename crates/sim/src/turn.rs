@@ -171,7 +171,7 @@ impl World {
                 self.misbehave(adversary, seat, to, message);
                 return Ok(());
             }
-            (None, Message::Vote(vote)) => self.record_vote(seat, &vote.statement)?,
+            (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
             (None, _) => {}
         }
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));

@@ -63,8 +63,10 @@ impl Trouble {
         let matches = match (self.traffic, message) {
             (Traffic::All, _) | (Traffic::Proposals, Message::Proposal(_)) => true,
             (Traffic::Partition(partition), _) => partition == seat.partition,
-            (Traffic::Votes(kind), Message::Vote(vote)) => vote.statement.kind == kind,
-            (Traffic::Quorums(kind), Message::Quorum(quorum)) => quorum.statement.kind == kind,
+            (Traffic::Votes(kind), Message::Vote(vote, _)) => vote.statement.kind == kind,
+            (Traffic::Quorums(kind), Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. }) => {
+                quorum.statement.kind == kind
+            }
             _ => false,
         };
         matches && self.from >> seat.process & 1 == 1 && self.to >> to & 1 == 1

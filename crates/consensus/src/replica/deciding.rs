@@ -136,19 +136,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
         let statement = &quorum.statement;
         let node = self.tree.get(&statement.block);
+        let (followed, polka) = node.map_or((false, None), |node| (node.followed, node.joint_polka.clone()));
         let partial = ledgers.len() < statement.ballot.sets.len();
         let mut to = Vec::new();
         // Validators spend a pairing on a decision only when no later proposal will bring them one.
-        if statement.kind == Kind::OneB || partial || !node.is_some_and(|node| node.followed) {
+        if statement.kind == Kind::OneB || partial || !followed {
             for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.me)) {
                 let ballot = self.ballot_of(ledger);
                 let placement = if statement.kind == Kind::OneB { self.placement(&ballot) } else { self.everyone() };
                 to = placement.audience(&self.sides[&ledger].hubs, &self.me);
             }
         }
-        if statement.kind == Kind::TwoA {
+        if statement.kind == Kind::OneB {
+            self.send_sealed(quorum, &mut to);
+        } else {
             to.extend(self.gossip.subscribers(false));
-            if let Some(polka) = node.and_then(|node| node.joint_polka.clone()).filter(|_| partial) {
+            if let Some(polka) = polka.filter(|_| partial) {
                 self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
             }
         }
@@ -185,7 +188,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 !self.mine.contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
             };
             if ledgers.iter().all(current) {
-                self.lock_on(&quorum);
+                self.lock_on(&quorum.statement, Record::Quorum(quorum.clone()));
             }
         } else {
             let next_sets = node.next_sets.clone();

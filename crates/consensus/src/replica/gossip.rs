@@ -47,6 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             term: side.view.0,
             round: side.view.1,
             standing: side.standing,
+            lock: self.acceptor.votes(ledger).lock,
         };
         let sides: Vec<_> = self.sides.iter().map(report).collect();
         let quorums = self.sides.values().flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten();
@@ -101,7 +102,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Follow { .. } | Message::Ask { .. } | Message::Submit(_) | Message::Fetch { .. } => {
                 self.send([from], Message::Unknown);
             }
-            Message::Proposal(_) | Message::Quorum(_) | Message::Vote(_) => self.send_status([from], false),
+            Message::Proposal(_) | Message::Quorum(_) | Message::Vote(..) => self.send_status([from], false),
             _ => {}
         }
     }

@@ -1,16 +1,18 @@
 //! What a leader does: gather reports, choose where to build, and propose at a steady pace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Draft, Hash, Header, Height, Identity, Link, Quorum, Signature, body_digest,
+    Application, Ballot, Block, Disk, Draft, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
+    body_digest,
 };
 
 use super::Replica;
 use super::hubs::Hubs;
 use super::tempo::Tempo;
+use crate::acceptor::Mark;
 use crate::tree::Node;
 use crate::{Message, Note, Proposal, SideStatus};
 
@@ -26,6 +28,8 @@ pub(super) struct Lead {
     started_at: Duration,
     /// Members that are in this ballot and have reported their highest polka.
     reports: BTreeSet<Identity>,
+    /// The locks in those reports.
+    locks: BTreeMap<(Identity, LedgerId), Mark>,
     /// The newest proposal, once the ballot is open.
     last: Option<Arc<Proposal>>,
     tip: Hash,
@@ -64,6 +68,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 _ => Lead {
                     started_at: now,
                     reports: BTreeSet::from([self.me]),
+                    locks: BTreeMap::new(),
                     last: None,
                     tip: Hash::ZERO,
                     opening: true,
@@ -85,6 +90,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             };
             if sides.iter().filter(|side| entered(side)).count() == ballot.sets.len() {
                 lead.reports.insert(from);
+                let locks = sides
+                    .iter()
+                    .filter(|side| entered(side))
+                    .filter_map(|side| Some(((from, side.set.ledger), side.lock?)));
+                lead.locks.extend(locks);
             }
         }
     }
@@ -120,7 +130,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut parents = Vec::new();
         for ledger in ballot.ledgers() {
             let side = &self.sides[&ledger];
-            let best = self.best(ledger).filter(|best| best.height > side.decided.0).map(|best| best.block);
+            let best = self
+                .unproven_lock(ballot, ledger)
+                .or(self.best(ledger))
+                .filter(|best| best.height > side.decided.0)
+                .map(|best| best.block);
             let Some(parent) = self.tree.get(&best.unwrap_or(side.decided.1)).filter(|_| self.has_caught_up(ledger))
             else {
                 return;
@@ -142,6 +156,34 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(links) = links.filter(|links| links.iter().map(|link| link.set).eq(ballot.sets.iter().copied())) {
             self.build(ballot, links);
         }
+    }
+
+    /// A reported lock above every provable polka, to try building on. Only a faulty hub, which passed on good seals with
+    /// a bad signature, or a lying reporter makes one. The real ones lie on one chain, so successive ballots try each
+    /// highest claim in turn, and none, until one wins a polka.
+    fn unproven_lock(&self, ballot: &Ballot, ledger: LedgerId) -> Option<Mark> {
+        let best = self.best(ledger)?;
+        let reported = self.leads[ballot].locks.iter().filter(|((_, of), _)| *of == ledger).map(|(_, lock)| *lock);
+        let plausible = |lock: &Mark| {
+            let placed = self
+                .tree
+                .get(&lock.block)
+                .is_some_and(|node| node.height() == lock.height && node.next_sets.is_empty());
+            let mut above = self.tree.chain(ledger, &lock.block).take_while(|node| node.height() > best.height);
+            let ordinary = above.all(|node| !node.draft().is_merge());
+            lock.rank == best.rank
+                && *lock > best
+                && placed
+                && ordinary
+                && self.tree.extends(ledger, &lock.block, &best.block)
+        };
+        let claims: BTreeSet<Mark> = reported.chain(self.acceptor.votes(ledger).lock).filter(plausible).collect();
+        let outdone = |lock: &&Mark| {
+            claims.iter().any(|other| other > *lock && self.tree.extends(ledger, &other.block, &lock.block))
+        };
+        let highest: Vec<_> = claims.iter().filter(|lock| !outdone(lock)).collect();
+        let turn = Hash::of("chimera/1/claim", &(ballot.term, ballot.round)).0[0];
+        highest.get(usize::from(turn) % (highest.len() + 1)).map(|lock| **lock)
     }
 
     /// When the next block of an open ballot should be made, if anything calls for one and nothing forbids it.

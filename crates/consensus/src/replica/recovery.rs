@@ -46,6 +46,8 @@ struct Survey {
     certificates: Vec<Quorum>,
     /// The blocks and quorums to replay, with their heights.
     chain: Vec<(Position, u64)>,
+    /// The last sealed polka of each ledger.
+    sealed: BTreeMap<LedgerId, Quorum>,
     born: bool,
     unreadable: bool,
 }
@@ -63,6 +65,9 @@ fn survey(disk: &mut impl Disk) -> Survey {
             Some(Record::Handover(handover)) => survey.handovers.push(handover),
             Some(Record::Snapshot(manifest)) => survey.manifests.push(manifest),
             Some(Record::Born) => (survey.born, survey.lost) = (positions.len() == 1, Some(Vec::new())),
+            Some(Record::Sealed(polka)) => {
+                survey.sealed.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
+            }
             None => survey.unreadable = true,
         }
     }
@@ -136,6 +141,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let _ = self.sets.adopt(handover);
         }
         self.take_stock_of_sets();
+        for (ledger, side) in &mut self.sides {
+            side.sealed = survey.sealed.get(ledger).cloned();
+        }
         let mut manifests = survey.manifests;
         manifests.dedup();
         let whole = |disk: &mut D, manifest: &Manifest| manifest.pieces.iter().all(|hash| disk.has_piece(hash));

@@ -117,6 +117,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.replaying.is_some() {
             return;
         }
+        self.prove_sealed();
         self.review_leads();
         let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
@@ -259,7 +260,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(attempt * COLLECTORS_PER_ATTEMPT + i)));
         }
         let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
-        self.send(to, Message::Vote(vote));
+        self.send(to, Message::Vote(vote, Vec::new()));
     }
 
     /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.

@@ -1,6 +1,8 @@
 //! Casts this validator's votes, and counts those of others.
 
-use chimera_types::{Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Statement, Vote};
+use chimera_types::{
+    Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Seal, Statement, Vote,
+};
 
 use super::{Knowledge, Replica};
 use crate::acceptor::Mark;
@@ -8,7 +10,7 @@ use crate::tree::Node;
 use crate::{Message, Note, Output, Record, Standing};
 
 /// How far a new block's time may be from this validator's clock. It bounds a leader's power over holds.
-const CLOCK_TOLERANCE_MS: u64 = 30_000;
+const CLOCK_TOLERANCE_MS: i128 = 30_000;
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The ballot's ledgers that this validator belongs to, or none unless it may vote for them all.
@@ -60,21 +62,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let mut undecided = self.tree.chain(ledger, &node.hash).take_while(|step| step.height() > decided_height);
             let handed_over =
                 self.sets.handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
-            // A vote decides the block's ancestors too, so those that no polka vouches for need the same checks.
-            let mut unvouched = undecided.clone().take_while(|step| !has_polka(step));
+            let voted = self.acceptor.votes(ledger).voted;
+            let endorsed = |node: &Node| voted.is_some_and(|voted| self.tree.extends(ledger, &voted.block, &node.hash));
+            // A vote decides the block's ancestors too, so those that nothing vouches for need the same checks.
+            let mut unvouched = undecided.clone().take_while(|step| !endorsed(step) && !has_polka(step));
             draft.link(ledger).is_some_and(|link| link.set == *set)
-                && unvouched.all(|step| self.settles_truly(step) && self.is_timely(step, ballot))
+                && unvouched.all(|step| self.settles_truly(step) && self.clock_lead_ms(step) <= CLOCK_TOLERANCE_MS)
+ // A ballot's first block may be an old one.
+ && (voted.is_none_or(|voted| Some(voted.rank) < ballot.rank(ledger)) || self.clock_lead_ms(node) >= -CLOCK_TOLERANCE_MS)
                 && handed_over
                 && self.tree.extends(ledger, &node.hash, &decided)
-                && (ballot.is_joint() || !joint_block || has_polka(node))
+                && (ballot.is_joint() || !draft.is_merge() || has_polka(node))
                 && (draft.is_merge() || draft.height <= decided_height + self.config.timing.window || has_polka(node))
                 // A merge that a later polka has passed over may have a parent that others have pruned.
                 && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
         });
-        on_every_chain
-            && (joint_block || !ballot.is_joint())
-            && self.settles_truly(node)
-            && self.is_timely(node, ballot)
+        on_every_chain && (joint_block || !ballot.is_joint()) && self.settles_truly(node)
     }
 
     /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
@@ -102,17 +105,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         committed.take_while(|node| node.height() <= limit).last().map_or(settled, |node| node.height())
     }
 
-    fn is_timely(&self, node: &Node, ballot: &Ballot) -> bool {
-        let draft = node.draft();
-        let parents = draft.links.iter().filter_map(|link| self.tree.get(&link.parent));
-        let earliest = parents.map(|parent| parent.draft().time_ms).max().unwrap_or(0);
-        let old = |ledger| self.sides[&ledger].best.as_ref().is_some_and(|best| best.statement.block == node.hash);
-        ballot.ledgers().any(old) || draft.time_ms.abs_diff(self.now.wall_ms.max(earliest)) <= CLOCK_TOLERANCE_MS
+    /// How far a block's time is ahead of what this validator would have given it.
+    fn clock_lead_ms(&self, node: &Node) -> i128 {
+        let parents = node.draft().links.iter().filter_map(|link| self.tree.get(&link.parent));
+        let ours = parents.map(|parent| parent.draft().time_ms).fold(self.now.wall_ms, u64::max);
+        i128::from(node.draft().time_ms) - i128::from(ours)
     }
 
-    /// Sends a 2a on a verified polka whose block is in the tree. Returns whether the rules allowed it.
-    pub(super) fn lock_on(&mut self, polka: &Quorum) -> bool {
-        let statement = Statement { kind: Kind::TwoA, ..polka.statement.clone() };
+    /// Sends a 2a on a real polka whose block is in the tree, and logs the polka. Returns whether the rules allowed it.
+    pub(super) fn lock_on(&mut self, polka: &Statement, record: Record) -> bool {
+        let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
         let mine = self.voting_for(&statement.ballot);
         // This keeps a validator that lost its disk from locking on anything older than its return.
         let alive =
@@ -120,7 +122,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.replaying.is_some() || !alive || !self.acceptor.two_a(&statement, &mine) {
             return false;
         }
-        self.log(Record::Quorum(polka.clone()));
+        self.log(record);
         self.cast(statement);
         true
     }
@@ -131,7 +133,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let verified = self.tree.get(&statement.block).and_then(|node| node.joint_polka.clone());
         if let Some(polka) = verified.filter(|known| known.statement == *statement)
             && self.mine.iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
-            && self.lock_on(&polka)
+            && self.lock_on(statement, Record::Quorum(polka))
         {
             self.note(Note::LateTwoA);
         }
@@ -170,7 +172,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             hubs.push(self.leader(&self.ballot_of(ledger)));
         }
         let vote = self.sign(statement);
-        self.post(hubs, Message::Vote(vote), true);
+        hubs.sort_unstable();
+        hubs.dedup();
+        for hub in hubs {
+            self.post([hub], Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement)), true);
+        }
     }
 
     pub(super) fn sign(&self, statement: Statement) -> Vote {
@@ -179,7 +185,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Vote { statement, share }
     }
 
-    pub(super) fn on_vote(&mut self, from: Identity, vote: Vote) {
+    pub(super) fn on_vote(&mut self, from: Identity, vote: Vote, seals: Vec<Seal>) {
         let statement = &vote.statement;
         if statement.ballot.sets.len() > self.ledgers.len() {
             return;
@@ -197,7 +203,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.peers.entry(from).or_default().caught = true;
             self.emit(Output::Evidence(evidence.into()));
         }
-        let formed = self.tallies.add(from, &vote, &self.sets, self.now.monotonic);
+        let seals =
+            Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
+        let formed = self.tallies.add(from, &vote, seals, &self.sets, self.now.monotonic);
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
             self.on_voter_heard(from, statement.height);
             self.peers.entry(from).or_default().last_vote = Some(vote);

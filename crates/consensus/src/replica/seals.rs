@@ -1,0 +1,95 @@
+//! Lets a validator believe a polka without a pairing.
+//!
+//! With its 1b, a voter sends each hub a seal for every validator of that hub's region. The hub adds up each
+//! recipient's seals as it adds up the signatures. A right sum shows the recipient that all those voters did vote, so
+//! the polka is real and a 2a is safe. It doesn't show that the aggregate signature is good, which matters only when
+//! the polka must be shown to a new leader, and is checked then.
+
+use chimera_types::{Application, Disk, Identity, Kind, Quorum, Seal, SealKeys, Statement};
+
+use super::Replica;
+use crate::acceptor::Mark;
+use crate::placement::Placement;
+use crate::{Message, Record};
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn seal_keys<'a>(&self, placement: &'a Placement) -> &'a [Option<SealKeys>] {
+        let keys = |peer: Identity| SealKeys::new(self.config.network.scheme(), &self.config.secret, &peer);
+        placement.seal_keys.get_or_init(|| placement.members().map(keys).collect())
+    }
+
+    /// This validator's seals on a 1b, for the members of a hub's region in their order.
+    pub(super) fn seals_for(&self, hub: &Identity, statement: &Statement) -> Vec<Seal> {
+        let placement = self.placements.get(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
+        let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(hub)?))) else { return Vec::new() };
+        let (keys, digest) = (self.seal_keys(placement), statement.digest(&self.config.network, self.config.partition));
+        let seal = |&seat: &usize| keys[seat].as_ref().map_or(Seal::default(), |keys| keys.make(&digest));
+        placement.regions[rank].seats.iter().map(seal).collect()
+    }
+
+    /// How many seals a vote for this hub must have.
+    pub(super) fn seals_expected(&self, statement: &Statement) -> Option<usize> {
+        let placement = self.placements.get(&statement.ballot.sets)?;
+        Some(placement.regions[placement.region_of(&self.me)?].members.len())
+    }
+
+    /// Sends a polka to each of `to` that this hub has seals for, and leaves the others in `to`.
+    pub(super) fn send_sealed(&mut self, polka: &Quorum, to: &mut Vec<Identity>) {
+        let Some(placement) = self.placements.get(&polka.statement.ballot.sets).cloned() else { return };
+        let Some((rank, seals)) = placement.region_of(&self.me).zip(self.tallies.seals(polka)) else { return };
+        for (member, seal) in placement.regions[rank].members.iter().zip(seals) {
+            if let Some(place) = to.iter().position(|peer| peer == member) {
+                self.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });
+            }
+        }
+    }
+
+    pub(super) fn on_sealed_polka(&mut self, from: Identity, polka: Quorum, seal: Seal) {
+        if !(self.may_skip_pairing(&polka) && self.is_sealed(&polka, seal)) {
+            return self.on_quorum(from, polka);
+        }
+        let now = self.now.monotonic;
+        for ledger in polka.statement.ballot.ledgers() {
+            let side = self.side_mut(ledger);
+            let mark = |quorum: &Quorum| Mark::of(&quorum.statement, ledger);
+            if side.sealed.as_ref().and_then(mark) < mark(&polka) {
+                (side.sealed, side.pace.progressed_at) = (Some(polka.clone()), now);
+            }
+        }
+        self.lock_on(&polka.statement.clone(), Record::Sealed(polka));
+    }
+
+    /// Seals serve only for ordinary blocks, and only once a quorum of the same ballot was verified. So every lock has a
+    /// provable polka of its own rank below it, which buries all older locks.
+    fn may_skip_pairing(&self, polka: &Quorum) -> bool {
+        let Statement { kind, ballot, height, block } = &polka.statement;
+        let ordinary = self.tree.get(block).is_some_and(|node| {
+            node.height() == *height
+                && node.draft().sets() == ballot.sets
+                && !node.draft().is_merge()
+                && node.next_sets.is_empty()
+        });
+        let proven = |ledger| self.best(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
+        *kind == Kind::OneB && ordinary && self.is_current(ballot) && ballot.ledgers().all(proven)
+    }
+
+    fn is_sealed(&self, polka: &Quorum, seal: Seal) -> bool {
+        let ballot = &polka.statement.ballot;
+        if !self.sets.weigh(polka).is_ok_and(|ledgers| ledgers.len() == ballot.sets.len()) {
+            return false;
+        }
+        let keys = self.seal_keys(self.placement(ballot));
+        let digest = polka.statement.digest(&self.config.network, self.config.partition);
+        let add = |sum: Seal, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
+        polka.signers.iter().try_fold(Seal::default(), add) == Some(seal)
+    }
+
+    /// Verifies the highest sealed polkas, so that they can be reported.
+    pub(super) fn prove_sealed(&mut self) {
+        for ledger in self.ledgers.clone() {
+            if let Some(polka) = self.side_mut(ledger).sealed.take() {
+                self.on_quorum(self.me, polka);
+            }
+        }
+    }
+}

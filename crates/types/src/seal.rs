@@ -1,0 +1,62 @@
+//! Message authentication codes between two validators. They convince only their recipient, at a thousandth of the
+//! cost of a pairing.
+
+use std::ops::BitXor;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest, Sha512};
+
+use crate::{Hash, Identity, Scheme, Secret};
+
+/// One sender's code on a digest, or the exclusive or of several senders' for the same recipient. Forging such a sum
+/// is as hard as forging one of its parts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal(pub u128);
+
+impl BitXor for Seal {
+    type Output = Seal;
+
+    fn bitxor(self, other: Seal) -> Seal {
+        Seal(self.0 ^ other.0)
+    }
+}
+
+/// The keys that one validator shares with one peer, for each direction.
+#[derive(Clone)]
+pub struct SealKeys {
+    outgoing: Hash,
+    incoming: Hash,
+}
+
+impl SealKeys {
+    /// Agrees on keys by X25519 between the two identities, with no message. Fails if the peer's is no curve point.
+    pub fn new(scheme: Scheme, secret: &Secret, peer: &Identity) -> Option<SealKeys> {
+        let shared = match scheme {
+            Scheme::Bls => {
+                // An Ed25519 key's scalar is the first half of the SHA-512 of its seed, clamped.
+                let expanded = Sha512::digest(secret.seed());
+                let point = CompressedEdwardsY(peer.0).decompress()?.to_montgomery();
+                point.mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes()
+            }
+            Scheme::Simulated => [0; 32],
+        };
+        let key = |from: &Identity, to: &Identity| Hash::of("chimera/1/seal", &(shared, from, to));
+        Some(SealKeys { outgoing: key(&secret.identity(), peer), incoming: key(peer, &secret.identity()) })
+    }
+
+    /// This validator's seal for the peer.
+    pub fn make(&self, digest: &Hash) -> Seal {
+        seal(&self.outgoing, digest)
+    }
+
+    /// What the peer's seal for this validator must be.
+    pub fn expect(&self, digest: &Hash) -> Seal {
+        seal(&self.incoming, digest)
+    }
+}
+
+fn seal(key: &Hash, digest: &Hash) -> Seal {
+    let code = blake3::keyed_hash(&key.0, &digest.0);
+    Seal(u128::from_le_bytes(std::array::from_fn(|i| code.as_bytes()[i])))
+}
