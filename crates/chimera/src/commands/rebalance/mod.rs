@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use chimera_gateway::status::{Mode, Status};
 use chimera_ops::limits::{PAGE_MAX, UNITS_PER_MOVE_MAX};
 use chimera_ops::{Consistency, Move, Operation, Outcome, Request, Search};
 use serde_json::json;
+use tokio::sync::watch;
 
 use self::demand::{Shelf, Transfer, transfers};
 use super::items::send_moves;
@@ -22,7 +24,7 @@ use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
-const MODES_FRESH_FOR: Duration = Duration::from_secs(2);
+const MODES_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// More pools than this that sell at once wait for their page to come round.
 const SELLING_POOLS_MAX: usize = 4_096;
 
@@ -59,8 +61,8 @@ struct Rebalancer {
     pools: BTreeMap<String, Watched>,
     selling: BTreeSet<String>,
     cursor: Option<String>,
-    /// The partitions that take no bundles now, and when that was asked.
-    solo: Option<(Vec<String>, Instant)>,
+    /// The partitions that take no bundles now.
+    solo: watch::Receiver<Vec<String>>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -73,8 +75,10 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(partitions.len() == chosen.len() && chosen.len() > 1, "name two or more partitions of {ledger}");
     }
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
+    let (modes, solo) = watch::channel(solo_partitions(&connection).await?);
+    tokio::spawn(follow_modes(connection.clone(), modes));
     let (pools, selling) = Default::default();
-    let mut rebalancer = Rebalancer { connection, ledger, partitions, args, pools, selling, cursor: None, solo: None };
+    let mut rebalancer = Rebalancer { connection, ledger, partitions, args, pools, selling, cursor: None, solo };
     // A failure of the first round is likely a mistake in the command. Later ones are outages.
     rebalancer.round().await?;
     eprintln!("Following demand in {}", rebalancer.partitions.join(", "));
@@ -91,12 +95,27 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+async fn solo_partitions(connection: &Connection) -> Result<Vec<String>> {
+    let partitions = connection.client.get::<Status>("/v1/status").await?.partitions.into_iter();
+    Ok(partitions.filter(|partition| partition.mode == Mode::Solo).map(|partition| partition.name).collect())
+}
+
+/// Runs beside the rounds, because a status waits for missing validators.
+async fn follow_modes(connection: Connection, modes: watch::Sender<Vec<String>>) {
+    while !modes.is_closed() {
+        tokio::time::sleep(MODES_POLL_INTERVAL).await;
+        if let Ok(solo) = solo_partitions(&connection).await {
+            modes.send_replace(solo);
+        }
+    }
+}
+
 impl Rebalancer {
     async fn round(&mut self) -> Result<()> {
         let mut names = self.next_page().await?;
         names.extend(std::mem::take(&mut self.selling));
         let names: Vec<String> = names.into_iter().collect();
-        let solo = self.solo_partitions().await?;
+        let solo = self.solo.borrow().clone();
         let mut wanted = BTreeMap::<Transfer, Vec<String>>::new();
         for names in names.chunks(POOLS_PER_CHUNK_MAX) {
             self.observe(names, &solo).await?;
@@ -125,16 +144,6 @@ impl Rebalancer {
             Search { partition: partition.into(), ledger: self.ledger.clone(), limit: Some(PAGE_MAX), ..search };
         let request = Request { consistency: Some(Consistency::Local), ..Operation::Search(search).into() };
         succeeded(self.connection.operator(&self.ledger).send(request).await?)
-    }
-
-    async fn solo_partitions(&mut self) -> Result<Vec<String>> {
-        if let Some((solo, _)) = self.solo.as_ref().filter(|(_, at)| at.elapsed() < MODES_FRESH_FOR) {
-            return Ok(solo.clone());
-        }
-        let status: chimera_gateway::status::Status = self.connection.client.get("/v1/status").await?;
-        let solo =
-            status.partitions.into_iter().filter(|partition| partition.mode == chimera_gateway::status::Mode::Solo);
-        Ok(self.solo.insert((solo.map(|partition| partition.name).collect(), Instant::now())).0.clone())
     }
 
     async fn observe(&mut self, names: &[String], solo: &[String]) -> Result<()> {
