@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Amount, Body, Command, PoolDigest};
-use chimera_ops::{Business, Held, Lot, Reason, Sent, Units};
+use chimera_ops::{Author, Business, Held, Lot, Reason, Sent, Units};
 use chimera_types::{Height, Network, PartitionId, ValidatorSet};
 
 use crate::channel::Item;
@@ -39,12 +39,12 @@ struct Report {
 }
 
 impl Office<'_> {
-    pub fn run(&mut self, commands: &[Command], scratch: &mut Vec<u8>, leaves: &mut Leaves) {
+    pub fn run(&mut self, author: &Author, commands: &[Command], scratch: &mut Vec<u8>, leaves: &mut Leaves) {
         for Command { key, body } in commands {
             let (name, operation) = (Name { account: Var(0), key: key.clone() }, body.digest(scratch));
             let probe = self.side.keys.probe(name.account, key);
             let found = self.side.keys.find_at(probe, &name, Ordinal::MAX);
-            let (height, mut answer) = repeated(&self.side.keys, &found, &operation).unwrap_or_else(|| {
+            let (height, answer) = repeated(&self.side.keys, &found, &operation).unwrap_or_else(|| {
                 let mut answer =
                     Answer { operation: abridged(&operation), index: leaves.next_index(), ..Answer::default() };
                 let mut report = Report::default();
@@ -55,7 +55,7 @@ impl Office<'_> {
                 self.side.keys.append(probe, &head, Some(&answer), self.side.pools.time_ms);
                 (head.height, answer)
             });
-            leaves.push((key, operation), height, &mut answer, |_, pool| self.side.pools.get(pool).digest);
+            leaves.push((author, key, &operation), height, &answer, |_, pool| self.side.pools.get(pool).digest);
         }
     }
 

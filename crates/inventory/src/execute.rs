@@ -46,9 +46,12 @@ impl Run<'_> {
 impl Inventory {
     pub(crate) fn execute_block(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
-        let opened = entries.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+        let mut opened = Vec::with_capacity(entries.len());
+        for entry in entries {
+            opened.push(open(entry)?);
+        }
         let result = self.signatures.check_block(self.network.scheme(), &opened).and_then(|()| {
-            let mut run = self.begin(draft, entries.is_empty())?;
+            let mut run = self.begin(draft, entries)?;
             for entry in opened {
                 self.run_entry(&mut run, entry)?;
                 run.leaves.end_entry();
@@ -65,9 +68,12 @@ impl Inventory {
     }
 
     /// Moves the tracks to the block's parents, and does what comes before its entries.
-    fn begin<'a>(&mut self, draft: &'a Draft, is_empty: bool) -> Result<Run<'a>, String> {
+    fn begin<'a>(&mut self, draft: &'a Draft, entries: &[Entry]) -> Result<Run<'a>, String> {
         let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.sides.iter().map(|side| side.state.ledger));
-        if draft.partition != self.partition || !(joint || draft.links.len() == 1) || (draft.is_merge() && !is_empty) {
+        if draft.partition != self.partition
+            || !(joint || draft.links.len() == 1)
+            || (draft.is_merge() && !entries.is_empty())
+        {
             return Err("the block is neither joint nor solo in this partition, or is a merge with entries".into());
         }
         let mut parts = Vec::new();
@@ -97,7 +103,8 @@ impl Inventory {
             market.expire();
         }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
-        Ok(Run { draft, trades, parts, lacks_overlap, leaves: Leaves::new(self.config.keep_receipts), work: 0 })
+        let leaves = Leaves::new(self.config.keep_receipts, entries.len(), entries.iter().map(Entry::size).sum());
+        Ok(Run { draft, trades, parts, lacks_overlap, leaves, work: 0 })
     }
 
     /// The last joint block that every side has and none has voided.
@@ -170,12 +177,13 @@ impl Inventory {
     /// `link` is the position of an operator's ledger among the block's.
     fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
         run.spend(batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?)?;
-        let Some(first) = self.commands.first().filter(|_| self.is_authorized(batch)) else { return Ok(()) };
-        run.leaves.begin_batch(&batch.head.author, &first.key);
+        if self.commands.is_empty() || !self.is_authorized(batch) {
+            return Ok(());
+        }
         let height = run.draft.height;
         if let Author::Account(name) = &batch.head.author {
             if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
-                let standing = self.standing(name, run.lacks_overlap);
+                let standing = self.standing(&batch.head.author, name, run.lacks_overlap);
                 let ledgers = self.network.ledgers_of(self.partition);
                 let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };
                 market.run(&standing, &mut self.commands, &mut self.scratch, &mut run.leaves);
@@ -188,14 +196,14 @@ impl Inventory {
         let unsettled = if can_be_voided { side.summary.unsettled_above(0).unwrap_or(*journal) } else { u64::MAX };
         let mut office =
             Office { network: &self.network, partition: self.partition, height, side, unsettled, next_set };
-        office.run(&self.commands, &mut self.scratch.bytes, &mut run.leaves);
+        office.run(&batch.head.author, &self.commands, &mut self.scratch.bytes, &mut run.leaves);
         Ok(())
     }
 
-    fn standing(&mut self, name: &str, lacks_overlap: bool) -> Standing {
+    fn standing<'a>(&mut self, author: &'a Author, name: &str, lacks_overlap: bool) -> Standing<'a> {
         let account = self.book.state.account_number(name, self.sides.len());
         let barred = lacks_overlap.then_some(Reason::InsufficientOverlap);
-        let mut standing = Standing { account, barred, max_units: Default::default() };
+        let mut standing = Standing { author, account, barred, max_units: Default::default() };
         for (slot, side) in self.sides.iter().enumerate() {
             let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
             standing.max_units[slot] = account.max_units;
@@ -218,6 +226,7 @@ impl Inventory {
             }
         }
         let heads = self.heads(parts.iter().map(|part| part.slot));
+        leaves.hash();
         let outcome_count = leaves.hashes.len() as u32;
         let tree = Tree::new(std::mem::take(&mut leaves.hashes));
         let handovers = next_sets.iter().map(|set| set.hash()).collect();

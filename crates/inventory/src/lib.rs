@@ -29,8 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_ops::Author;
-use chimera_ops::wire::Command;
+use chimera_ops::{Author, Commands};
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
     Rejection,
@@ -85,7 +84,7 @@ pub struct Inventory {
     screened: BTreeSet<Hash>,
     signatures: Signatures,
     /// The batch decoded last.
-    commands: Vec<Command>,
+    commands: Commands,
     scratch: Scratch,
 }
 
@@ -121,7 +120,7 @@ impl Inventory {
             after_merge: false,
             screened: BTreeSet::new(),
             signatures: Signatures::default(),
-            commands: Vec::new(),
+            commands: Commands::default(),
             scratch: Scratch::default(),
         };
         let slots = 0..inventory.sides.len();

@@ -2,7 +2,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, Key};
-use chimera_ops::{BookingState, Effect, Held, Reason, Verdict};
+use chimera_ops::{Author, BookingState, Effect, Held, Reason, Verdict};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
 use crate::book::Book;
@@ -26,7 +26,8 @@ pub struct Market<'a> {
 }
 
 /// What the partition's ledgers allow one account.
-pub struct Standing {
+pub struct Standing<'a> {
+    pub author: &'a Author,
     pub account: Var,
     /// Why it can't book.
     pub barred: Option<Reason>,
@@ -60,7 +61,7 @@ impl Market<'_> {
 
     /// Executes a batch whose pool numbers exist.
     pub fn run(&mut self, standing: &Standing, commands: &mut [Command], scratch: &mut Scratch, leaves: &mut Leaves) {
-        self.prepare(standing.account, commands, scratch);
+        self.prepare(standing.account, commands, scratch, leaves);
         let (mut numbers, mut answer) = (&scratch.numbers[..], Answer::default());
         for (Command { key, body }, &probe) in commands.iter().zip(&scratch.probes) {
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
@@ -73,6 +74,8 @@ impl Market<'_> {
                 (height, answer) = first;
             } else {
                 (answer.operation, answer.index) = (abridged(&operation), leaves.next_index());
+                answer.verdict = Verdict::default();
+                answer.holds.clear();
                 answer.others.clear();
                 let role = match body {
                     Body::Book(bundle) => self.book(standing, bundle, own, found.preempted, &mut answer),
@@ -81,7 +84,8 @@ impl Market<'_> {
                 let hold_until = Var(answer.verdict.expires_ms.unwrap_or(0));
                 self.book.append(probe, &Head { name, height, hold_until, role }, Some(&answer));
             }
-            leaves.push((key, operation), height, &mut answer, |ledger, pool| self.pools(ledger).get(pool).digest);
+            let digest = |ledger, pool| self.pools(ledger).get(pool).digest;
+            leaves.push((standing.author, key, &operation), height, &answer, digest);
         }
     }
 

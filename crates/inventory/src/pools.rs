@@ -142,6 +142,12 @@ impl Pools {
         &self.pools[number]
     }
 
+    /// Starts loading a pool.
+    #[inline]
+    pub fn prefetch(&self, number: u32) {
+        prefetch_index::prefetch_index(std::slice::from_ref(self.get(number)), 0);
+    }
+
     pub fn name(&self, number: u32) -> &[u8] {
         self.names.get(number.into())
     }
@@ -186,6 +192,21 @@ impl Pools {
     #[inline]
     pub fn change(&mut self, pool: u32, change: Change, units: &Units) {
         units.runs().iter().for_each(|&run| self.change_run(pool, change, run));
+    }
+
+    /// Takes the lowest `count` free units, if there are that many.
+    #[inline]
+    pub fn take_lowest(&mut self, pool: u32, count: usize) -> Option<Units> {
+        if let Some(run) = self.pools[pool].free.pop_run(count) {
+            self.note(pool, Change::Take, run);
+            return Some(run.into());
+        }
+        self.take(pool, self.pools[pool].free.lowest(count), count)
+    }
+
+    /// Takes these free units, unless they are fewer than `count`.
+    pub fn take(&mut self, pool: u32, units: Units, count: usize) -> Option<Units> {
+        (units.len() >= count).then_some(units).inspect(|units| self.change(pool, Change::Take, units))
     }
 
     pub fn retire(&mut self, pool: u32) {

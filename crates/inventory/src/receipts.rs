@@ -2,11 +2,13 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Held, Leaf, Reason, Receipt, Verdict};
+use chimera_ops::{Author, Leaf, Reason, Receipt, Verdict};
 use chimera_types::merkle::{self, Tree};
 use chimera_types::{Hash, LedgerId, PartitionId};
 
 use crate::records::{Answer, Found, Records};
+
+const UNHASHED_MAX: usize = 16;
 
 /// The outcomes of an executed block. They can be read on any thread.
 pub struct Receipts {
@@ -44,55 +46,63 @@ impl Receipts {
 }
 
 /// Collects a block's leaves: their hashes, and their bytes if those are to be kept.
-#[derive(Default)]
 pub(crate) struct Leaves {
     keep: bool,
     pub hashes: Vec<Hash>,
     bytes: Vec<u8>,
+    hashed_bytes: usize,
     leaf_ends: Vec<usize>,
     entry_ends: Vec<usize>,
-    /// The last leaf, whose allocations the next one reuses.
-    leaf: Option<Leaf>,
 }
 
 impl Leaves {
-    pub fn new(keep: bool) -> Leaves {
-        Leaves { keep, ..Leaves::default() }
+    /// Has room for a block with this many entries and bytes, if it is an ordinary one.
+    pub fn new(keep: bool, entries: usize, block_bytes: usize) -> Leaves {
+        const COMMAND_BYTES: usize = 48;
+        const LEAF_BYTES: usize = 256;
+        let leaves = block_bytes / COMMAND_BYTES;
+        Leaves {
+            keep,
+            hashes: Vec::with_capacity(leaves),
+            bytes: Vec::with_capacity(LEAF_BYTES * if keep { leaves } else { leaves.min(UNHASHED_MAX) }),
+            hashed_bytes: 0,
+            leaf_ends: Vec::with_capacity(leaves),
+            entry_ends: Vec::with_capacity(entries),
+        }
     }
 
     pub fn next_index(&self) -> Var {
-        Var(self.hashes.len() as u64)
-    }
-
-    pub fn begin_batch(&mut self, author: &Author, any_key: &Key) {
-        let (height, index, verdict, holds) = Default::default();
-        let (author, key) = (author.clone(), any_key.clone());
-        self.leaf = Some(Leaf { author, key, operation: Hash::ZERO, height, index, verdict, holds });
+        Var(self.leaf_ends.len() as u64)
     }
 
     pub fn end_entry(&mut self) {
-        self.entry_ends.push(self.hashes.len());
+        self.entry_ends.push(self.leaf_ends.len());
     }
 
     /// Adds the leaf of a command that was first answered at `height`.
     pub fn push(
         &mut self,
-        (key, operation): (&Key, Hash),
+        command: (&Author, &Key, &Hash),
         height: Var,
-        answer: &mut Answer,
+        answer: &Answer,
         digest: impl Fn(LedgerId, u32) -> PoolDigest,
     ) {
-        let Some(leaf) = &mut self.leaf else { return };
-        (leaf.key, leaf.operation, leaf.height, leaf.index) = (key.clone(), operation, height, answer.index);
-        leaf.verdict = std::mem::take(&mut answer.verdict);
-        leaf.holds.clear();
-        for Held { leg, ledger, pool, units } in answer.holds.drain(..) {
-            leaf.holds.push(Held { leg, ledger, pool: digest(ledger, pool.0 as u32), units });
+        let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
+        Leaf::write_parts(&mut self.bytes, command, (height, answer.index), &answer.verdict, holds);
+        self.leaf_ends.push(self.bytes.len());
+        if self.leaf_ends.len() - self.hashes.len() >= UNHASHED_MAX {
+            self.hash();
         }
-        let start = self.bytes.len();
-        leaf.write(&mut self.bytes);
-        self.hashes.push(merkle::leaf(&self.bytes[start..]));
-        if self.keep { self.leaf_ends.push(self.bytes.len()) } else { self.bytes.clear() }
+    }
+
+    /// Hashes the leaves that were added since the last call. It is work to do while waiting for memory.
+    pub fn hash(&mut self) {
+        let mut start = self.hashed_bytes;
+        for &end in &self.leaf_ends[self.hashes.len()..] {
+            self.hashes.push(merkle::leaf(&self.bytes[start..end]));
+            start = end;
+        }
+        if self.keep { self.hashed_bytes = start } else { self.bytes.clear() }
     }
 }
 

@@ -116,7 +116,7 @@ impl Records {
     }
 
     pub fn prefetch(&self, probes: &[Probe]) {
-        std::hint::black_box(probes.iter().fold(0, |sum, &probe| sum ^ self.index.touch(probe)));
+        probes.iter().for_each(|&probe| self.index.prefetch(probe));
     }
 
     /// Nothing for a record that was pruned.

@@ -5,7 +5,7 @@ use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Held, Reason, Units};
 
 use crate::market::Market;
-use crate::pools::{Change, Pools};
+use crate::pools::Pools;
 use crate::prepare::UNKNOWN_POOL;
 use crate::records::Answer;
 
@@ -58,14 +58,15 @@ fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut
     };
     let (journal, holds) = (pools.mark().journal, answer.holds.len());
     for &number in numbers {
-        let free = &pools.get(number).free;
-        let units = fixed.map_or_else(|| free.lowest(count), |units| free.intersection(units));
-        if units.len() < count {
+        let taken = match fixed {
+            None => pools.take_lowest(number, count),
+            Some(units) => pools.take(number, pools.get(number).free.intersection(units), count),
+        };
+        let Some(units) = taken else {
             pools.undo_to(journal);
             answer.holds.truncate(holds);
             return Err(reason);
-        }
-        pools.change(number, Change::Take, &units);
+        };
         answer.holds.push(Held { leg: choice.leg, ledger: choice.ledger, pool: Var(number.into()), units });
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! Signed batches of commands. Each names the digest of the one before, so that a signature covers those too.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -76,18 +77,43 @@ impl<'a> Batch<'a> {
     }
 
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
-    pub fn decode(&self, network: &Network, partition: PartitionId, commands: &mut Vec<Command>) -> Option<u64> {
+    pub fn decode(&self, network: &Network, partition: PartitionId, commands: &mut Commands) -> Option<u64> {
         let (mut rest, mut work) = (self.commands, 0);
-        commands.clear();
+        commands.len = 0;
         while !rest.is_empty() {
-            commands.push(Command::deserialize(&mut rest).ok()?);
-            let body = &commands.last()?.body;
-            if commands.len() > BATCH_COMMANDS_MAX || !body.is_valid(network, partition, self.head.author.operator()) {
+            match commands.slots.get_mut(commands.len) {
+                Some(slot) => slot.read_over(&mut rest).ok()?,
+                None => commands.slots.push(Command::deserialize(&mut rest).ok()?),
+            }
+            let body = &commands.slots[commands.len].body;
+            commands.len += 1;
+            if commands.len > BATCH_COMMANDS_MAX || !body.is_valid(network, partition, self.head.author.operator()) {
                 return None;
             }
             work += body.work();
         }
         (work <= BATCH_WORK_MAX).then_some(SIGNATURE_WORK + work)
+    }
+}
+
+/// One batch's commands, decoded over those of earlier batches.
+#[derive(Default)]
+pub struct Commands {
+    slots: Vec<Command>,
+    len: usize,
+}
+
+impl Deref for Commands {
+    type Target = [Command];
+
+    fn deref(&self) -> &[Command] {
+        &self.slots[..self.len]
+    }
+}
+
+impl DerefMut for Commands {
+    fn deref_mut(&mut self) -> &mut [Command] {
+        &mut self.slots[..self.len]
     }
 }
 

@@ -6,6 +6,7 @@ use borsh::io::{Error, ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+#[cold]
 pub(crate) fn malformed(problem: &'static str) -> Error {
     Error::new(ErrorKind::InvalidData, problem)
 }
@@ -21,14 +22,14 @@ pub fn append(bytes: &mut Vec<u8>, value: &(impl BorshSerialize + ?Sized)) {
 pub struct Var(pub u64);
 
 impl Var {
-    #[inline]
+    #[inline(always)]
     pub fn read<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
         T::try_from(Var::deserialize_reader(reader)?.0).map_err(|_| malformed("a number is out of range"))
     }
 }
 
 impl BorshSerialize for Var {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         let mut rest = self.0;
         while rest >= 0x80 {
@@ -40,7 +41,7 @@ impl BorshSerialize for Var {
 }
 
 impl BorshDeserialize for Var {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Var> {
         let (mut value, mut byte) = (0, [0]);
         for shift in (0..u64::BITS).step_by(7) {
@@ -95,17 +96,26 @@ impl<T: BorshSerialize, const INLINE: usize> BorshSerialize for List<T, INLINE> 
     }
 }
 
-impl<T: BorshDeserialize, const INLINE: usize> BorshDeserialize for List<T, INLINE> {
-    #[inline]
-    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+impl<T: BorshDeserialize, const INLINE: usize> List<T, INLINE> {
+    /// Decodes in place, since a list with many inline items is dear to move.
+    #[inline(always)]
+    pub fn read_over(&mut self, reader: &mut impl Read) -> Result<()> {
         let count: usize = Var::read(reader)?;
         if count > LIST_ITEMS_MAX {
             return Err(malformed("a list is too long"));
         }
-        let mut list = List::default();
+        self.clear();
         for _ in 0..count {
-            list.push(T::deserialize_reader(reader)?);
+            self.push(T::deserialize_reader(reader)?);
         }
-        Ok(list)
+        Ok(())
+    }
+}
+
+impl<T: BorshDeserialize, const INLINE: usize> BorshDeserialize for List<T, INLINE> {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let mut list = List::default();
+        list.read_over(reader).map(|()| list)
     }
 }

@@ -57,7 +57,7 @@ impl Verdict {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
 pub struct Leaf {
     pub author: Author,
     pub key: Key,
@@ -73,7 +73,22 @@ pub struct Leaf {
 impl Leaf {
     /// Appends the bytes that are hashed.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        append(bytes, &(LEAF_FORMAT, self));
+        let Leaf { author, key, operation, height, index, verdict, holds } = self;
+        let holds = holds.iter().map(|held| (held, held.pool));
+        Leaf::write_parts(bytes, (author, key, operation), (*height, *index), verdict, holds);
+    }
+
+    /// [`Leaf::write`] without building the leaf. Each hold comes with its pool's digest.
+    #[inline]
+    pub fn write_parts<'a, P: 'a>(
+        bytes: &mut Vec<u8>,
+        (author, key, operation): (&Author, &Key, &Hash),
+        (height, index): (Var, Var),
+        verdict: &Verdict,
+        holds: impl ExactSizeIterator<Item = (&'a Held<P>, PoolDigest)>,
+    ) {
+        append(bytes, &(LEAF_FORMAT, author, key, operation, height, index, verdict, Var(holds.len() as u64)));
+        holds.for_each(|(held, pool)| append(bytes, &([held.leg, held.ledger], pool, &held.units)));
     }
 
     pub fn read(bytes: &[u8]) -> Option<Leaf> {

@@ -62,6 +62,15 @@ impl Units {
         lowest
     }
 
+    /// Removes and returns the lowest `count` units, if they are a run with more right above it, as is usual.
+    #[inline]
+    pub fn pop_run(&mut self, count: usize) -> Option<Run> {
+        let lowest = self.0.first_mut().filter(|lowest| (1..lowest.size()).contains(&count))?;
+        let run = Run { first: lowest.first, last: lowest.first + (count - 1) as u16 };
+        lowest.first = run.last + 1;
+        Some(run)
+    }
+
     pub fn insert(&mut self, run: Run) {
         let start = self.0.partition_point(|own| u32::from(own.last) + 1 < u32::from(run.first));
         let end = self.0.partition_point(|own| u32::from(own.first) <= u32::from(run.last) + 1);
@@ -119,6 +128,13 @@ impl Units {
     }
 }
 
+impl From<Run> for Units {
+    #[inline]
+    fn from(run: Run) -> Units {
+        Units(SmallVec::from_buf_and_len([run; 6], 1))
+    }
+}
+
 impl FromIterator<Run> for Units {
     fn from_iter<I: IntoIterator<Item = Run>>(runs: I) -> Units {
         let mut units = Units::default();
@@ -172,14 +188,15 @@ impl TryFrom<String> for Units {
 }
 
 impl BorshSerialize for Run {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(Var(self.first.into()), Var((self.last - self.first).into())), writer)
+        Var(self.first.into()).serialize(writer)?;
+        Var((self.last - self.first).into()).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Run {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Run> {
         let first: u16 = Var::read(reader)?;
         let last = first.checked_add(Var::read(reader)?).ok_or_else(|| malformed("a unit is out of range"))?;
@@ -188,7 +205,7 @@ impl BorshDeserialize for Run {
 }
 
 impl BorshSerialize for Units {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         Var(self.0.len() as u64).serialize(writer)?;
         self.0.iter().try_for_each(|run| run.serialize(writer))

@@ -34,6 +34,7 @@ impl PoolDigest {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Key([u8; 1 + KEY_BYTES_MAX]);
 
+const UUID_BYTES: usize = 16;
 const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
 
 impl Key {
@@ -45,7 +46,7 @@ impl Key {
             false => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
         };
         if text.len() == 36 && text.bytes().enumerate().all(fits) {
-            hex::decode_to_slice(text.replace('-', ""), &mut bytes[1..17]).ok()?;
+            hex::decode_to_slice(text.replace('-', ""), &mut bytes[1..=UUID_BYTES]).ok()?;
         } else {
             bytes[0] = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
             bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
@@ -61,7 +62,7 @@ impl Key {
     /// How many bytes follow a key's first byte.
     #[inline]
     pub fn payload_length(first: u8) -> usize {
-        if first == 0 { 16 } else { first.into() }
+        if first == 0 { UUID_BYTES } else { first.into() }
     }
 }
 
@@ -84,19 +85,22 @@ impl fmt::Debug for Key {
 }
 
 impl BorshSerialize for Key {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(self.encoded())
+        // A copy of fixed length needs no call.
+        if self.0[0] == 0 { writer.write_all(&self.0[..=UUID_BYTES]) } else { writer.write_all(self.encoded()) }
     }
 }
 
 impl BorshDeserialize for Key {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Key> {
         let mut bytes = [0; 1 + KEY_BYTES_MAX];
         reader.read_exact(&mut bytes[..1])?;
-        let length = Key::payload_length(bytes[0]);
-        reader.read_exact(bytes.get_mut(1..=length).ok_or_else(|| malformed("a key is too long"))?)?;
+        match usize::from(bytes[0]) {
+            0 => reader.read_exact(&mut bytes[1..=UUID_BYTES])?,
+            length => reader.read_exact(bytes.get_mut(1..=length).ok_or_else(|| malformed("a key is too long"))?)?,
+        }
         Ok(Key(bytes))
     }
 }
@@ -109,7 +113,7 @@ pub enum PoolRef {
 }
 
 impl BorshSerialize for PoolRef {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             PoolRef::Number(number) => Var(u64::from(*number) + 1).serialize(writer),
@@ -119,7 +123,7 @@ impl BorshSerialize for PoolRef {
 }
 
 impl BorshDeserialize for PoolRef {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<PoolRef> {
         match Var::read::<u32>(reader)?.checked_sub(1) {
             Some(number) => Ok(PoolRef::Number(number)),
@@ -157,7 +161,7 @@ pub struct Choice {
 }
 
 /// A booking, flattened so that an ordinary one needs no allocation.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Bundle {
     pub traveler: Option<[u8; 16]>,
     /// 0 for a booking that needs no confirmation.
@@ -209,26 +213,58 @@ pub struct Command {
     pub body: Body,
 }
 
+impl BorshDeserialize for Bundle {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Bundle> {
+        let mut bundle = Bundle::default();
+        bundle.read_over(reader).map(|()| bundle)
+    }
+}
+
 impl Command {
+    /// Decodes in place. A booking is large, and building it elsewhere first would double the cost.
+    #[inline]
+    pub(crate) fn read_over(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        const BOOK_TAG: u8 = 0;
+        self.key = Key::deserialize_reader(bytes)?;
+        match (*bytes, &mut self.body) {
+            ([BOOK_TAG, rest @ ..], Body::Book(bundle)) => {
+                *bytes = rest;
+                bundle.read_over(bytes)
+            }
+            (_, body) => Body::deserialize_reader(bytes).map(|read| *body = read),
+        }
+    }
+
     /// Replaces the digests of a booking's pools with their numbers, where `number` knows them.
     ///
     /// A number must come from state that the pool's ledger has decided.
     pub fn shorten(&mut self, number: impl Fn(LedgerId, &PoolDigest) -> Option<u32>) {
         let Body::Book(bundle) = &mut self.body else { return };
-        for (ledger, pool) in bundle.pools_mut() {
-            if let PoolRef::Digest(digest) = pool {
-                *pool = number(ledger, digest).map_or(*pool, PoolRef::Number);
+        for (ledger, pools) in bundle.options_mut() {
+            for pool in pools {
+                if let PoolRef::Digest(digest) = pool {
+                    *pool = number(ledger, digest).map_or(*pool, PoolRef::Number);
+                }
             }
         }
     }
 }
 
 impl Bundle {
-    /// Each pool, with its ledger.
     #[inline]
-    pub fn pools_mut(&mut self) -> impl Iterator<Item = (LedgerId, &mut PoolRef)> {
-        let ledgers = self.choices.iter().flat_map(|choice| std::iter::repeat_n(choice.ledger, choice.pools.into()));
-        ledgers.zip(self.pools.iter_mut())
+    fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        self.traveler = BorshDeserialize::deserialize_reader(reader)?;
+        self.hold_ms = Var::deserialize_reader(reader)?;
+        self.replaces = BorshDeserialize::deserialize_reader(reader)?;
+        self.choices.read_over(reader)?;
+        self.pools.read_over(reader)
+    }
+
+    /// The ledger and the pools of each option.
+    #[inline]
+    pub fn options_mut(&mut self) -> impl Iterator<Item = (LedgerId, &mut [PoolRef])> {
+        let mut rest = &mut self.pools[..];
+        self.choices.iter().map_while(move |choice| Some((choice.ledger, rest.split_off_mut(..choice.pools.into())?)))
     }
 
     /// The options of each leg.

@@ -3,6 +3,7 @@
 //! It is keyed with a secret, so nobody can aim at one slot. It is never iterated or saved, so the secret can't
 //! affect the state. Its shards grow one at a time, which keeps each pause short.
 
+use prefetch_index::prefetch_index;
 use siphasher::sip::SipHasher13;
 
 const SHARDS: usize = 256;
@@ -75,10 +76,11 @@ impl Index {
         Probe { shard: hash as usize % SHARDS, tag: (hash >> POSITION_BITS).max(1) << POSITION_BITS }
     }
 
-    /// Reads the probe's slot. A tight loop of these overlaps its cache misses.
-    pub fn touch(&self, probe: Probe) -> u64 {
+    /// Starts loading the probe's slot.
+    #[inline]
+    pub fn prefetch(&self, probe: Probe) {
         let shard = &self.shards[probe.shard];
-        shard.slots.get(shard.home(probe.tag)).copied().unwrap_or(0)
+        prefetch_index(&*shard.slots, shard.home(probe.tag));
     }
 
     /// The positions of the name, modulo 2^40, and seldom those of another.
