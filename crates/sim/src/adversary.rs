@@ -101,7 +101,7 @@ impl World {
                     self.send_later(seat, peer, message.clone(), 3 * SECOND);
                     continue;
                 }
-                (Adversary::Saboteur, Message::Vote(vote), _)
+                (Adversary::Saboteur, Message::Vote(vote, _), _)
                     if vote.statement.kind == Kind::TwoA && (self.now / SECOND).is_multiple_of(3) =>
                 {
                     self.send_later(seat, peer, message.clone(), 4 * SECOND);
