@@ -1,0 +1,39 @@
+# Checking histories, and what fault runs found
+
+## The problem
+
+A benchmark leaves millions of attempts, some never answered, on stock that the history may not show. The checker must
+find any wrong answer, and never blame a right one.
+
+## The choice
+
+A search for a linearization, as in Knossos or Porcupine, was ruled out without trying it: it is exponential in the
+operations that overlap, and thousands do. Every answer already names its height and index, so the checker verifies that
+claimed order against real time, and replays it. A system that lies about the order is caught by one or the other.
+
+Three things have no place in the order that any answer names: a move's arrival, a hold's expiry, and an operation with no
+answer. Arrivals and expiries are bounded in real time and applied as late as the answers allow. An unanswered operation
+suspends the checks that need its pools' free units; fault runs resolve every one first, so they lose nothing by that.
+
+## Can it fail, and is it fair?
+
+On one real history of 70,035 lines, a single answer was changed at random, 15 times in each of seven ways: a booked unit, a
+moved unit, a commit turned into a refusal, a booked unit read as free, a free unit left out, a cancel's effect, and a
+read's height. All 105 were caught. The same history gave no violation with 0.05%, 1% or 20% of its answers lost, cut short
+at two points, without its stock, or without half of its clients. It gave one when a key's first attempt was removed and a
+repeat kept, which is why the checker assumes that it has every attempt at a key.
+
+## Speed
+
+6.06 million generated lines (3.4 GB) took 36 s on 32 cores, with 69 s of system time: the parsing threads queued on the name
+table's lock for every absent field. With that mended, and single units inserted in place of merging bitmaps, it is 19 s.
+
+## What the first fault runs found
+
+No history had a wrong answer. The probes found these:
+
+| Finding | Seen in | Cause |
+|---|---|---|
+| After `kill -9` of everything, a validator answered a local read from two blocks before a certified booking. | `small`, seed 2 | It counted as caught up once it had what its peers knew to be decided, and the last decisions lived only in their locks. It now needs one fresh read first. |
+| On a starved machine (load 100 on 32 cores), joint partitions answered nothing for 30 s while base chains went on. | `small`, seeds 2, 3 and 4 | A joint ballot's timeout started afresh after each solo spell, so it never grew to the real delay. |
+| With air dark, all partitions stalled for 30 s, and stayed slow after healing. | `tessera`, with blocks 40 and 150 ms apart | The 145 processes overloaded the machine, and changes of leader fed the overload. |
