@@ -41,7 +41,7 @@ pub fn set(ledger: LedgerId, epoch: Epoch, members: impl IntoIterator<Item = usi
     Arc::new(ValidatorSet { id: SetId { ledger, epoch }, validators, min_margin: 1_000, require_overlap: false })
 }
 
-fn secret(index: usize) -> Secret {
+pub fn secret(index: usize) -> Secret {
     Secret::from_seed([index as u8; 32])
 }
 

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fakes;
+mod partner;
 
 use chimera_consensus::{Note, Standing};
 use cluster::{A, B, Cluster, GATEWAY, set};

@@ -1,0 +1,79 @@
+//! Ledger B is Byzantine, and shows a follower its quorums in the worst order.
+
+use std::sync::Arc;
+
+use chimera_consensus::{Message, Now, Output};
+use chimera_types::*;
+
+use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::disjoint;
+use crate::fakes::Tape;
+
+fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -> Arc<Block> {
+    let partition = cluster.replica(GATEWAY).sets().partition();
+    let below =
+        parents.iter().filter_map(|(_, parent)| Some(cluster.replica(GATEWAY).block(parent)?.header.draft.clone()));
+    let (height, time_ms) = below.map(|draft| (draft.height + 1, draft.time_ms)).max().unwrap();
+    let links = parents.iter().map(|&(ledger, parent)| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
+    let draft = Draft { partition, height, links, time_ms, settled, body: body_digest(&[]) };
+    Arc::new(Block {
+        header: Header { results: Tape.execute(&draft, &[]).unwrap().results, draft },
+        entries: Vec::new(),
+    })
+}
+
+/// Shows the gateway a 2a quorum of `signers` on the last of `blocks`, and answers its fetches with them.
+fn decide(cluster: &mut Cluster, term: u32, signers: std::ops::Range<usize>, blocks: &[Arc<Block>]) {
+    let (header, sets) = (&blocks.last().unwrap().header, cluster.replica(GATEWAY).sets().clone());
+    let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
+    let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
+    let (voters, digest) =
+        (sets.voters(&statement.ballot).unwrap(), statement.digest(sets.network(), sets.partition()));
+    let mut bitmap = Signers::none(voters.members().len());
+    signers.clone().for_each(|index| bitmap.insert(voters.index_of(&secret(index).identity()).unwrap()));
+    let shares: Vec<_> = signers.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
+    let quorum = Quorum { statement, signers: bitmap, signature: Scheme::Simulated.aggregate(shares.iter()).unwrap() };
+
+    let mut inbox = vec![(secret(0).identity(), Message::Quorum(quorum))];
+    for _ in 0..10 {
+        cluster.now += std::time::Duration::from_millis(20);
+        let now = Now { monotonic: cluster.now, wall_ms: cluster.now.as_millis() as u64 };
+        let gateway = cluster.replica(GATEWAY);
+        inbox.drain(..).for_each(|(from, message)| gateway.receive(from, message, now));
+        gateway.tick(now);
+        for output in gateway.outputs() {
+            if let Output::Send { to, message: Message::Fetch { .. }, .. } = output {
+                inbox.push((to[0], Message::Blocks { blocks: blocks.to_vec(), quorums: Vec::new(), settled_to: 0 }));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_merge_whose_other_side_forks_below_a_committed_block_is_still_followed() {
+    let mut cluster = disjoint();
+    let (_, start) = cluster.replica(GATEWAY).decided(A);
+    let shared = block(&mut cluster, &[(A, start), (B, start)], 0);
+    let fork = block(&mut cluster, &[(B, start)], 0);
+    decide(&mut cluster, 0, 0..8, std::slice::from_ref(&shared));
+    assert_eq!(cluster.replica(GATEWAY).status().committed, shared.header.draft.height);
+
+    // A's validators decided this before B let anyone see its votes on the shared block.
+    let merge = block(&mut cluster, &[(A, shared.header.hash()), (B, fork.header.hash())], 0);
+    decide(&mut cluster, 1, 0..4, &[fork, merge.clone()]);
+    assert_eq!(cluster.replica(GATEWAY).decided(A).1, merge.header.hash());
+}
+
+#[test]
+fn the_root_moves_once_every_chain_has_settled_it() {
+    let mut cluster = disjoint();
+    let (_, start) = cluster.replica(GATEWAY).decided(A);
+    let first = block(&mut cluster, &[(A, start), (B, start)], 0);
+    let (height, hash) = (first.header.draft.height, first.header.hash());
+    decide(&mut cluster, 0, 0..8, &[first]);
+    let second = block(&mut cluster, &[(A, hash), (B, hash)], height);
+    decide(&mut cluster, 0, 4..8, std::slice::from_ref(&second));
+    assert!(cluster.replica(GATEWAY).block(&start).is_some());
+    decide(&mut cluster, 0, 0..4, &[second]);
+    assert!(cluster.replica(GATEWAY).block(&start).is_none());
+}

@@ -1,0 +1,54 @@
+# Bugs, and how each was found
+
+Seeds aren't listed, because a seed means another run after any change to consensus.
+
+## By review and the exhaustive check
+
+| Bug | Fix |
+|---|---|
+| A 1b was checked only for the offered block, though it decides the ancestors too. One Byzantine leader could hide a false verdict or time in a parent (P2, P3). | Check every ancestor that has no polka. |
+| A reader that had adopted a handover above its own height took answers from new members who knew nothing yet (P4). | Count no answer until the handover is reached. |
+| A Byzantine partner withheld its votes on block R, had a merge decided whose other side forked below R, and then released them. Replicas made R their root and lost their own ledger's decided block (P6). | The root moves only to a height that every ledger's chain has settled. A joint block settles only what all decided in one ballot, and a merge on top of it may bring in nothing that forks lower. |
+
+## By fault runs on real processes
+
+| Bug | Fix |
+|---|---|
+| After every process was killed, a validator trusted its log and answered from before a certified block that lived only in locks (P4). The simulator had no check for this. With one, 4 of 150 seeds failed. | It votes at once, but answers only after one linearizable read. |
+
+## By the simulator
+
+None of these forked a chain or booked a unit twice. All but the last two were stalls that never ended.
+
+| Bug | Needed | Fix |
+|---|---|---|
+| An import that a leader ordered before the handover it depends on had no effect, and was forgotten as decided. The units never arrived. | a handover and a change of leader | A carried entry is offered until the state calls it stale. |
+| Once one ledger had handed over, a joint polka above that height no longer had all its quorums, and was discarded. Another ledger's validators who were locked on it could never convince a leader. | a dropped joint block, then a handover while solo; nobody Byzantine | The polka still counts for the other ledgers. |
+| Some validators entered a term on a ticket that the rest, two handovers on, no longer believed. Neither group was a quorum. | two quick handovers | An old set's ticket is believed up to 16 terms beyond the latest handover. |
+| A restart from a snapshot that was never certified hid the log below it, and there was no snapshot to offer in its place. | power loss on all machines | Without a certified snapshot, replay from the origin. |
+| A replica was offered a snapshot whose block it had executed, ignored it, and never asked for the blocks above. | a restart, one block behind | Fetch from the snapshot's height. |
+| An entry counted as ordered because an abandoned joint block held it, so nobody objected when the solo leader left it out. | a twin as leader | Only the chain being proposed counts. |
+| Every snapshot download waited on a peer that never answers, until the others had moved on. The straggler's resubmissions kept them moving. | one withholder | Pass over silent peers, answer a request for a dropped piece with the newer snapshot, and don't resubmit while behind. |
+| Quorums on blocks that don't exist starved the fetching of real ones. | a Byzantine partner | Draw the block to fetch by ledger, and bound each ledger's waiting quorums apart. |
+| A gateway spoke only to leaders, all of them the partner's, who said that nothing had happened. | a Byzantine partner | While a ledger is quiet, ask its validators in turn. |
+| A wiped validator rejoined, restarted before its next vote, and took a vote from before the wipe for another rollback. | a wipe, then a crash | Rejoining records the decided block as its latest vote. That first let it repeat a joint vote that only one of its ledgers had on record, which the simulator caught in its next run. |
+| A download counted a piece as present that the store was about to drop. | a restart during a download | Ask whether the piece is stored, not whether it can be read. |
+
+The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, and the next 3,000 no dropped merge at all.
+Cutting a ledger off at the moment of a proposal, and drawing less overlap, raised that to 75 and 17 in 1,500. The polka bug
+appeared in the first run after.
+
+## Where the simulator was wrong
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| A side shows the bookings of the replica's committed height. | A side's own chain may have settled more than the replica has seen quorums for. | The same exact comparison, at the greater of the two heights. |
+| Every replica reaches the latest height. | An adversary can keep a chain growing, and a distant replica is then always a block behind. | Every replica reaches the height of the moment when the check began. |
+| A block with overlap assurance has a proof. | On a Byzantine ledger's own chain it may be a fork, and pruned at once. | Checked in partitions whose ledgers are all within their bounds. |
+
+## Known and not fixed
+
+- A Byzantine ledger can sign two different validator sets under one number. Votes name sets only by number, so a replica or
+  client that adopted one can't verify joint quorums under the other, its own ledger's included. No chain forks, but that
+  replica may stop following the shared partition. The remedy is for a ballot to name the hashes of its sets.
+- A copy of a data directory from before the key's first start votes at once when restored.
