@@ -15,6 +15,12 @@ pub fn seconds_used(pid: u32) -> Option<f64> {
     Some(ticks.sum::<Option<f64>>()? / TICKS_PER_SECOND)
 }
 
+/// For how long the calling thread has been ready to run while every core was taken.
+pub fn seconds_starved() -> Option<f64> {
+    let stat = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(stat.split_whitespace().nth(1)?.parse::<f64>().ok()? / 1e9)
+}
+
 /// This machine, in a few words.
 pub fn hardware() -> String {
     let info = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();

@@ -49,6 +49,7 @@ pub struct Findings {
     pub lag: Waits,
     pub last_answer: Duration,
     pub unverified: u64,
+    pub starved_s: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -81,7 +82,8 @@ impl Lane {
                 groups: HashMap::new(),
                 findings: Findings::default(),
             };
-            Ok(running.run().await)
+            let findings = running.run().await;
+            Ok(Findings { starved_s: crate::cpu::seconds_starved(), ..findings })
         })
     }
 }

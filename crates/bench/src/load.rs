@@ -169,11 +169,12 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
         gateway_cpu_s: meter.gateways(),
         ..Measurements::default()
     };
-    for (region, Findings { groups, lag, last_answer, unverified }) in findings {
+    for (region, Findings { groups, lag, last_answer, unverified, starved_s }) in findings {
         groups
             .iter()
             .for_each(|group| run.record(group.class, &group.tag, &session.target.regions[region], &group.tally));
         effort.lag.add(&lag);
+        effort.starved_s = effort.starved_s.into_iter().chain(starved_s).reduce(f64::max);
         run.last_answer_s = run.last_answer_s.max(last_answer.as_secs_f64());
         run.unverified += unverified;
     }

@@ -18,6 +18,8 @@ pub use waits::Waits;
 const REPORT_FORMAT: u32 = 1;
 /// Answers that come later than this after the load ends stretch the time that rates are taken over.
 const SUSTAINED_WAIT_MAX_S: f64 = 1.0;
+/// A generator that waits for a core for more than this share of a run says so.
+const STARVED_SHARE_MAX: f64 = 0.2;
 
 #[derive(Debug, Serialize)]
 pub struct Quantiles {
@@ -105,6 +107,7 @@ pub struct Generator {
     pub threads: usize,
     pub cpu_s: Option<f64>,
     pub cores_used: Option<f64>,
+    pub starved_s: Option<f64>,
     pub lag: Quantiles,
 }
 
@@ -132,6 +135,7 @@ impl Report {
             threads: effort.threads,
             cpu_s: effort.cpu_s.map(rounded),
             cores_used: effort.cpu_s.map(|seconds| rounded(seconds / run.seconds.max(run.last_answer_s))),
+            starved_s: effort.starved_s.map(rounded),
             lag: Quantiles::of(&effort.lag, 0),
         };
         Report {
@@ -214,9 +218,12 @@ impl fmt::Display for Report {
         if let Some(validators) = self.bookings.all.validator_cpu_s {
             writeln!(f, "Validators used {validators:.1} CPU-s, and gateways {}.", shown(self.gateway_cpu_s))?;
         }
-        for Generator { hardware, cores_used, lag, .. } in &self.generators {
+        for Generator { hardware, cores_used, starved_s, lag, .. } in &self.generators {
             let [cores, p50, p99] = [*cores_used, lag.p50_ms, lag.p99_ms].map(shown);
             writeln!(f, "The generator used {cores} of {hardware}, and sent {p50} ms late at p50, {p99} at p99.")?;
+            if let Some(starved_s) = starved_s.filter(|&starved_s| starved_s > self.seconds * STARVED_SHARE_MAX) {
+                writeln!(f, "The machine was too busy: a thread of the generator waited {starved_s:.1} s for a core.")?;
+            }
         }
         Ok(())
     }

@@ -93,6 +93,8 @@ pub struct Effort {
     pub hardware: String,
     pub threads: usize,
     pub cpu_s: Option<f64>,
+    /// The longest that one thread waited for a core, in all.
+    pub starved_s: Option<f64>,
     /// From when an operation was due until its first attempt was sent.
     pub lag: Waits,
 }

@@ -28,9 +28,9 @@ use stock::{Demand, Shelf, Stock};
 pub const LEDGERS: [&str; 3] = ["air", "hotel", "rail"];
 pub const PARTITIONS: [&str; 2] = ["air+hotel", "hotel+rail"];
 const HOT_RATE_DEFAULT: f64 = 4_000.0;
-/// Each keeps a thread below half of a core.
-const BOOKINGS_PER_LANE_MAX: f64 = 12_000.0;
-const READS_PER_LANE_MAX: f64 = 50_000.0;
+/// Each keeps a lane, and the gateway's task that serves its stream, below half of a core.
+const BOOKINGS_PER_LANE_MAX: f64 = 10_000.0;
+const READS_PER_LANE_MAX: f64 = 30_000.0;
 const POOLS_PER_STOCKING: usize = 256;
 
 pub struct Plan {

@@ -1,0 +1,20 @@
+# Clients in three languages
+
+**Problem.** Three verifiers must accept exactly the same certificates. One that accepts too much can be lied to, and one that
+accepts too little stops for good at the first handover that it dislikes.
+
+- **Native code, not bindings.** Binding the Rust verifier would need a compiled package for each platform. The price of three
+  implementations is paid with `clients/vectors.json`. The Rust tests build it with keys that they hold, state each expected
+  answer by themselves, and fail if the file is stale. The Python and TypeScript tests also put junk in every field of one
+  certificate, since JSON's types are only claimed there.
+- **Ed25519 is written out in the Python client.** A handover's new cards must be checked, or a dishonest ledger could cancel its
+  partner's keys in a sum, or claim its partner's validators as overlap. Validators use the rules of ZIP 215, under which some
+  signatures pass that stricter libraries reject. One validator could then halt every Python client. The check is 35 lines, handles
+  only public values, and has a vector with such a card.
+- **An error after a doubtful attempt becomes `pending`.** `overloaded` says that this attempt changed nothing. A caller who took that
+  for the whole call would book again under a new key.
+- **Tokens go only on local reads.** A linearizable read includes all that was answered before it anyway.
+
+Schemathesis found that the derived schema of a request, an `allOf` over bodies that forbid other fields, could be satisfied by
+nothing. Its settings allow three things that the API intends: 400 for a well-formed name that the network lacks, 503 for a
+linearizable read with `wait_ms` 0, and 200 for a stream whose lines are bad.
