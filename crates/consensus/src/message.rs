@@ -84,6 +84,8 @@ pub struct Proposal {
     pub hubs: Vec<Identity>,
     /// The leader promises another block soon, so that its silence is noticed at once.
     pub more: bool,
+    /// How many of the lightest validators need not vote.
+    pub resting: u16,
     /// By the leader, over all of the above.
     pub signature: Signature,
     /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
@@ -100,7 +102,10 @@ impl Proposal {
     }
 
     fn digest(&self, network: &Network) -> Hash {
-        Hash::of("chimera/1/proposal", &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more))
+        Hash::of(
+            "chimera/1/proposal",
+            &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more, self.resting),
+        )
     }
 }
 

@@ -6,6 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Committee, Hash, Identity, Network, PartitionId, SealKeys};
 
+use crate::replica::lightest;
+
 /// With more regions than this, the leader serves the rest itself.
 pub(crate) const HUBS_MAX: usize = 8;
 
@@ -25,6 +27,8 @@ pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
+    /// The seats of those who may rest, lightest first.
+    pub lightest: Vec<usize>,
     /// This replica's keys with each member, made when it first votes.
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
@@ -52,7 +56,7 @@ impl Placement {
         };
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
-        Placement { committee, regions, seal_keys: OnceLock::new() }
+        Placement { lightest: lightest(&committee), committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -75,6 +79,11 @@ impl Placement {
         let enough = self.regions[rank % self.regions.len()].members.len().max(2);
         let candidates: Vec<_> = regions.flat_map(|region| &region.members).take(enough).collect();
         *candidates[nth % candidates.len()]
+    }
+
+    /// Whether a member is among the `count` lightest.
+    pub fn rests(&self, member: &Identity, count: u16) -> bool {
+        self.lightest.iter().take(count.into()).any(|&seat| self.committee.members()[seat].card.identity == *member)
     }
 
     /// The rank of a member's region.

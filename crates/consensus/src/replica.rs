@@ -11,6 +11,7 @@ mod pending;
 mod proposals;
 mod reads;
 mod recovery;
+mod reserve;
 mod seals;
 mod snapshots;
 mod status;
@@ -28,6 +29,7 @@ use chimera_types::{
 };
 
 pub use self::pending::Refusal;
+pub(crate) use self::reserve::lightest;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::archive::Archive;
@@ -39,6 +41,7 @@ use crate::{Config, Message, Note, Now, Output, Record, Standing};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
+const RELAXED_STEP: Duration = Duration::from_millis(75);
 const IDLE_STEP: Duration = Duration::from_millis(250);
 
 /// What a replica knows about one ledger's chain.
@@ -67,6 +70,8 @@ struct Side {
     /// Proposals that await this replica's 1b, oldest first.
     offers: VecDeque<Statement>,
     hubs: Vec<Identity>,
+    /// How many of the lightest validators the newest proposal lets rest.
+    resting: u16,
     pace: views::Pace,
 }
 
@@ -86,6 +91,7 @@ impl Side {
             proposed: None,
             offers: VecDeque::new(),
             hubs: Vec::new(),
+            resting: 0,
             pace: views::Pace::default(),
         }
     }
@@ -237,7 +243,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When the next tick is due, on the monotonic clock, if no input comes first.
     pub fn deadline(&self) -> Duration {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
-        sooner.into_iter().flatten().fold(self.next_step, Duration::min)
+        // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
+        let relaxed = self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
+        let step = if relaxed { self.next_step.max(self.now.monotonic + RELAXED_STEP) } else { self.next_step };
+        sooner.into_iter().flatten().fold(step, Duration::min)
     }
 
     pub fn outputs(&mut self) -> Vec<Output> {
@@ -284,6 +293,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
         *peer == self.me || self.validators.contains(peer) || self.app.may_follow(self.guests.get(peer).unwrap_or(peer))
+    }
+
+    /// Whether others' votes pass through this replica, so that it must not stand still for its own disk.
+    pub fn is_hub(&self) -> bool {
+        self.sides.values().any(|side| side.hubs.contains(&self.me))
     }
 
     fn is_busy(&self) -> bool {

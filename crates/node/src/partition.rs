@@ -206,7 +206,9 @@ impl<H: Hook> Partition<H> {
             }
         }
         let now = self.now();
-        self.storage.write(self.replica.disk_mut(), now.monotonic);
+        self.endpoint.flush();
+        let may_wait = !self.replica.is_hub();
+        self.storage.write(self.replica.disk_mut(), may_wait, now.monotonic)?;
         self.release_synced();
         self.endpoint.flush();
         for output in &news {

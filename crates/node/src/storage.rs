@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -16,8 +17,11 @@ use crate::fate::Fate;
 use crate::metrics::Meters;
 
 /// Writes that no message waits for go out after this long, or at this size.
-const LAZY_WRITE_DELAY: Duration = Duration::from_millis(100);
+const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
 const LAZY_WRITE_BYTES: usize = 1 << 20;
+/// A disk this fast is waited for in place, which saves waking two threads for each sync.
+const INLINE_WRITE_MAX: Duration = Duration::from_millis(5);
+const INLINE_WRITE_BYTES_MAX: usize = 256 << 10;
 /// Beyond these, the partition stands still until its disk has caught up.
 const BUFFERED_BYTES_MAX: usize = 64 << 20;
 const HELD_MESSAGES_MAX: usize = 16_384;
@@ -34,6 +38,8 @@ pub(crate) struct Storage {
     /// What the last job covers.
     taken: Ticket,
     write_at: Option<Duration>,
+    /// A moving average of how long writes take, in microseconds.
+    write_us: Arc<AtomicU64>,
     held: VecDeque<(Ticket, Letter)>,
     snapshot: Option<(JoinHandle<()>, Receiver<Arc<Manifest>>)>,
 }
@@ -41,13 +47,12 @@ pub(crate) struct Storage {
 impl Storage {
     pub fn start(fate: Arc<Fate>, waker: Waker, meters: Meters) -> Result<Storage> {
         let (jobs, queue) = sync_channel::<Job>(1);
-        let (done, counted) = (waker.clone(), meters.clone());
+        let write_us = Arc::new(AtomicU64::new(0));
+        let (done, counted, timed) = (waker.clone(), meters.clone(), write_us.clone());
         let writer = fate.spawn("log".into(), move || {
             for job in queue {
-                let start = Instant::now();
-                job.run()?;
+                run(job, &counted, &timed)?;
                 done.wake();
-                counted.log_write_seconds.observe(start.elapsed().as_secs_f64());
             }
             Ok(())
         })?;
@@ -59,6 +64,7 @@ impl Storage {
             writer,
             taken: 0,
             write_at: None,
+            write_us,
             held: VecDeque::new(),
             snapshot: None,
         })
@@ -74,9 +80,9 @@ impl Storage {
     }
 
     /// Starts a write if one is wanted and none is running. All that is appended during one write shares the next.
-    pub fn write(&mut self, store: &mut Store, now: Duration) {
+    pub fn write(&mut self, store: &mut Store, may_wait: bool, now: Duration) -> Result<()> {
         if store.ticket() == self.taken {
-            return;
+            return Ok(());
         }
         let bytes = store.buffered_bytes();
         let overflowing = bytes > BUFFERED_BYTES_MAX || self.held.len() > HELD_MESSAGES_MAX;
@@ -89,9 +95,14 @@ impl Storage {
             && let Some(job) = store.take_job()
         {
             (self.taken, self.write_at) = (store.ticket(), None);
+            let quick = Duration::from_micros(self.write_us.load(Relaxed)) <= INLINE_WRITE_MAX;
+            if may_wait && awaited && quick && bytes <= INLINE_WRITE_BYTES_MAX {
+                return run(job, &self.meters, &self.write_us);
+            }
             // The writer is gone only after a failure, which has ended the node.
             let _ = self.jobs.send(job);
         }
+        Ok(())
     }
 
     /// While a write is running there is none, since its end wakes the thread.
@@ -138,6 +149,15 @@ impl Storage {
             let _ = thread.join();
         }
     }
+}
+
+fn run(job: Job, meters: &Meters, average_us: &AtomicU64) -> Result<()> {
+    let start = Instant::now();
+    job.run()?;
+    let took = start.elapsed();
+    meters.log_write_seconds.observe(took.as_secs_f64());
+    average_us.store((average_us.load(Relaxed) * 7 + took.as_micros() as u64) / 8, Relaxed);
+    Ok(())
 }
 
 #[derive(Debug, thiserror::Error)]

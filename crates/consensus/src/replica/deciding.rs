@@ -144,7 +144,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.me)) {
                 let ballot = self.ballot_of(ledger);
                 let placement = if statement.kind == Kind::OneB { self.placement(&ballot) } else { self.everyone() };
-                to = placement.audience(&self.sides[&ledger].hubs, &self.me);
+                let side = &self.sides[&ledger];
+                to = placement.audience(&side.hubs, &self.me);
+                to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, side.resting));
             }
         }
         if statement.kind == Kind::OneB {

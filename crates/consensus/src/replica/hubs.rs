@@ -6,7 +6,6 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Disk, Height, Identity};
 
 use super::Replica;
-use super::leading::Lead;
 use crate::placement::HUBS_MAX;
 
 /// How much longer than the round trip a region's votes may take.
@@ -26,12 +25,16 @@ impl Hubs {
         Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, 0)).collect(), ..Hubs::default() }
     }
 
-    /// Whether a hub and a fair part of its region have voted on the block at `due`, if that went through it.
-    fn has_served(&self, hub: &Identity, region: &[Identity], due: Option<Height>) -> bool {
+    pub fn has_voted(&self, member: &Identity, height: Height) -> bool {
+        self.voted.get(member).is_some_and(|&voted| voted >= height)
+    }
+
+    /// Whether a hub and a fair part of its region's voters have voted on the block at `due`, if that went through it.
+    fn has_served(&self, hub: &Identity, voters: &[Identity], due: Option<Height>) -> bool {
         let Some(due) = due.filter(|&due| due >= self.chosen[hub]) else { return true };
-        let prompt = |member: &&Identity| self.voted.get(member).is_some_and(|&voted| voted >= due);
+        let prompt = |member: &&Identity| self.has_voted(member, due);
         // A hub that votes and doesn't relay shows in its region's silence.
-        prompt(&hub) && region.iter().filter(prompt).count() * 3 >= region.len()
+        prompt(&hub) && voters.iter().filter(prompt).count() * 3 >= voters.len()
     }
 }
 
@@ -46,14 +49,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The hubs for the proposal at `height`, with this leader first.
     pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height) -> Vec<Identity> {
         let (placement, now) = (self.placement(ballot).clone(), self.now.monotonic);
-        let Lead { hubs: state, tempo, .. } = &self.leads[ballot];
+        let state = &self.leads[ballot].hubs;
         let mut chosen = BTreeMap::new();
         for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
             let members = &region.members;
-            let patience = self.round_trip_to(&region.name) + LATE_BY + 4 * tempo.drag();
-            let due = tempo.proposed_by(now.saturating_sub(patience));
+
+            let due = self.due_from(ballot, &region.name);
+            let voters: Vec<_> = members.iter().copied().filter(|member| !placement.rests(member, u16::MAX)).collect();
             let old = members.iter().position(|member| state.chosen.contains_key(member));
-            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], members, due)));
+            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], &voters, due)));
             let hub = members.iter().cycle().skip(start).take(members.len()).find(|member| !self.is_down(member));
             chosen.extend(hub.map(|&hub| (hub, state.chosen.get(&hub).copied().unwrap_or(height))));
         }
@@ -63,6 +67,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             lead.tempo.on_proposal(height, now);
         }
         hubs
+    }
+
+    /// The highest block that a region should have voted on by now.
+    pub(super) fn due_from(&self, ballot: &Ballot, region: &str) -> Option<Height> {
+        let tempo = &self.leads[ballot].tempo;
+        tempo.proposed_by(self.now.monotonic.saturating_sub(self.round_trip_to(region) + LATE_BY + 4 * tempo.drag()))
     }
 
     /// The round trip that the genesis gives, or a generous guess.

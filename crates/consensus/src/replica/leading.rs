@@ -287,8 +287,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Solo blocks are few, and their decisions go to every ledger at once.
         let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
         let hubs = self.choose_hubs(ballot, block.header.draft.height);
+        // A block that nothing follows has no second chance.
+        let resting = if more && !first { self.count_resting(ballot) } else { 0 };
         let mut proposal =
-            Proposal { ballot: ballot.clone(), block, hubs, more, signature: Signature([0; 64]), quorums };
+            Proposal { ballot: ballot.clone(), block, hubs, more, resting, signature: Signature([0; 64]), quorums };
         proposal.sign(&self.config.network, &self.config.secret);
         let proposal = Arc::new(proposal);
 

@@ -36,6 +36,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The leader repeats itself when it lacks votes.
             if from == leader {
                 self.on_quorums(from, &proposal.quorums);
+                ballot.ledgers().for_each(|ledger| self.side_mut(ledger).resting = 0);
                 self.repeat_votes(ballot);
             }
             return;
@@ -82,16 +83,25 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
         let now = self.now.monotonic;
         let mut moved = false;
+        let rests = self.rests(&proposal.ballot, &self.me, proposal.resting, &proposal.hubs);
         for ledger in proposal.ballot.ledgers() {
             let side = self.side_mut(ledger);
             side.proposed = Mark::of(&statement, ledger);
             side.pace.on_proposal(proposal.more, now);
             moved |= side.hubs != proposal.hubs;
             side.hubs.clone_from(&proposal.hubs);
+            side.resting = proposal.resting;
+            if rests {
+                // It sees no polkas, and leaves it to the voters to miss them.
+                side.pace.progressed_at = now;
+            }
         }
         let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;
         if offers.len() >= WINDOW as usize {
             offers.pop_front();
+        }
+        if rests {
+            offers.clear();
         }
         offers.push_back(statement);
         if moved {

@@ -15,7 +15,7 @@ use crate::job::{self, Query, Task, Write};
 use crate::reply::{Answer, Certified, SharedProof};
 
 /// The least time between two batches. A write that comes after a longer pause leaves at once.
-const SEAL_INTERVAL_MS: u64 = 2;
+const SEAL_INTERVAL_MS: u64 = 5;
 /// How often a lane with writes in flight looks at all of them.
 const REVIEW_INTERVAL_MS: u64 = 50;
 
