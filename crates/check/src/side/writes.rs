@@ -119,7 +119,7 @@ impl Side<'_> {
         for option in op.legs[failed].options.iter().filter(|_| op.legs[failed].ledger == ledger) {
             let was_free = self.is_surely_available(option, &before);
             if !was_free && option.pools.iter().any(|pool| !self.shelves[pool].unknown.is_empty()) {
-                self.replay.report.cannot_judge("refusals in pools that may have stock from before the history");
+                self.replay.report.cannot_judge("refusals, as to any stock that the history does not show");
             }
             self.infer(&option.pools, Promise::JustifiedRefusals, !was_free, || {
                 format!("{:?} is refused as {}, but leg {failed} was free", op.key, outcome.reason())
