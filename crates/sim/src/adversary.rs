@@ -120,7 +120,7 @@ impl World {
         let there = Seat { process, ..seat };
         if self.replica(there).is_some() {
             let at = self.now + self.dice.within(0..longest);
-            self.schedule_input(at, there, crate::world::Input::Message(from, message));
+            self.schedule_input(at, there, crate::world::Input::Message(from, message.into()));
         }
     }
 

@@ -15,6 +15,8 @@ use crate::process::ProcessId;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
 use crate::world::{Event, MS, Micros, SECOND, Seat, World};
 
+const STORM_MAX: Micros = 14 * SECOND;
+
 /// Clocks differ by less than acceptors tolerate in the end, and by more for a while.
 const SKEWS_MS: [u64; 4] = [0, 700, 9_000, 40_000];
 
@@ -185,8 +187,12 @@ impl World {
     /// the block while it goes on without. Random cuts would seldom fall on a merge or a handover.
     pub fn ambush(&mut self, seat: Seat, proposal: &Proposal) {
         let header = &proposal.block.header;
-        let rare = header.draft.is_merge() || !header.results.handovers.is_empty() || self.follows_merge(&header.draft);
-        let chance = if rare { 40 } else { 3 * u64::from(!proposal.block.entries.is_empty()) };
+        let rare = !header.results.handovers.is_empty() || self.follows_merge(&header.draft);
+        let chance = match (header.draft.is_merge(), rare) {
+            (true, _) => 75,
+            (false, true) => 40,
+            (false, false) => 3 * u64::from(!proposal.block.entries.is_empty()),
+        };
         let ready = (self.storm.ambush_at..self.storm.length).contains(&self.now) && proposal.ballot.sets.len() > 1;
         if !(ready && self.dice.percent(chance)) {
             return;
@@ -195,6 +201,8 @@ impl World {
             (self.dice.pick(&proposal.ballot.sets).ledger, self.now + self.dice.within(SECOND..3 * SECOND));
         let (deaf, traffic) = (self.bare_quorum(ledger, Some(seat.process)), Traffic::Partition(seat.partition));
         self.storm.ambush_at = until;
+        // The storm lasts until the merge that follows can be ambushed too.
+        self.storm.length = self.storm.length.max(until + 2 * SECOND).min(STORM_MAX);
         let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
         self.trouble(!deaf, deaf, traffic, harm, until);
         if self.dice.percent(50) {

@@ -21,7 +21,7 @@ impl World {
             Input::Message(from, message) => {
                 self.trace_message(seat, &from, &message);
                 if self.overhear(seat, &from, &message) {
-                    self.host(seat).replica.receive(from, message, now);
+                    self.host(seat).replica.receive(from, *message, now);
                 }
             }
             Input::PeerDown(peer) => {

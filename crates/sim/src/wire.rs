@@ -85,7 +85,7 @@ impl World {
         let (sender, receiver) = (&self.processes[seat.process], &self.processes[to]);
         let (from, there) = (sender.secret.identity(), Seat { process: to, ..seat });
         if to == seat.process {
-            return self.schedule_input(self.now, seat, Input::Message(from, message));
+            return self.schedule_input(self.now, seat, Input::Message(from, message.into()));
         }
         let one_way = Micros::from(self.network.round_trip_ms(&sender.region, &receiver.region).unwrap_or(0)) * MS / 2;
         if !receiver.up {
@@ -102,7 +102,7 @@ impl World {
                 Harm::Delay(longest) => delay += self.dice.within(0..longest),
                 Harm::Shuffle(longest) if self.dice.percent(20) => {
                     let late = self.now + delay + self.dice.within(0..longest);
-                    self.schedule_input(late, there, Input::Message(from, message.clone()));
+                    self.schedule_input(late, there, Input::Message(from, message.clone().into()));
                     if self.dice.percent(70) {
                         return;
                     }
@@ -113,7 +113,7 @@ impl World {
         let connection = self.wire.connections.entry((seat, to)).or_default();
         connection.last_arrival = connection.last_arrival.max(self.now + delay);
         let arrival = connection.last_arrival;
-        self.schedule_input(arrival, there, Input::Message(from, message));
+        self.schedule_input(arrival, there, Input::Message(from, message.into()));
     }
 
     fn report_loss(&mut self, seat: Seat, peer: ProcessId, at: Micros) {

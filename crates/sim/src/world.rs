@@ -33,7 +33,7 @@ pub struct Seat {
 }
 
 pub enum Input {
-    Message(Identity, Message),
+    Message(Identity, Box<Message>),
     PeerDown(Identity),
     Timer,
     DiskDone,
@@ -45,7 +45,7 @@ pub enum Event {
     Input {
         seat: Seat,
         life: u32,
-        input: Box<Input>,
+        input: Input,
     },
     Restart(ProcessId),
 }
@@ -108,7 +108,7 @@ impl World {
     }
 
     pub fn schedule_input(&mut self, at: Micros, seat: Seat, input: Input) {
-        self.schedule(at, Event::Input { seat, life: self.processes[seat.process].life, input: Box::new(input) });
+        self.schedule(at, Event::Input { seat, life: self.processes[seat.process].life, input });
     }
 
     pub fn run_for(&mut self, duration: Micros) -> Verdict {
@@ -126,9 +126,9 @@ impl World {
                         continue;
                     }
                     if process.paused_until > at {
-                        self.schedule_input(process.paused_until, seat, *input);
+                        self.schedule_input(process.paused_until, seat, input);
                     } else {
-                        self.take_input(seat, *input)?;
+                        self.take_input(seat, input)?;
                     }
                 }
             }

@@ -245,7 +245,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let settleable = self.settleable(&draft, parent);
             let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
                 || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
-            if stale || picked.has_own_business {
+            // A Byzantine partner can keep some validators from believing a verdict. That may be why a round failed.
+            let wary = ballot.round > 1 && !self.sides[&ledger].pace.fruitful;
+            if (stale || picked.has_own_business) && !wary {
                 draft.settled = settleable;
             }
         }

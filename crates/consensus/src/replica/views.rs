@@ -9,6 +9,9 @@ use crate::{Message, Note, Output, Record};
 
 /// After this many fruitless terms a ledger stops trying its partners' leaders.
 const TERMS_BEFORE_SOLO: u32 = 4;
+/// The same, once timeouts have grown this much.
+const LONG_TERMS_BEFORE_SOLO: u32 = 2;
+const LONG_WAIT_UNREST: u32 = 4;
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
@@ -41,7 +44,7 @@ pub(super) struct Pace {
     unrest: u32,
     calm_since: Duration,
     /// This view has decided a block of its own kind.
-    fruitful: bool,
+    pub fruitful: bool,
     /// Times gone solo since the last commit.
     solo_spells: u32,
     slow_pongs: u32,
@@ -209,7 +212,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn watch_ballots(&mut self) {
         let now = self.now.monotonic;
-        let mut wishes = Vec::new();
+        let (mut wishes, mut needs_solo) = (Vec::new(), false);
         for ledger in self.mine.clone() {
             let undecided = self.has_undecided(ledger);
             let pace = &mut self.side_mut(ledger).pace;
@@ -217,6 +220,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let (grievance, timeout) = (self.grievance(ledger), self.timeout(ledger));
             let Some(reason) = grievance.or_else(|| self.preference(ledger)) else {
                 self.side_mut(ledger).pace.wishing = None;
+                needs_solo |= self.sides[&ledger].view.1 > 0;
                 continue;
             };
             let may_go_solo = self.ledgers.len() > 1 && grievance.is_some();
@@ -225,17 +229,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if grievance.is_none() {
                 wishing.since = now;
             }
+            let (term, round) = side.view;
+            let long_waits = side.pace.unrest >= LONG_WAIT_UNREST;
+            let given_up = side.pace.failures >= if long_waits { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO };
+            let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
+            // A solo round that gets no ticket may lack only validators who are waiting in the next term.
+            let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
+            needs_solo |= !joint;
             if now < wishing.next_at {
                 continue;
             }
             let attempt = wishing.attempts;
             wishing.attempts += 1;
             wishing.next_at = now + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
-            let (term, round) = side.view;
-            let given_up = side.pace.failures >= TERMS_BEFORE_SOLO;
-            let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
-            // A solo round that gets no ticket may lack only validators who are waiting in the next term.
-            let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
             let views = [(joint, (term.saturating_add(1), 0)), (solo, (term, round.saturating_add(1)))];
             for (_, view) in views.into_iter().filter(|&(wanted, _)| wanted) {
                 wishes.push((self.ballot_at(ledger, view), attempt));
@@ -244,6 +250,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.note(Note::Wished(reason));
             }
         }
+        // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
+        wishes.retain(|(ballot, _)| !(needs_solo && ballot.is_joint()));
         wishes.sort();
         wishes.dedup_by(|one, other| one.0 == other.0);
         wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));
