@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_types::{Ballot, Frozen, Hash, Header, Kind, Statement};
+use chimera_types::{Ballot, Frozen, Hash, Header, Kind, Piece, Statement};
 
 /// The state after a block, as the hashes of its pieces.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,12 +30,12 @@ pub struct SnapshotJob {
 }
 
 impl SnapshotJob {
-    /// Hands each piece to `store`, which must make it durable among the partition's pieces.
+    /// Hands each piece that may be new to `store`, which must make it durable among the partition's pieces.
     pub fn run<E>(self, mut store: impl FnMut(Hash, Bytes) -> Result<(), E>) -> Result<Arc<Manifest>, E> {
-        let stored = self.frozen.pieces().map(|piece| {
-            let hash = Hash::of_bulk(&piece);
-            store(hash, piece).map(|()| hash)
-        });
+        let stored = self
+            .frozen
+            .pieces()
+            .map(|Piece { hash, bytes }| bytes.map_or(Ok(()), |bytes| store(hash, bytes)).map(|()| hash));
         Ok(Arc::new(Manifest { pieces: stored.collect::<Result<_, E>>()?, header: self.header }))
     }
 }

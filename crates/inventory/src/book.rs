@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
 use chimera_types::Height;
 
+use crate::Config;
 use crate::records::{Answer, Head, Ordinal, Records, Role, head_of};
 use crate::storage::{BlobReader, Chunk, Probe};
 use crate::track::Rewind;
@@ -50,9 +51,9 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn new(seed: &[u8; 16]) -> Book {
+    pub fn new(config: &Config) -> Book {
         let (summary, holds) = Default::default();
-        Book { summary, records: Records::new(seed), holds, swaps: Vec::new(), swaps_forgotten: 0 }
+        Book { summary, records: Records::new(config), holds, swaps: Vec::new(), swaps_forgotten: 0 }
     }
 
     pub fn account_number(&mut self, name: &str, ledgers: usize) -> Var {

@@ -121,7 +121,7 @@ impl Side {
         match item {
             Item::Units(lot) => {
                 let pool = pools.find_or_create(&lot.pool);
-                pools.change(pool, Change::Arrive, &lot.units.without(pools.present(pool)));
+                pools.change(pool, Change::Arrive, &lot.units.without(&pools.present(pool)));
             }
             Item::Withdrawn(lot) => {
                 if let Some(pool) = pools.find(&PoolDigest::of(&lot.pool))

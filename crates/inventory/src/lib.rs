@@ -11,6 +11,7 @@ mod entries;
 mod execute;
 mod import;
 mod market;
+mod packed;
 mod pools;
 mod prepare;
 mod reads;
@@ -45,11 +46,14 @@ pub use crate::reads::{Audience, Counts, FeedPage, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
 use crate::signatures::Signatures;
+pub use crate::storage::ColdStorage;
 pub use crate::sweep::RETENTION_MS;
 use crate::track::Track;
 
 /// About 300,000 ordinary bookings.
 pub const SNAPSHOT_WORK_DEFAULT: u64 = 4_000_000;
+/// About a million bookings, in 110 MB.
+pub const HOT_CHUNKS_DEFAULT: usize = 160;
 
 #[derive(Clone)]
 pub struct Config {
@@ -59,6 +63,8 @@ pub struct Config {
     pub keep_receipts: bool,
     /// The least work between two snapshots. It must be the same on all of a partition's replicas.
     pub snapshot_work: u64,
+    /// Without it all records stay in memory. It has no effect on the state.
+    pub cold: Option<ColdStorage>,
 }
 
 struct Executed {
@@ -97,8 +103,8 @@ impl Inventory {
     }
 
     fn empty_state(network: &Arc<Network>, partition: PartitionId, config: &Config) -> (Book, Vec<Side>) {
-        let side = |&ledger| Side::new(network, partition, ledger, &config.seed);
-        (Book::new(&config.seed), network.ledgers_of(partition).iter().map(side).collect())
+        let side = |&ledger| Side::new(network, partition, ledger, config);
+        (Book::new(config), network.ledgers_of(partition).iter().map(side).collect())
     }
 
     fn rooted(
@@ -184,6 +190,12 @@ impl Application for Inventory {
     fn may_follow(&self, identity: &Identity) -> bool {
         self.sides.iter().any(|side| self.may_sign(&Author::Operator(side.state.ledger), identity))
             || self.account_of(identity).is_some()
+    }
+
+    fn snapshot_stored(&mut self, pieces: &[Hash]) {
+        let stored = pieces.iter().copied().collect();
+        self.book.state.records.chill(&stored);
+        self.sides.iter_mut().for_each(|side| side.state.keys.chill(&stored));
     }
 
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {

@@ -1,13 +1,16 @@
 //! One side's pools, and the journal of their recent changes, which serves undo, voiding and reads of older state.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use chimera_ops::codec::append;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Run, Units};
+use chimera_types::Piece;
 
-use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunks, Index, Paged};
+use crate::packed::Packed;
+use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunks, Entries, Index, Paged};
 
 /// All that a booking touches, in one cache line.
 #[derive(Clone)]
@@ -108,9 +111,9 @@ pub struct PoolsStash {
 pub struct Pools {
     pools: Paged<Pool>,
     /// The units that are in this partition, free or booked.
-    present: Paged<Units>,
+    present: Paged<Packed>,
     /// On a base chain only: the units that the ledger has in any partition.
-    issued: Option<Paged<Units>>,
+    issued: Option<Paged<Packed>>,
     names: Chunks,
     numbers: Index,
     journal: VecDeque<Effect>,
@@ -148,20 +151,20 @@ impl Pools {
         prefetch_index::prefetch_index(std::slice::from_ref(self.get(number)), 0);
     }
 
-    pub fn name(&self, number: u32) -> &[u8] {
+    pub fn name(&self, number: u32) -> Cow<'_, [u8]> {
         self.names.get(number.into())
     }
 
     pub fn name_text(&self, number: u32) -> String {
-        String::from_utf8_lossy(self.name(number)).into_owned()
+        String::from_utf8_lossy(&self.name(number)).into_owned()
     }
 
-    pub fn present(&self, number: u32) -> &Units {
-        &self.present[number]
+    pub fn present(&self, number: u32) -> Units {
+        self.present[number].units()
     }
 
-    pub fn issued(&self, number: u32) -> Option<&Units> {
-        self.issued.as_ref().map(|issued| &issued[number])
+    pub fn issued(&self, number: u32) -> Option<Units> {
+        self.issued.as_ref().map(|issued| issued[number].units())
     }
 
     pub fn find(&self, digest: &PoolDigest) -> Option<u32> {
@@ -173,6 +176,7 @@ impl Pools {
         let digest = PoolDigest::of(name);
         self.find(&digest).unwrap_or_else(|| {
             self.names.push(0, |bytes| bytes.extend_from_slice(name.as_bytes()));
+            self.numbers.insert(self.numbers.probe(&digest.0), self.pools.len().into());
             self.push(digest, Default::default())
         })
     }
@@ -180,11 +184,10 @@ impl Pools {
     fn push(&mut self, digest: PoolDigest, (free, present, issued, retired_ms): (Units, Units, Units, u64)) -> u32 {
         let number = self.pools.len();
         self.pools.push(Pool { digest, free, retired_ms, touched: 0 });
-        self.present.push(present);
+        self.present.push(present.into());
         if let Some(all) = &mut self.issued {
-            all.push(issued);
+            all.push(issued.into());
         }
-        self.numbers.insert(self.numbers.probe(&digest.0), number.into());
         number
     }
 
@@ -234,9 +237,9 @@ impl Pools {
     fn apply(&mut self, pool: u32, change: Change, run: Run) {
         change.apply_to_free(&mut self.pools[pool].free, run);
         match (change, &mut self.issued) {
-            (Change::Arrive | Change::Leave, _) => change.apply_to_present(&mut self.present[pool], run),
-            (Change::Issue, Some(issued)) => issued[pool].insert(run),
-            (Change::Revoke, Some(issued)) => issued[pool].remove(run),
+            (Change::Arrive | Change::Leave, _) => self.present[pool].edit(|units| change.apply_to_present(units, run)),
+            (Change::Issue, Some(issued)) => issued[pool].edit(|units| units.insert(run)),
+            (Change::Revoke, Some(issued)) => issued[pool].edit(|units| units.remove(run)),
             (Change::Retire, _) => self.pools[pool].retired_ms = self.time_ms.max(1),
             (Change::Reopen, _) => self.pools[pool].retired_ms = 0,
             _ => {}
@@ -286,7 +289,7 @@ impl Pools {
 
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.
     pub fn view(&self, pool: u32, pending: Range<u64>) -> PoolView {
-        let (mut free, mut present) = (self.pools[pool].free.clone(), self.present[pool].clone());
+        let (mut free, mut present) = (self.pools[pool].free.clone(), self.present(pool));
         let (mut waiting, mut retired) = (Units::default(), self.pools[pool].retired_ms != 0);
         for (position, &Effect { change, run, .. }) in self.history(pool, pending.start) {
             if position >= pending.end {
@@ -331,34 +334,37 @@ impl Pools {
         self.journal_start = self.journal_start.max(position);
     }
 
-    pub fn freeze(&mut self) -> impl Iterator<Item = Blob> + Send + use<> {
+    pub fn freeze(&mut self) -> impl Iterator<Item = Piece> + Send + use<> {
         let (pools, present) = (self.pools.freeze(), self.present.freeze());
-        let (issued, none) = (self.issued.as_mut().map(Paged::freeze), Units::default());
+        let issued = self.issued.as_mut().map(Paged::freeze);
         let groups = (0..pools.len()).step_by(CHUNK_ITEMS as usize).map(move |start| {
             Blob::build(0, |bytes| {
                 for number in start..pools.len().min(start + CHUNK_ITEMS as u32) {
-                    let issued = issued.as_ref().map_or(&none, |issued| &issued[number]);
+                    let issued = issued.as_ref().map(|issued| issued[number].units()).unwrap_or_default();
                     let retired_ms = Some(pools[number].retired_ms).filter(|&time| time != 0);
-                    append(bytes, &(&pools[number].free, &present[number], issued, retired_ms));
+                    append(bytes, &(&pools[number].free, present[number].units(), issued, retired_ms));
                 }
             })
         });
-        self.names.freeze().into_iter().chain(groups)
+        self.names.freeze().chain(groups.flat_map(Blob::pieces).map(Piece::from))
     }
 
     /// Fills pools that are still empty.
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
-        self.names = Chunks::restore(reader)?;
+        self.names.restore(reader, |_, _| {})?;
+        let mut entries = Entries::default();
         while u64::from(self.pools.len()) < self.names.len() {
             let blob = reader.blob()?;
             let mut rest = blob.contents();
             while !rest.is_empty() {
                 let (free, present, issued, retired_ms): (_, _, _, Option<u64>) =
                     borsh::BorshDeserialize::deserialize(&mut rest).map_err(|error| error.to_string())?;
-                let digest = PoolDigest::of(&String::from_utf8_lossy(self.name(self.pools.len())));
-                self.push(digest, (free, present, issued, retired_ms.unwrap_or(0)));
+                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.name(self.pools.len())));
+                let number = self.push(digest, (free, present, issued, retired_ms.unwrap_or(0)));
+                entries.push(self.numbers.probe(&digest.0), number.into());
             }
         }
+        self.numbers.load(entries);
         Ok(())
     }
 }

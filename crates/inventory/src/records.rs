@@ -3,13 +3,16 @@
 //! Records are only appended. A booking changes state through a later record under the same key, so an older state
 //! is read by ignoring later records, and a block is undone by dropping them.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, append};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Held, Verdict};
-use chimera_types::LedgerId;
+use chimera_types::{Hash, LedgerId, Piece};
 
-use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunk, Chunks, Index, POSITION_BITS, Probe};
+use crate::Config;
+use crate::storage::{BlobReader, CHUNK_ITEMS, Chunk, Chunks, Entries, Full, Index, POSITION_BITS, Probe};
 
 /// A record's position among all that the partition's book, or one side, ever had.
 pub type Ordinal = u64;
@@ -96,8 +99,8 @@ pub struct Records {
 }
 
 impl Records {
-    pub fn new(seed: &[u8; 16]) -> Records {
-        Records { chunks: Chunks::default(), index: Index::new(seed) }
+    pub fn new(config: &Config) -> Records {
+        Records { chunks: Chunks::new(config.cold.clone()), index: Index::new(&config.seed) }
     }
 
     pub fn len(&self) -> Ordinal {
@@ -105,10 +108,7 @@ impl Records {
     }
 
     pub fn probe(&self, account: Var, key: &Key) -> Probe {
-        let (mut name, key) = ([0; 4 + size_of::<Key>()], key.encoded());
-        name[..4].copy_from_slice(&(account.0 as u32).to_le_bytes());
-        name[4..4 + key.len()].copy_from_slice(key);
-        self.index.probe(&name[..4 + key.len()])
+        probe(&self.index, account, key)
     }
 
     fn probe_of(&self, head: &Head) -> Probe {
@@ -121,11 +121,11 @@ impl Records {
 
     /// Nothing for a record that was pruned.
     pub fn head(&self, ordinal: Ordinal) -> Option<Head> {
-        head_of(self.chunks.get(ordinal))
+        head_of(&self.chunks.get(ordinal))
     }
 
     pub fn answer(&self, ordinal: Ordinal) -> Option<Answer> {
-        let mut record = self.chunks.get(ordinal);
+        let mut record = &*self.chunks.get(ordinal);
         Head::deserialize(&mut record).and_then(|_| Answer::deserialize(&mut record)).ok()
     }
 
@@ -189,38 +189,53 @@ impl Records {
         }
     }
 
-    pub fn full_chunks(&self) -> &[Chunk] {
+    pub fn full_chunks(&self) -> &[Full] {
         self.chunks.full()
+    }
+
+    pub fn load_chunk(&self, number: usize) -> Chunk {
+        self.chunks.load(number)
     }
 
     /// Exchanges a full chunk for one with more or fewer of its records. Doing it again undoes it.
     pub fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
-        let ordinal = |slot: usize| number as u64 * CHUNK_ITEMS + slot as u64;
-        let slots = 0..CHUNK_ITEMS as usize;
-        let own = self.chunks.full()[number].clone();
-        slots.clone().filter(|&slot| other.get(slot).is_empty()).for_each(|slot| self.unindex(ordinal(slot)));
-        self.chunks.swap(number, other);
-        slots.filter(|&slot| own.get(slot).is_empty()).for_each(|slot| self.reindex(ordinal(slot)));
+        let own = self.chunks.load(number);
+        for (slot, ordinal) in (0..CHUNK_ITEMS as usize).zip(number as u64 * CHUNK_ITEMS..) {
+            match (head_of(own.get(slot)), head_of(other.get(slot))) {
+                (Some(head), None) => self.index.remove(self.probe_of(&head), ordinal),
+                (None, Some(head)) => self.index.insert(self.probe_of(&head), ordinal),
+                _ => {}
+            }
+        }
+        self.chunks.replace(number, std::mem::replace(other, own));
     }
 
-    pub fn freeze(&self) -> Vec<Blob> {
+    pub fn chill(&mut self, stored: &BTreeSet<Hash>) {
+        self.chunks.chill(stored);
+    }
+
+    pub fn freeze(&self) -> impl Iterator<Item = Piece> + Send + use<> {
         self.chunks.freeze()
     }
 
     /// Fills records that are still empty, and shows each to `visit`.
     pub fn restore(&mut self, reader: &mut BlobReader, mut visit: impl FnMut(Ordinal, &Head)) -> Result<(), String> {
-        const GROUP: u64 = 64;
-        self.chunks = Chunks::restore(reader)?;
-        let (mut probes, mut ordinals) = (Vec::new(), Vec::new());
-        for start in (0..self.len()).step_by(GROUP as usize) {
-            for (ordinal, head) in (start..start + GROUP).filter_map(|ordinal| Some((ordinal, self.head(ordinal)?))) {
+        let mut entries = Entries::default();
+        self.chunks.restore(reader, |chunk, first| {
+            for (slot, ordinal) in (0..chunk.count()).zip(first..) {
+                let Some(head) = head_of(chunk.get(slot)) else { continue };
                 visit(ordinal, &head);
-                probes.push(self.probe_of(&head));
-                ordinals.push(ordinal);
+                entries.push(probe(&self.index, head.name.account, &head.name.key), ordinal);
             }
-            self.prefetch(&probes);
-            probes.drain(..).zip(ordinals.drain(..)).for_each(|(probe, ordinal)| self.index.insert(probe, ordinal));
-        }
+        })?;
+        self.index.load(entries);
         Ok(())
     }
+}
+
+fn probe(index: &Index, account: Var, key: &Key) -> Probe {
+    let (mut name, key) = ([0; 4 + size_of::<Key>()], key.encoded());
+    name[..4].copy_from_slice(&(account.0 as u32).to_le_bytes());
+    name[4..4 + key.len()].copy_from_slice(key);
+    index.probe(&name[..4 + key.len()])
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, ValidatorSet};
 
+use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::{Ordinal, Records};
@@ -78,7 +79,7 @@ impl SideSummary {
 }
 
 impl Side {
-    pub fn new(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId, seed: &[u8; 16]) -> Side {
+    pub fn new(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId, config: &Config) -> Side {
         let genesis = network.ledger(ledger);
         let account = |&identity| Account { identities: vec![identity], ..Account::default() };
         let accounts = genesis.accounts.iter().map(|(name, identity)| (name.clone(), account(identity))).collect();
@@ -92,8 +93,8 @@ impl Side {
             set: genesis.set.clone(),
             channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
         };
-        let pools = Pools::new(seed, network.base_chain(ledger) == partition);
-        Side { ledger, summary, pools, keys: Records::new(seed), sending: BTreeMap::new() }
+        let pools = Pools::new(&config.seed, network.base_chain(ledger) == partition);
+        Side { ledger, summary, pools, keys: Records::new(config), sending: BTreeMap::new() }
     }
 
     /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.

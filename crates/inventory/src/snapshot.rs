@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Run;
 use chimera_ops::codec::Var;
-use chimera_types::{Frozen, Handover, Hash, Header, Height, ValidatorSet};
+use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, ValidatorSet};
 
 use crate::Inventory;
 use crate::book::Book;
@@ -18,19 +18,19 @@ use crate::storage::{Blob, BlobReader};
 
 const SNAPSHOT_FORMAT: u32 = 1;
 
-type Blobs = Box<dyn Iterator<Item = Blob> + Send>;
+type Pieces = Box<dyn Iterator<Item = Piece> + Send>;
 
-struct FrozenState(Vec<Blobs>);
+struct FrozenState(Vec<Pieces>);
 
 impl Frozen for FrozenState {
-    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>> {
-        Box::new(self.0.into_iter().flatten().flat_map(Blob::pieces))
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
+        Box::new(self.0.into_iter().flatten())
     }
 }
 
 /// A blob that the snapshot's thread will encode.
-fn later(value: impl BorshSerialize + Send + 'static) -> Blobs {
-    Box::new(std::iter::once_with(move || Blob::of(&value)))
+fn later(value: impl BorshSerialize + Send + 'static) -> Pieces {
+    Box::new(std::iter::once_with(move || Blob::of(&value)).flat_map(Blob::pieces).map(Piece::from))
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -48,18 +48,18 @@ impl Inventory {
     /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
     pub(crate) fn is_snapshot_due(&self) -> bool {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
-        let Book { summary, records, .. } = &self.book.state;
-        let size = 2 * pools + (records.len() - summary.records_pruned) / 2;
-        summary.work_since_snapshot >= self.config.snapshot_work.max(size)
+        let book = &self.book.state;
+        let size = 2 * pools + (book.records.len() - book.summary.records_pruned) / 64;
+        book.summary.work_since_snapshot >= self.config.snapshot_work.max(size)
     }
 
     pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {
         let book = &mut self.book.state;
         book.summary.work_since_snapshot = 0;
-        let mut blobs = vec![later(SNAPSHOT_FORMAT), later(book.summary.clone())];
-        blobs.push(Box::new(book.records.freeze().into_iter()));
-        self.sides.iter_mut().for_each(|side| side.state.freeze(&mut blobs));
-        Box::new(FrozenState(blobs))
+        let mut parts = vec![later(SNAPSHOT_FORMAT), later(book.summary.clone())];
+        parts.push(Box::new(book.records.freeze()));
+        self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
+        Box::new(FrozenState(parts))
     }
 
     pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
@@ -82,7 +82,7 @@ impl Inventory {
 }
 
 impl Side {
-    fn freeze(&mut self, blobs: &mut Vec<Blobs>) {
+    fn freeze(&mut self, parts: &mut Vec<Pieces>) {
         let summary = &self.summary;
         let freed = |block: &Unsettled| {
             let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
@@ -95,10 +95,10 @@ impl Side {
             set: summary.set.clone(),
             channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
         };
-        blobs.push(Box::new(self.pools.freeze()));
-        blobs.push(Box::new(self.keys.freeze().into_iter()));
-        blobs.push(later(saved));
-        blobs.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
+        parts.push(Box::new(self.pools.freeze()));
+        parts.push(Box::new(self.keys.freeze()));
+        parts.push(later(saved));
+        parts.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
     }
 
     /// Fills a side that is still as the genesis made it.

@@ -16,7 +16,7 @@ impl Book {
     /// When [`Market::sweep`] next has something to do.
     pub fn sweep_due_ms(&self) -> Option<u64> {
         let oldest = self.records.full_chunks().first()?;
-        Some(self.summary.sweep_after_ms.max(oldest.time_ms().saturating_add(RETENTION_MS)))
+        Some(self.summary.sweep_after_ms.max(oldest.time_ms.saturating_add(RETENTION_MS)))
     }
 }
 
@@ -28,15 +28,16 @@ impl Market<'_> {
             return;
         }
         let chunks = self.book.records.full_chunks();
-        let Some(chunk) = chunks.get(number).filter(|chunk| self.is_old(chunk.time_ms())).cloned() else {
+        let Some(chunk) = chunks.get(number).filter(|chunk| self.is_old(chunk.time_ms)) else {
             (self.book.summary.sweep_chunk, self.book.summary.sweep_after_ms) = (0, now.saturating_add(DAY_MS));
             return;
         };
-        let emptied = chunks[number + 1..].iter().take_while(|chunk| chunk.count() == 0).count();
+        let emptied = chunks[number + 1..].iter().take_while(|chunk| chunk.count == 0).count();
+        let count = chunk.count as u64;
         self.book.summary.sweep_chunk += 1 + emptied as u64;
 
         let (first, mut kept, mut pruned) = (number as u64 * CHUNK_ITEMS, Vec::new(), 0);
-        for ordinal in first..first + chunk.count() as u64 {
+        for ordinal in first..first + count {
             let Some(head) = self.book.records.head(ordinal) else {
                 kept.push(false);
                 continue;
@@ -57,7 +58,7 @@ impl Market<'_> {
         }
         if pruned > 0 {
             self.book.summary.records_pruned += pruned;
-            self.book.swap_chunk(number, chunk.retaining(&kept));
+            self.book.swap_chunk(number, self.book.records.load_chunk(number).retaining(&kept));
         }
     }
 

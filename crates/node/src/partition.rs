@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use bytes::Bytes;
 use chimera_consensus::{Message, Now, Output, Timing};
-use chimera_inventory::{Inventory, SNAPSHOT_WORK_DEFAULT};
+use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event};
 use chimera_store::{Durability, Store};
 use chimera_types::{Hash, Identity, PartitionId, encode};
@@ -54,6 +54,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         seed: std::array::from_fn(|i| seed[i]),
         keep_receipts: !launcher.validates(),
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
+        cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = Inventory::new(network.clone(), partition, inventory);
     let mut timing = Timing::default();

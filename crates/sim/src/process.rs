@@ -167,7 +167,8 @@ impl World {
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
         let seed = std::array::from_fn(|index| nonce.0[index]);
-        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work };
+        let config =
+            chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work, cold: None };
         let inventory = Inventory::new(self.network.clone(), partition, config);
         let config = Config {
             network: self.network.clone(),

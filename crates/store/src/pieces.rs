@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::Hash;
+use chimera_types::{Hash, Shelf};
 
 use crate::directory::read_whole;
-use crate::{Access, Directory, StoreError, Ticket, lock};
+use crate::{Access, Directory, File, StoreError, Ticket, lock};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const PIECE_SUFFIX: &str = ".piece";
 
-/// A handle on a store's pieces, for the thread that writes snapshots.
+/// A handle on a store's pieces, for the thread that writes snapshots and for the application.
 #[derive(Clone)]
 pub struct Pieces(Arc<Shared>);
 
@@ -22,6 +22,7 @@ struct Shared {
     directory: Arc<dyn Directory>,
     files: Mutex<BTreeMap<Hash, Status>>,
     temporaries: AtomicU64,
+    last_read: Mutex<Option<(Hash, Box<dyn File>)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +42,7 @@ impl Pieces {
     pub(crate) fn open(directory: Arc<dyn Directory>, names: &[String]) -> Pieces {
         let hashes = names.iter().filter_map(|name| name.strip_suffix(PIECE_SUFFIX)?.parse().ok());
         let files = Mutex::new(hashes.map(|hash| (hash, Status::Stored)).collect());
-        Pieces(Arc::new(Shared { directory, files, temporaries: AtomicU64::new(0) }))
+        Pieces(Arc::new(Shared { directory, files, temporaries: AtomicU64::new(0), last_read: Mutex::default() }))
     }
 
     /// Writes a piece under its [`Hash::of_bulk`], unless it is there already. It counts as stored after [`Self::sync`].
@@ -76,10 +77,6 @@ impl Pieces {
             files.entry(hash).and_modify(|status| *status = Status::Stored);
         }
         Ok(())
-    }
-
-    pub(crate) fn has(&self, hash: &Hash) -> bool {
-        lock(&self.0.files).get(hash) == Some(&Status::Stored)
     }
 
     /// A damaged piece is forgotten, so that putting it again repairs it.
@@ -124,5 +121,20 @@ impl Pieces {
 
     fn failed(&self, action: &'static str, cause: io::Error) -> StoreError {
         StoreError::io(self.0.directory.name(), action, cause)
+    }
+}
+
+impl Shelf for Pieces {
+    fn has(&self, piece: &Hash) -> bool {
+        lock(&self.0.files).get(piece) == Some(&Status::Stored)
+    }
+
+    fn read(&self, piece: &Hash, offset: usize, length: usize) -> io::Result<Vec<u8>> {
+        let mut last = lock(&self.0.last_read);
+        let (_, file) = match last.take().filter(|(open, _)| open == piece) {
+            Some(open) => last.insert(open),
+            None => last.insert((*piece, self.0.directory.open(&file_name(piece), Access::Read)?)),
+        };
+        file.read_at(offset as u64, length)
     }
 }

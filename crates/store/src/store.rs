@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::{Disk, Hash, Position};
+use chimera_types::{Disk, Hash, Position, Shelf};
 
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::os::OsDirectory;

@@ -42,7 +42,29 @@ pub struct Execution {
 pub trait Frozen: Send {
     /// The same bytes on every replica, in pieces of at most [`PIECE_BYTES_MAX`]. Pieces are stored by their hash, so
     /// one that an earlier snapshot had costs no disk.
-    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>>;
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>>;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Piece {
+    /// [`Hash::of_bulk`] of the bytes.
+    pub hash: Hash,
+    /// Absent if the application left the piece to the [`Shelf`], which has it from an earlier snapshot.
+    pub bytes: Option<Bytes>,
+}
+
+impl From<Bytes> for Piece {
+    fn from(bytes: Bytes) -> Piece {
+        Piece { hash: Hash::of_bulk(&bytes), bytes: Some(bytes) }
+    }
+}
+
+/// The pieces on a replica's disk, from which an application can read back what it has dropped from memory.
+pub trait Shelf: Send + Sync {
+    fn has(&self, piece: &Hash) -> bool;
+
+    /// Exactly `length` bytes of a piece, which the caller must check.
+    fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>>;
 }
 
 /// The deterministic state machine of one partition.
@@ -75,6 +97,9 @@ pub trait Application {
     /// Whether this key belongs to an admitted account or an operator, who may follow the partition.
     fn may_follow(&self, identity: &Identity) -> bool;
 
-    /// Replaces the whole state with a snapshot, whose block becomes the root.
+    /// A snapshot of a committed block is on disk. Its pieces stay there until a later one is stored or restored.
+    fn snapshot_stored(&mut self, _pieces: &[Hash]) {}
+
+    /// Replaces the whole state with a snapshot, whose block becomes the root, and whose pieces stay as those above.
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String>;
 }

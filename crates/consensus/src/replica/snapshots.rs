@@ -89,6 +89,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let statement = manifest.statement();
         if self.snapshots.written.as_ref().is_none_or(|old| old.header.draft.height < statement.height) {
             self.log(Record::Snapshot(manifest.clone()));
+            self.app.snapshot_stored(&manifest.pieces);
             self.snapshots.written = Some(manifest);
             if self.sets.voters(&statement.ballot).is_ok_and(|voters| voters.index_of(&self.me).is_some()) {
                 self.send_vote(statement);

@@ -74,8 +74,8 @@ pub struct Tape;
 const SNAPSHOT_EVERY: Height = 200;
 
 impl Frozen for Tape {
-    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Bytes>> {
-        Box::new((0..20).map(|piece| Bytes::from(vec![piece])))
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
+        Box::new((0..20).map(|piece| Bytes::from(vec![piece]).into()))
     }
 }
 

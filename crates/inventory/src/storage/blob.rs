@@ -5,7 +5,7 @@ use bytes::Bytes;
 use chimera_ops::codec::append;
 use chimera_types::PIECE_BYTES_MAX;
 
-const PREFIX_BYTES: usize = 8;
+pub const PREFIX_BYTES: usize = 8;
 
 /// Bytes behind their total length, as a `u64`.
 #[derive(Clone)]
@@ -23,6 +23,16 @@ impl Blob {
 
     pub fn of(value: &impl BorshSerialize) -> Blob {
         Blob::build(0, |bytes| append(bytes, value))
+    }
+
+    /// Takes back what [`Blob::whole`] gave.
+    pub fn from_whole(bytes: Bytes) -> Blob {
+        Blob(bytes)
+    }
+
+    /// The length and the contents.
+    pub fn whole(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn contents(&self) -> &[u8] {

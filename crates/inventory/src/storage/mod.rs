@@ -2,10 +2,12 @@
 
 mod blob;
 mod chunks;
+mod cold;
 mod index;
 mod paged;
 
 pub use blob::*;
 pub use chunks::*;
+pub use cold::*;
 pub use index::*;
 pub use paged::*;

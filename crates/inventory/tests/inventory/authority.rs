@@ -71,6 +71,22 @@ fn a_signature_covers_earlier_batches_of_its_own_chain_only() {
 }
 
 #[test]
+fn one_bad_signature_among_several_gateways_fails_the_block_even_if_its_batch_was_admitted() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    let good = ["a", "b", "c"].map(|key| chain.batch(&[trip(key, 1)]));
+    chain.app.admit(&good[1]).unwrap();
+    for bad in 0..good.len() {
+        let Entry::Application(bytes) = &good[bad] else { panic!() };
+        let mut entries = good.to_vec();
+        entries[bad] = Entry::Application(bytes.iter().enumerate().map(|(i, byte)| byte ^ u8::from(i == 5)).collect());
+        assert_eq!(chain.app.admit(&entries[bad]), Err(Rejection::Invalid));
+        assert!(chain.try_extend(&[HOTEL, RAIL], entries).is_err());
+    }
+    chain.commit(good.into());
+}
+
+#[test]
 fn an_account_needs_every_ledgers_admission_and_has_keys_of_its_own() {
     let mut world = World::stocked();
     world.send(trip("a", 1));

@@ -52,7 +52,17 @@ pub fn operation(json: Value) -> Operation {
 }
 
 pub fn inventory(partition: PartitionId, seed: u8, snapshot_work: u64) -> Inventory {
-    Inventory::new(NETWORK.clone(), partition, Config { seed: [seed; 16], keep_receipts: true, snapshot_work })
+    Inventory::new(
+        NETWORK.clone(),
+        partition,
+        Config { seed: [seed; 16], keep_receipts: true, snapshot_work, cold: None },
+    )
+}
+
+/// The pieces of an inventory that keeps everything in memory.
+pub fn pieces(frozen: Box<dyn Frozen>) -> Vec<Bytes> {
+    let checked = |Piece { hash, bytes }| bytes.filter(|bytes| Hash::of_bulk(bytes) == hash).unwrap();
+    frozen.pieces().map(checked).collect()
 }
 
 pub fn salt(op: &Operation) -> Option<Salt> {
@@ -144,7 +154,7 @@ impl Chain {
         let Execution { results, next_sets, frozen } = self.app.execute(&draft, &entries)?;
         let header = Header { draft, results };
         let hash = header.hash();
-        self.snapshots.extend(frozen.map(|frozen| (hash, frozen.pieces().collect())));
+        self.snapshots.extend(frozen.map(|frozen| (hash, pieces(frozen))));
         self.blocks.insert(hash, Block { header, entries });
         self.next_sets.insert(hash, next_sets);
         self.tips.extend(ledgers.iter().map(|&ledger| (ledger, hash)));

@@ -3,6 +3,7 @@
 mod authority;
 mod booking;
 mod certificates;
+mod cold;
 mod harness;
 mod holds;
 mod merging;

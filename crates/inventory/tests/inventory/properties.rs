@@ -120,7 +120,7 @@ impl Trial {
         let block = &chain.blocks[&hash];
         let execution = self.witness.execute(&block.header.draft, &block.entries).unwrap();
         assert_eq!(execution.results, block.header.results);
-        assert_eq!(execution.frozen.map(|frozen| frozen.pieces().collect()).as_ref(), chain.snapshots.get(&hash));
+        assert_eq!(execution.frozen.map(pieces).as_ref(), chain.snapshots.get(&hash));
         if deciders == ALL && !block.header.draft.is_merge() {
             self.committed = hash;
         }

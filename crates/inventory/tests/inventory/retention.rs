@@ -7,19 +7,19 @@ use serde_json::json;
 
 use crate::harness::*;
 
-fn retire(world: &mut World, ledger: &str, pool: &str) -> Outcome {
+pub fn retire(world: &mut World, ledger: &str, pool: &str) -> Outcome {
     world.send(json!({"op": "retire", "key": pool, "ledger": ledger, "pools": [pool]}))
 }
 
 /// Lets time pass, and commits blocks for as long as the inventory asks for them.
-fn wait(chain: &mut Chain, ms: u64) {
+pub fn wait(chain: &mut Chain, ms: u64) {
     chain.time_ms += ms;
     while chain.app.due_ms().is_some_and(|due| due <= chain.time_ms) {
         chain.commit(vec![]);
     }
 }
 
-fn next_snapshot(chain: &mut Chain) -> Hash {
+pub fn next_snapshot(chain: &mut Chain) -> Hash {
     loop {
         let block = chain.commit(vec![]);
         if chain.snapshots.contains_key(&block) {
@@ -29,7 +29,7 @@ fn next_snapshot(chain: &mut Chain) -> Hash {
 }
 
 /// Two full chunks of records and more, of which only the booking `lasting` has the pool `future`.
-fn busy_world() -> World {
+pub fn busy_world() -> World {
     let mut world = World::new(1);
     world.stock("hotel", "room", "0-19999", "hotel+rail");
     world.stock("hotel", "future", "0", "hotel+rail");
@@ -111,7 +111,7 @@ fn full_chunks_repeat_between_snapshots_and_survive_undo_and_restore() {
     restored.restore(&chain.blocks[&root].header, &mut chain.snapshots[&root].iter().cloned()).unwrap();
     let block = &chain.blocks[&fork];
     let again = restored.execute(&block.header.draft, &block.entries).unwrap();
-    assert_eq!(again.frozen.unwrap().pieces().collect::<Vec<_>>(), chain.snapshots[&fork]);
+    assert_eq!(pieces(again.frozen.unwrap()), chain.snapshots[&fork]);
     assert_eq!(restored.read_booking(ACCOUNT, "9-9"), chain.app.read_booking(ACCOUNT, "9-9"));
 
     chain.tips = long;

@@ -1,0 +1,124 @@
+//! One partition's inventory and snapshot pieces, driven as consensus drives them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_inventory::{ColdStorage, Config, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
+use chimera_store::{Durability, Store};
+use chimera_types::*;
+use rustix::time::{ClockId, clock_gettime};
+use tempfile::TempDir;
+
+pub const LEDGERS: [&str; 2] = ["hotel", "rail"];
+pub const JOINT: PartitionId = 2;
+
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+pub fn secret() -> Secret {
+    Secret::from_seed([1; 32])
+}
+
+pub fn network() -> Arc<Network> {
+    let card = Card::new("v".into(), "here".into(), "localhost:1".into(), &secret());
+    let ledger = |(name, ledger): (&str, LedgerId)| {
+        let validators = vec![Validator { card: card.clone(), weight: 1 }];
+        let set = ValidatorSet { id: SetId { ledger, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
+        let accounts = BTreeMap::from([("market".into(), card.identity)]);
+        Ledger { name: name.into(), operator: card.identity, accounts, set: Arc::new(set) }
+    };
+    let (ledgers, partitions) =
+        (LEDGERS.into_iter().zip(0..).map(ledger).collect(), vec![vec![0], vec![1], vec![0, 1]]);
+    let round_trips_ms = BTreeMap::new();
+    Network::new(Genesis { format: GENESIS_FORMAT, name: "measure".into(), ledgers, partitions, round_trips_ms })
+        .unwrap()
+}
+
+fn inventory(network: &Arc<Network>, partition: PartitionId, store: &Store) -> Inventory {
+    let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
+    let config = Config { seed: [3; 16], keep_receipts: false, snapshot_work: SNAPSHOT_WORK_DEFAULT, cold };
+    Inventory::new(network.clone(), partition, config)
+}
+
+pub struct Replica {
+    pub network: Arc<Network>,
+    pub partition: PartitionId,
+    pub app: Inventory,
+    /// The time spent on blocks, which leaves out the writing of snapshots.
+    pub busy: Duration,
+    pub longest: Duration,
+    tip: Option<Header>,
+    undecided: VecDeque<Hash>,
+    frozen: Option<(Header, Box<dyn Frozen>)>,
+    snapshot: Option<(Header, Vec<Hash>)>,
+    store: Store,
+    _directory: TempDir,
+}
+
+impl Replica {
+    pub fn new(network: &Arc<Network>, partition: PartitionId) -> Replica {
+        let _directory = TempDir::new().unwrap();
+        let store = Store::open(_directory.path(), Durability::Lazy).unwrap();
+        let (app, network) = (inventory(network, partition, &store), network.clone());
+        let (busy, longest, tip, undecided, frozen, snapshot) = Default::default();
+        Replica { network, partition, app, busy, longest, tip, undecided, frozen, snapshot, store, _directory }
+    }
+
+    /// Executes a block, and decides all but the last `undecided`.
+    pub fn extend(&mut self, entries: &[Entry], undecided: usize) {
+        let (partition, ledgers) = (self.partition, self.network.ledgers_of(self.partition));
+        let parent = self.tip.as_ref().map_or(self.network.origin(partition), Header::hash);
+        let height = self.tip.as_ref().map_or(1, |tip| tip.draft.height + 1);
+        let links = ledgers.iter().map(|&ledger| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
+        let settled = self.app.height(None);
+        let draft = Draft { partition, height, links, time_ms: height, settled, body: Hash::ZERO };
+        let start = cpu_time();
+        let Execution { results, frozen, .. } = self.app.execute(&draft, entries).unwrap();
+        let header = self.tip.insert(Header { draft, results });
+        self.undecided.push_back(header.hash());
+        while self.undecided.len() > undecided {
+            let block = self.undecided.pop_front().unwrap();
+            ledgers.iter().for_each(|&ledger| self.app.decide(ledger, &block));
+            self.app.prune(&block);
+        }
+        let spent = cpu_time() - start;
+        (self.busy, self.longest) = (self.busy + spent, self.longest.max(spent));
+        self.frozen = frozen.map(|frozen| (header.clone(), frozen)).or(self.frozen.take());
+        if let Some((header, frozen)) = self.frozen.take_if(|(header, _)| header.draft.height <= self.app.height(None))
+        {
+            self.write_snapshot(header, frozen);
+        }
+    }
+
+    fn write_snapshot(&mut self, header: Header, frozen: Box<dyn Frozen>) {
+        let pieces = self.store.pieces();
+        let put = |Piece { hash, bytes }| bytes.map_or(Ok(()), |bytes| pieces.put(hash, &bytes)).map(|()| hash);
+        let hashes: Vec<Hash> = frozen.pieces().map(put).collect::<Result<_, _>>().unwrap();
+        pieces.sync().unwrap();
+        self.app.snapshot_stored(&hashes);
+        self.store.keep_pieces(hashes.iter().copied().collect());
+        self.store.take_job().map(|job| job.run()).transpose().unwrap();
+        self.snapshot = Some((header, hashes));
+    }
+
+    /// Restores the last snapshot, if there is one. Returns its bytes, the time taken, and the blocks that were lost.
+    pub fn restart(&mut self) -> Option<(usize, Duration, Height)> {
+        let (header, hashes) = self.snapshot.take()?;
+        self.app = inventory(&self.network, self.partition, &self.store);
+        let (start, mut bytes) = (cpu_time(), 0);
+        let pieces = hashes.iter().map_while(|hash| self.store.piece(hash));
+        self.app.restore(&header, &mut pieces.inspect(|piece| bytes += piece.len())).unwrap();
+        Some((bytes, cpu_time() - start, self.tip.take()?.draft.height - header.draft.height))
+    }
+
+    pub fn proof(&self, sets: &Sets) -> Proof {
+        let header = self.tip.clone().unwrap();
+        let ballot = Ballot { term: 0, round: 0, sets: sets.latest_ids() };
+        let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
+        let share = secret().share(Scheme::Bls, &statement.digest(&self.network, self.partition));
+        let signature = Scheme::Bls.aggregate([&share].into_iter()).unwrap();
+        Proof { header, descendants: vec![], quorums: vec![Quorum { statement, signers: Signers(vec![1]), signature }] }
+    }
+}

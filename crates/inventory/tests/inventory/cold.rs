@@ -1,0 +1,163 @@
+//! A replica that reads its old records from disk must behave exactly like one that keeps them in memory.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS};
+use chimera_ops::BookingState;
+use chimera_store::{Directory, Durability, MemoryDirectory, Store};
+use chimera_types::{Application, Block, Disk, Hash, Height, PIECE_BYTES_MAX, Piece};
+use serde_json::json;
+
+use crate::harness::*;
+use crate::retention::{busy_world, next_snapshot, retire, wait};
+
+/// Keeps no full chunk in memory once a snapshot has it, and no pieces but those of its last snapshot.
+struct Frugal {
+    app: Inventory,
+    directory: MemoryDirectory,
+    store: Store,
+    height: Height,
+    /// The pieces that the last snapshot left to the disk.
+    cold: Vec<Hash>,
+}
+
+impl Frugal {
+    fn new(chain: &Chain) -> Frugal {
+        let directory = MemoryDirectory::default();
+        let store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap();
+        let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: 0 });
+        let config = Config { seed: [5; 16], keep_receipts: false, snapshot_work: 1, cold };
+        Frugal { app: Inventory::new(NETWORK.clone(), chain.id, config), directory, store, height: 0, cold: Vec::new() }
+    }
+
+    fn write(&mut self) {
+        self.store.take_job().map(|job| job.run()).transpose().unwrap();
+    }
+
+    fn restore(&mut self, chain: &Chain, root: Hash, written: bool) {
+        chain.snapshots[&root].iter().for_each(|piece| self.store.put_piece(Hash::of_bulk(piece), piece.clone()));
+        if written {
+            self.write();
+        }
+        self.app.restore(&chain.blocks[&root].header, &mut chain.snapshots[&root].iter().cloned()).unwrap();
+        self.height = chain.height(&root);
+    }
+
+    /// Executes the chain's new blocks, and compares their results and snapshots.
+    fn follow(&mut self, chain: &Chain) {
+        let mut blocks: Vec<_> = chain.blocks.iter().filter(|(hash, _)| chain.height(hash) > self.height).collect();
+        blocks.sort_by_key(|(hash, _)| chain.height(hash));
+        for (hash, Block { header, entries }) in blocks {
+            // Undoing a block must leave no trace, whatever it pruned.
+            self.app.execute(&header.draft, entries).unwrap();
+            self.app.discard(hash);
+            let execution = self.app.execute(&header.draft, entries).unwrap();
+            assert_eq!(execution.results, header.results);
+            self.app.prune(hash);
+            self.height = header.draft.height;
+            let Some(frozen) = execution.frozen else { continue };
+            let (mut hashes, mut cold) = (Vec::new(), Vec::new());
+            for Piece { hash, bytes } in frozen.pieces() {
+                bytes.map_or_else(|| cold.push(hash), |bytes| self.store.put_piece(hash, bytes));
+                hashes.push(hash);
+            }
+            self.write();
+            self.app.snapshot_stored(&hashes);
+            self.store.keep_pieces(hashes.iter().copied().collect());
+            self.write();
+            let stored: Vec<_> = hashes.iter().map(|hash| self.store.piece(hash).unwrap()).collect();
+            assert!(stored == chain.snapshots[hash]);
+            self.cold = cold;
+        }
+    }
+
+    fn assert_same_feed(&self, chain: &Chain) {
+        let feed = |app: &Inventory, start| app.feed(Audience::Account(ACCOUNT), start, usize::MAX);
+        assert!([0, 16_000].into_iter().all(|start| feed(&self.app, start) == feed(&chain.app, start)));
+    }
+}
+
+/// Repeats, reuses, cancels and replaces keys from both full chunks.
+fn revisit(chain: &mut Chain) {
+    for n in (0..1_000).step_by(97) {
+        let old = |batch| format!("{batch}-{n}");
+        let replacement = with(trip(&format!("new-{n}"), 1), "replaces", old(12));
+        let ops = [trip(&old(1), 1), trip(&old(2), 2), amend("cancel", &format!("c{n}"), &old(9)), replacement];
+        chain.commit(vec![chain.batch(&ops)]);
+    }
+}
+
+#[test]
+fn cold_records_are_repeated_cancelled_read_and_pruned_like_others() {
+    let mut world = busy_world();
+    let mut frugal = Frugal::new(world.main());
+    revisit(world.main());
+    next_snapshot(world.main());
+    frugal.follow(world.main());
+    assert_eq!(frugal.cold.len(), 2);
+    frugal.assert_same_feed(world.main());
+
+    retire(&mut world, "hotel", "room");
+    retire(&mut world, "rail", "seat");
+    wait(world.main(), 2 * RETENTION_MS);
+    next_snapshot(world.main());
+    frugal.follow(world.main());
+    frugal.assert_same_feed(world.main());
+    assert_eq!(frugal.app.read_booking(ACCOUNT, "1-0").state, BookingState::Unknown);
+    assert_eq!(frugal.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
+}
+
+#[test]
+fn a_restored_replica_leaves_to_the_disk_only_what_is_written() {
+    let mut world = busy_world();
+    let chain = world.main();
+    let root = next_snapshot(chain);
+    revisit(chain);
+    next_snapshot(chain);
+    for written in [false, true] {
+        let mut frugal = Frugal::new(chain);
+        frugal.restore(chain, root, written);
+        assert_eq!(frugal.app.read_booking(ACCOUNT, "9-97").state, BookingState::Booked);
+        frugal.follow(chain);
+        frugal.assert_same_feed(chain);
+    }
+}
+
+#[test]
+fn a_chunk_can_span_pieces() {
+    let mut world = World::new(1);
+    let pools: Vec<String> = (0..31).map(|night| format!("night {night}")).collect();
+    pools.iter().for_each(|pool| drop(world.stock("hotel", pool, "0-19999", "hotel+rail")));
+    world.stock("rail", "seat", "0-19999", "hotel+rail");
+    let (stay, seat) = (json!({"ledger": "hotel", "pools": pools, "count": 1}), trip("", 1)["legs"][1].clone());
+    let tour = |key: String| with(trip(&key, 1), "legs", json!([stay, stay, seat]));
+    let chain = world.main();
+    for batch in 0..9 {
+        chain.commit(vec![chain.batch(&(0..1_000).map(|n| tour(format!("{batch}-{n}"))).collect::<Vec<_>>())]);
+    }
+    let (root, mut frugal) = (next_snapshot(chain), Frugal::new(chain));
+    assert!(chain.snapshots[&root].iter().any(|piece| piece.len() == PIECE_BYTES_MAX));
+    frugal.restore(chain, root, true);
+    next_snapshot(chain);
+    frugal.follow(chain);
+    assert_eq!(frugal.cold.len(), 2);
+    frugal.assert_same_feed(chain);
+}
+
+#[test]
+fn a_damaged_or_missing_piece_stops_the_replica() {
+    let mut world = busy_world();
+    let chain = world.main();
+    next_snapshot(chain);
+    for remove in [false, true] {
+        let mut frugal = Frugal::new(chain);
+        frugal.follow(chain);
+        for name in frugal.cold.iter().map(|hash| format!("{hash}.piece")) {
+            let flip = |bytes: &mut [u8]| bytes[bytes.len() / 2] ^= 1;
+            if remove { frugal.directory.remove(&name) } else { frugal.directory.tamper(&name, flip) }.unwrap();
+        }
+        let read = catch_unwind(AssertUnwindSafe(|| frugal.app.feed(Audience::Account(ACCOUNT), 0, usize::MAX)));
+        assert!(read.unwrap_err().downcast::<String>().unwrap().starts_with("cannot read old records"));
+    }
+}
