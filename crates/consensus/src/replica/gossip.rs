@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Handover, Identity, SetId};
+use chimera_types::{Application, Disk, Handover, Identity, Kind, Quorum, SetId};
 
 use super::Replica;
 use super::leading::distinct;
@@ -12,6 +12,8 @@ use crate::placement::Placement;
 use crate::{Message, Record, SideStatus, Status};
 
 const LEASE: Duration = Duration::from_secs(3);
+/// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
+const READER_LEASE: Duration = Duration::from_millis(750);
 const SUBSCRIBERS_MAX: usize = 1_024;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
@@ -76,7 +78,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let informed = self.send_handovers(from, &status);
         let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
         self.check_for_rollback(&status);
-        self.on_quorums(from, &status.quorums);
+        // While proposals flow they bring all that is needed, and each newer quorum here would cost a pairing.
+        let routine = |quorum: &Quorum| {
+            matches!(quorum.statement.kind, Kind::OneB | Kind::TwoA) && self.is_flowing(&quorum.statement.ballot)
+        };
+        let news: Vec<_> = status.quorums.iter().filter(|quorum| !routine(quorum)).cloned().collect();
+        self.on_quorums(from, &news);
         if !behind {
             self.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
@@ -178,7 +185,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_follow(&mut self, from: Identity, proposals: bool) {
         let subscribers = &mut self.gossip.subscribers;
         if subscribers.len() < SUBSCRIBERS_MAX || subscribers.contains_key(&from) {
-            subscribers.insert(from, (self.now.monotonic + LEASE, proposals));
+            let lease = if self.validators.contains(&from) && !proposals { READER_LEASE } else { LEASE };
+            subscribers.insert(from, (self.now.monotonic + lease, proposals));
         }
         self.send_status([from], false);
     }
@@ -195,7 +203,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for &ledger in &self.ledgers {
             let ballot = self.ballot_of(ledger);
             let voter = ballot.ledgers().any(|ledger| self.mine.contains(&ledger));
-            if !self.mine.is_empty() && !self.reads.is_active(self.now.monotonic) {
+            if !self.mine.is_empty() && !self.reads.is_recent(self.now.monotonic) {
                 continue;
             }
             let (placement, leader) = (self.placement(&ballot), self.leader(&ballot));

@@ -14,12 +14,13 @@ use super::Replica;
 use crate::{Message, Output, Standing};
 
 const ROUNDS_MAX: usize = 64;
-const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
 /// Weight beyond a quorum is asked too, by this part of it.
 const SPARE_PART: u64 = 12;
 /// How long after the last read a replica still asks.
 const ACTIVE_FOR: Duration = Duration::from_secs(10);
+/// How long after the last read a validator still follows decisions closely.
+const RECENT_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Count {
@@ -41,7 +42,8 @@ pub(super) struct Reads {
     asked: u64,
     needed: u64,
     asked_at: Duration,
-    roll_call_at: Duration,
+    roll_call: bool,
+    widened_at: Duration,
     begun_at: Option<Duration>,
     rounds: VecDeque<Round>,
     fresh: BTreeMap<LedgerId, u64>,
@@ -59,6 +61,10 @@ impl Reads {
         self.begun_at.is_some_and(|at| now < at + ACTIVE_FOR)
     }
 
+    pub fn is_recent(&self, now: Duration) -> bool {
+        self.begun_at.is_some_and(|at| now < at + RECENT_FOR)
+    }
+
     pub fn has_been_fresh(&self, ledger: LedgerId) -> bool {
         self.fresh.contains_key(&ledger)
     }
@@ -73,13 +79,19 @@ impl Reads {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
     pub fn begin_read(&mut self) -> u64 {
-        let idle = !self.reads.is_active(self.now.monotonic);
+        let idle = !self.reads.is_recent(self.now.monotonic);
         self.reads.begun_at = Some(self.now.monotonic);
         self.reads.needed = self.reads.asked + 1;
         if idle {
             self.subscribe();
         }
         self.reads.needed
+    }
+
+    /// Begins a read that asks every validator, so that [`Replica::silence_of`] tells who is reachable.
+    pub fn call_roll(&mut self) -> u64 {
+        self.reads.roll_call = true;
+        self.begin_read()
     }
 
     /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
@@ -123,12 +135,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// The fewest validators that make a quorum soonest, with some to spare. Everyone is asked now and then, and
-    /// whenever a round is repeated.
+    /// The fewest validators that make a quorum soonest, with some to spare. Those who have stopped answering are asked
+    /// again only when the rest aren't enough, or a round is repeated.
     fn whom_to_ask(&mut self) -> Vec<Identity> {
         let (everyone, now) = (self.everyone().clone(), self.now.monotonic);
-        if self.reads.needed <= self.reads.asked || now >= self.reads.roll_call_at {
-            self.reads.roll_call_at = now + ROLL_CALL_INTERVAL;
+        if std::mem::take(&mut self.reads.roll_call) {
             return everyone.members().collect();
         }
         let members = everyone.committee.members();
@@ -139,7 +150,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && since.is_none_or(|since| now < since + distance(member) + ANSWER_LATE_BY)
         };
         let mut candidates: Vec<_> = members.iter().filter(answers).map(|member| (distance(member), member)).collect();
-        let mut asked = Vec::new();
+        let (mut asked, mut widened) = (Vec::new(), false);
         for (slot, &ledger) in self.ledgers.iter().enumerate() {
             let quorum = everyone.committee.quorum_of(ledger);
             let enough = |candidates: &[(Duration, &Member)], goal: u64| {
@@ -151,6 +162,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 };
                 candidates.iter().take_while(short).count()
             };
+            let available: u64 = candidates.iter().map(|(_, member)| u64::from(member.weights[slot])).sum();
+            let repeated = self.reads.needed <= self.reads.asked;
+            if repeated && self.read_is_fresh(self.reads.needed, ledger) {
+                continue;
+            }
+            if (repeated || available < quorum) && now >= self.reads.widened_at + self.config.timing.timeout {
+                widened = true;
+                asked.extend(
+                    members.iter().filter(|member| member.weights[slot] > 0).map(|member| member.card.identity),
+                );
+            }
+            if available < quorum {
+                continue;
+            }
             candidates.sort_by_key(|&(distance, _)| distance);
             let radius =
                 candidates[..enough(&candidates, quorum)].last().map_or(Duration::MAX, |&(distance, _)| distance);
@@ -159,6 +184,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             asked.extend(
                 chosen.iter().filter(|(_, member)| member.weights[slot] > 0).map(|(_, member)| member.card.identity),
             );
+        }
+        if widened {
+            self.reads.widened_at = now;
         }
         asked
     }
@@ -216,7 +244,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_answer(&mut self, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
         let committee = self.everyone().committee.clone();
         let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return };
-        if !heights.is_empty() {
+        if self
+            .ledgers
+            .iter()
+            .zip(&member.weights)
+            .all(|(l, &weight)| weight == 0 || heights.iter().any(|(of, _)| of == l))
+        {
             self.peers.entry(from).or_default().unanswered_since = None;
         }
         let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };

@@ -156,6 +156,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.config.timing.timeout * (1 << doublings)
     }
 
+    /// Whether this replica is keeping up with a ballot whose leader has just promised another block.
+    pub(super) fn is_flowing(&self, ballot: &Ballot) -> bool {
+        let promised = |ledger| {
+            let side: &super::Side = &self.sides[&ledger];
+            let lately =
+                side.pace.owed_since.is_some_and(|since| self.now.monotonic < since + self.config.timing.timeout / 2);
+            lately
+                && side
+                    .proposed
+                    .is_some_and(|mark| Some(mark.rank) == ballot.rank(ledger) && self.tree.contains(&mark.block))
+        };
+        self.is_current(ballot)
+            && ballot.ledgers().all(promised)
+            && self.sides.values().all(|side| side.offers.len() <= 1)
+    }
+
     /// Whether the current ballot has something left to decide.
     fn has_undecided(&self, ledger: LedgerId) -> bool {
         let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));

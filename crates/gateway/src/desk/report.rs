@@ -75,7 +75,7 @@ impl Reporter {
         let now_ms = context.now_ms;
         self.called_ms.take_if(|called_ms| now_ms >= *called_ms + ROLL_CALL_LIFE_MS);
         let called_ms = *self.called_ms.get_or_insert_with(|| {
-            context.replica.begin_read();
+            context.replica.call_roll();
             now_ms
         });
         let (replica, since) = (&*context.replica, Duration::from_millis(now_ms - called_ms + 1));
