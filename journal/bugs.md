@@ -31,7 +31,8 @@ None of these forked a chain or booked a unit twice. All but the last two were s
 | Every snapshot download waited on a peer that never answers, until the others had moved on. The straggler's resubmissions kept them moving. | one withholder | Pass over silent peers, answer a request for a dropped piece with the newer snapshot, and don't resubmit while behind. |
 | Quorums on blocks that don't exist starved the fetching of real ones. | a Byzantine partner | Draw the block to fetch by ledger, and bound each ledger's waiting quorums apart. |
 | A gateway spoke only to leaders, all of them the partner's, who said that nothing had happened. | a Byzantine partner | While a ledger is quiet, ask its validators in turn. |
-| Every solo leader recorded a verdict that one needed validator couldn't verify, because the partner had shown it a false handover. | a Byzantine partner | After a failed solo round, decide a block before recording any verdict. |
+| Every solo leader recorded a verdict that one needed validator couldn't verify, because the partner had shown it a false handover. | a Byzantine partner | After a failed solo round, decide a block before recording any verdict. That alone gave one block for each timeout, so after two failed verdicts the leader leaves them to the merge. |
+| A joining validator refused the only snapshot, because the partner had shown it a false handover below that height. | a Byzantine partner | A snapshot needs a quorum of every set that it names, and one of them still in office at its height. |
 | Shared validators wished for a new term on behalf of one ledger just as the other went solo, and the two took turns undoing each other. | a ledger that can sign tickets but not blocks | A validator wishes for a joint term only if none of its ledgers needs solo time. |
 | A wiped validator rejoined, restarted before its next vote, and took a vote from before the wipe for another rollback. | a wipe, then a crash | Rejoining records the decided block as its latest vote. That first let it repeat a joint vote that only one of its ledgers had on record, which the simulator caught in its next run. |
 | A download counted a piece as present that the store was about to drop. | a restart during a download | Ask whether the piece is stored, not whether it can be read. |

@@ -54,20 +54,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Err(ProofError::UnknownSet(_)) => return self.prompt(from),
             Err(_) => return,
         };
-        // A joint polka still counts for the other ledgers once one has handed over below it, since they may be locked on it.
-        let ballot = &quorum.statement.ballot;
-        let quorate = match quorum.statement.kind {
-            Kind::OneB => self.sets.voters(ballot).map_or(0, |voters| voters.quorate(quorum.signers.iter()).len()),
-            Kind::TwoA => ballot.sets.len(),
-            Kind::Wish | Kind::Snapshot => ledgers.len(),
-        };
-        if quorate < ballot.sets.len() {
+        if quorum.statement.kind != Kind::TwoA && !self.is_of_every_ledger(&quorum) {
             return;
         }
         if self.is_news(&quorum.statement, &ledgers) && self.sets.verify(&quorum).is_ok() {
             self.fetching.hint(from);
             self.learn(quorum, ledgers);
         }
+    }
+
+    /// Whether the signers are a quorum of all the ballot's sets, even of one that has since handed over below that height.
+    /// The other ledgers may still be locked on such a polka, or need such a snapshot.
+    pub(super) fn is_of_every_ledger(&self, quorum: &Quorum) -> bool {
+        let ballot = &quorum.statement.ballot;
+        self.sets.voters(ballot).is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == ballot.sets.len())
     }
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {

@@ -23,6 +23,7 @@ const SETTLE_SIXTEENTHS: Height = 4;
 const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
+const VERDICT_ATTEMPTS_MAX: usize = 2;
 
 pub(super) struct Lead {
     started_at: Duration,
@@ -245,9 +246,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let settleable = self.settleable(&draft, parent);
             let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
                 || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
-            // A Byzantine partner can keep some validators from believing a verdict. That may be why a round failed.
-            let wary = ballot.round > 1 && !self.sides[&ledger].pace.fruitful;
-            if (stale || picked.has_own_business) && !wary {
+            if (stale || picked.has_own_business) && !self.is_wary_of_verdicts(ballot, parent) {
                 draft.settled = settleable;
             }
         }
@@ -273,6 +272,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.note(Note::InvalidBlock(problem));
             }
         }
+    }
+
+    /// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader
+    /// gets a block decided first, and once verdicts have failed repeatedly it leaves them to the merge.
+    fn is_wary_of_verdicts(&self, ballot: &Ballot, parent: &Node) -> bool {
+        let (ledger, settled) = (ballot.sets[0].ledger, parent.draft().settled);
+        let failed = |node: &&Node| {
+            let [link] = node.draft().links[..] else { return false };
+            let below = self.tree.get(&link.parent).map(|below| below.draft().settled);
+            link.set.ledger == ledger && node.draft().settled > settled && below == Some(settled)
+        };
+        ballot.round > 1
+            && (!self.sides[&ledger].pace.fruitful || self.tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
     }
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>) {

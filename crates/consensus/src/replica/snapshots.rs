@@ -170,7 +170,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.tree.contains(&manifest.header.hash()) {
             return self.fetching.skip_to(from, height, self.now.monotonic);
         }
-        if self.sets.verify(&quorum).is_ok_and(|ledgers| ledgers == self.ledgers) {
+        if self.is_of_every_ledger(&quorum) && self.sets.verify(&quorum).is_ok() {
             // A piece that can be read may be about to be dropped, and one that is there may be damaged.
             let lacks = |hash: &Hash| !self.disk.has_piece(hash) || self.disk.piece(hash).is_none();
             let missing = manifest.pieces.iter().copied().filter(lacks).collect();
