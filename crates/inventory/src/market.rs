@@ -175,6 +175,7 @@ impl Market<'_> {
     }
 
     fn free(&mut self, holds: &[Held<Var>]) {
+        holds.iter().for_each(|held| self.pools(held.ledger).prefetch(held.pool.0 as u32));
         holds.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Free, &held.units));
     }
 
