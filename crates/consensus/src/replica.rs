@@ -42,6 +42,8 @@ use crate::{Config, Message, Note, Now, Output, Record, Standing};
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
 const RELAXED_STEP: Duration = Duration::from_millis(75);
+/// How long a peer counts as down after its connection last broke.
+const DOWN_FOR: Duration = Duration::from_secs(3);
 const IDLE_STEP: Duration = Duration::from_millis(250);
 
 /// What a replica knows about one ledger's chain.
@@ -117,7 +119,8 @@ impl Chains for Knowledge<'_> {
 #[derive(Default)]
 struct Peer {
     heard_at: Option<Duration>,
-    /// Its connection broke, and nothing has come since.
+    /// When its connection last broke, if nothing has come since, and whether that shows it to be down.
+    broke_at: Option<Duration>,
     down: bool,
     last_vote: Option<Vote>,
     /// When it was last sent a status that it hadn't asked for.
@@ -175,7 +178,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.on_stranger(from, message);
         }
         let peer = self.peers.entry(from).or_default();
-        (peer.heard_at, peer.down) = (Some(now.monotonic), false);
+        (peer.heard_at, peer.broke_at, peer.down) = (Some(now.monotonic), None, false);
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
@@ -203,10 +206,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The connection to `peer` broke, or could not be made.
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
         self.now = now;
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.introduced = false;
+        if !self.knows(&peer) {
+            return;
         }
-        if !self.knows(&peer) || std::mem::replace(&mut self.peers.entry(peer).or_default().down, true) {
+        let (was_down, timeout) = (self.is_down(&peer), self.config.timing.timeout);
+        let state = self.peers.entry(peer).or_default();
+        // After a silence, one break may only be the end of an outage. A second shows that the peer can't be reached.
+        let again = state.broke_at.replace(now.monotonic).is_some();
+        state.down = again || state.heard_at.is_some_and(|at| now.monotonic < at + timeout);
+        state.introduced = false;
+        if !state.down {
+            return self.probe_if_leader(peer);
+        }
+        if was_down {
             return;
         }
         self.on_leader_down(&peer);
@@ -347,7 +359,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn is_down(&self, peer: &Identity) -> bool {
-        self.peers.get(peer).is_some_and(|peer| peer.down)
+        let lately = |at: Duration| self.now.monotonic < at + DOWN_FOR;
+        self.peers.get(peer).is_some_and(|peer| peer.down && peer.broke_at.is_some_and(lately))
     }
 
     fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {

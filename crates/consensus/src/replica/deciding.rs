@@ -103,8 +103,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.enter_view(&quorum, &ledgers);
         self.announce(&quorum, &ledgers);
         let now = self.now.monotonic;
-        if let Some(lead) = self.leads.get_mut(&statement.ballot).filter(|_| statement.kind == Kind::OneB) {
-            lead.tempo.on_polka(statement.height, now);
+        if statement.kind == Kind::OneB {
+            self.time_polka(statement);
         }
         for &ledger in &ledgers {
             let raises = Mark::of(statement, ledger) > self.best(ledger);

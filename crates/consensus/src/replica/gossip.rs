@@ -279,7 +279,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for ledger in
             self.mine.clone().into_iter().filter(|&ledger| self.awaits_progress(ledger)).take(1).collect::<Vec<_>>()
         {
-            self.send([self.leader(&self.ballot_of(ledger))], Message::Ping { sent_us: now.as_micros() as u64 });
+            self.ping(self.leader(&self.ballot_of(ledger)));
         }
     }
 }

@@ -18,6 +18,12 @@ const OVERHEAD_BYTES: usize = 512;
 const QUEUED_LIFETIME: Duration = Duration::from_secs(5);
 /// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
 const CARRY_DELAY: Duration = Duration::from_millis(400);
+const CARRY_SPREAD: Duration = Duration::from_secs(2);
+
+/// Validators take turns, so that a slow leader isn't buried under copies that each cost it a pairing.
+fn carry_delay(carrier: &Identity, entry: &Hash) -> Duration {
+    CARRY_DELAY + CARRY_SPREAD * u32::from(Hash::of("chimera/1/carrier", &(carrier, entry)).0[0]) / 256
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Refusal {
@@ -188,7 +194,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
     /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        let hash = self.enqueue(self.me, entry, Role::Own, CARRY_DELAY)?;
+        let delay = carry_delay(&self.me, &entry.hash());
+        let hash =
+            self.enqueue(self.me, entry, Role::Own, if self.leads.is_empty() { delay } else { Duration::ZERO })?;
         if let Some(item) = self.pending.get_mut(&hash) {
             item.carried = true;
         }
@@ -219,7 +227,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.pending.charged.get(&sender).is_some_and(|charged| charged + bytes > BYTES_PER_SENDER_MAX) {
             return Err(Refusal::Overloaded);
         }
-        let admission = match self.admit(&entry) {
+        // What waits is usually stale by the time it is due, and is then never verified.
+        let verdict = if delay.is_zero() { self.admit(&entry) } else { Err(Rejection::Early) };
+        let admission = match verdict {
             Ok(admission) => Some(admission),
             Err(Rejection::Early) => None,
             Err(rejection) => return Err(Refusal::Rejected(rejection)),
@@ -296,10 +306,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Starts over with a new leader, whose chain may lack what the last one's held.
     pub(super) fn reoffer_pending(&mut self) {
         let now = self.now.monotonic;
-        for item in
-            self.pending.items.values_mut().filter(|item| item.offered_at.is_some() || item.included_in.is_some())
-        {
-            (item.offered_at, item.offer_at, item.included_in) = (None, now, None);
+        let leads = !self.leads.is_empty();
+        for item in self.pending.items.values_mut() {
+            let offer_at = if item.carried && !leads { now + carry_delay(&self.me, &item.hash) } else { now };
+            (item.offered_at, item.offer_at, item.included_in) = (None, offer_at, None);
         }
         self.chase_pending();
     }

@@ -14,6 +14,8 @@ use super::Replica;
 use crate::{Message, Output, Standing};
 
 const ROUNDS_MAX: usize = 64;
+/// How often those who have stopped answering are asked as well.
+const RECALL_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
 /// Weight beyond a quorum is asked too, by this part of it.
 const SPARE_PART: u64 = 12;
@@ -44,6 +46,7 @@ pub(super) struct Reads {
     asked_at: Duration,
     roll_call: bool,
     widened_at: Duration,
+    recalled_at: Duration,
     begun_at: Option<Duration>,
     rounds: VecDeque<Round>,
     fresh: BTreeMap<LedgerId, u64>,
@@ -135,8 +138,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// The fewest validators that make a quorum soonest, with some to spare. Those who have stopped answering are asked
-    /// again only when the rest aren't enough, or a round is repeated.
+    /// The fewest validators that make a quorum soonest, with some to spare. All of a ledger's are asked when those who
+    /// answer aren't enough, or a round is repeated.
     fn whom_to_ask(&mut self) -> Vec<Identity> {
         let (everyone, now) = (self.everyone().clone(), self.now.monotonic);
         if std::mem::take(&mut self.reads.roll_call) {
@@ -184,6 +187,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             asked.extend(
                 chosen.iter().filter(|(_, member)| member.weights[slot] > 0).map(|(_, member)| member.card.identity),
             );
+        }
+        if now >= self.reads.recalled_at + RECALL_INTERVAL {
+            self.reads.recalled_at = now;
+            let silent = |peer: &Identity| self.peers.get(peer).is_some_and(|peer| peer.unanswered_since.is_some());
+            asked.extend(everyone.members().filter(silent));
         }
         if widened {
             self.reads.widened_at = now;

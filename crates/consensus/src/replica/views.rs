@@ -301,6 +301,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
+    pub(super) fn probe_if_leader(&mut self, peer: Identity) {
+        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == peer) {
+            self.ping(peer);
+        }
+    }
+
+    pub(super) fn ping(&mut self, peer: Identity) {
+        self.send([peer], Message::Ping { sent_us: self.now.monotonic.as_micros() as u64 });
+    }
+
+    /// How many views have lately followed each other quickly.
+    pub(super) fn unrest(&self, ledger: LedgerId) -> u32 {
+        self.sides[&ledger].pace.unrest
+    }
+
     pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
         let took = self.now.monotonic.saturating_sub(Duration::from_micros(sent_us));
         for ledger in self.mine.clone() {
