@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use chimera_consensus::{Manifest, Message, SnapshotJob};
 use chimera_net::Waker;
 use chimera_store::{Job, Pieces, Store, Ticket};
-use chimera_types::Identity;
+use chimera_types::{Identity, Shelf};
 
 use crate::fate::Fate;
 use crate::metrics::Meters;
@@ -25,6 +25,10 @@ const INLINE_WRITE_BYTES_MAX: usize = 256 << 10;
 /// Beyond these, the partition stands still until its disk has caught up.
 const BUFFERED_BYTES_MAX: usize = 64 << 20;
 const HELD_MESSAGES_MAX: usize = 16_384;
+/// A snapshot is written this many times as fast as the log was, so that it ends well before the next is due.
+const SNAPSHOT_PACE: f64 = 2.5;
+const SNAPSHOT_BYTES_PER_S_MIN: f64 = 2e6;
+const SNAPSHOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const STALL_CHECK_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) type Letter = (Vec<Identity>, Message);
@@ -38,6 +42,8 @@ pub(crate) struct Storage {
     /// What the last job covers.
     taken: Ticket,
     write_at: Option<Duration>,
+    /// When the last snapshot began, and the bytes logged since.
+    logged: (Instant, usize),
     /// A moving average of how long writes take, in microseconds.
     write_us: Arc<AtomicU64>,
     held: VecDeque<(Ticket, Letter)>,
@@ -64,6 +70,7 @@ impl Storage {
             writer,
             taken: 0,
             write_at: None,
+            logged: (Instant::now(), 0),
             write_us,
             held: VecDeque::new(),
             snapshot: None,
@@ -95,6 +102,7 @@ impl Storage {
             && let Some(job) = store.take_job()
         {
             (self.taken, self.write_at) = (store.ticket(), None);
+            self.logged.1 += bytes;
             let quick = Duration::from_micros(self.write_us.load(Relaxed)) <= INLINE_WRITE_MAX;
             if may_wait && awaited && quick && bytes <= INLINE_WRITE_BYTES_MAX {
                 return run(job, &self.meters, &self.write_us);
@@ -111,6 +119,9 @@ impl Storage {
     }
 
     pub fn start_snapshot(&mut self, job: SnapshotJob, pieces: Pieces) -> Result<()> {
+        // Every replica takes the same snapshot at the same time, so a burst would delay the syncs of a whole quorum.
+        let (since, logged) = std::mem::replace(&mut self.logged, (Instant::now(), 0));
+        let bytes_per_s = (SNAPSHOT_PACE * logged as f64 / since.elapsed().as_secs_f64()).max(SNAPSHOT_BYTES_PER_S_MIN);
         let (finished, manifest) = sync_channel(1);
         let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.meters.clone());
         let thread = self.fate.spawn("snapshot".into(), move || {
@@ -118,7 +129,14 @@ impl Storage {
             #[cfg(target_os = "linux")]
             let _ = rustix::process::nice(10);
             let start = Instant::now();
+            let mut due = start;
             let written = job.run(|hash, piece| {
+                if !pieces.has(&hash) {
+                    due += Duration::from_secs_f64(piece.len() as f64 / bytes_per_s);
+                }
+                while Instant::now() < due && !fate.has_ended() {
+                    std::thread::sleep(SNAPSHOT_CHECK_PERIOD);
+                }
                 ensure!(!fate.has_ended(), Abandoned);
                 Ok(pieces.put(hash, &piece)?)
             });

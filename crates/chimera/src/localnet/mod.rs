@@ -22,8 +22,8 @@ use crate::interrupt::Interrupt;
 use crate::setup::genesis::Policy;
 use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
 
-/// The block interval that one validator adds when it has a core to itself: 145 on 32 cores come to 40 ms.
-const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 8_800;
+/// The block interval that one validator adds when it has a core to itself: 145 on 32 cores come to 59 ms.
+const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 13_000;
 const BLOCK_INTERVAL_MS_MIN: u64 = 5;
 const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 
@@ -169,7 +169,7 @@ impl Up {
         Ok(site)
     }
 
-    /// Every block costs each validator a pairing or two, and they all share this machine's cores.
+    /// Every block costs each validator two signatures and two syncs, and they all share this machine's cores.
     fn block_interval_ms(&self, validators: usize) -> u64 {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let paced = (validators * BLOCK_INTERVAL_US_PER_VALIDATOR_CORE).div_ceil(cores * 1_000) as u64;

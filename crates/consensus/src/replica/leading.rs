@@ -20,7 +20,7 @@ use crate::{Message, Note, Proposal, SideStatus};
 const IN_FLIGHT_SIXTEENTHS: Height = 11;
 /// Validators verify a decision, and record it, after this much of the window or this long.
 const SETTLE_SIXTEENTHS: Height = 4;
-const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
+pub(super) const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
 const VERDICT_ATTEMPTS_MAX: usize = 2;
@@ -211,9 +211,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let timing = &self.config.timing;
-        // Leaders that fail one after another are more often starved than faulty.
-        let drag = lead.tempo.drag() + timing.block_interval * self.unrest(ballot.sets[0].ledger);
-        let paced = lead.proposed_at + timing.block_interval + drag.min(self.timeout(ballot.sets[0].ledger) / 2);
+        let paced =
+            lead.proposed_at + timing.block_interval + lead.tempo.drag().min(self.timeout(ballot.sets[0].ledger) / 2);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);

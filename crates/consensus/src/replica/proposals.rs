@@ -91,10 +91,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             moved |= side.hubs != proposal.hubs;
             side.hubs.clone_from(&proposal.hubs);
             side.resting = proposal.resting;
-            if rests {
-                // It sees no polkas, and leaves it to the voters to miss them.
-                side.pace.progressed_at = now;
-            }
         }
         let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;
         if offers.len() >= WINDOW as usize {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement};
 
 use super::Replica;
+use super::leading::SETTLE_INTERVAL;
 use crate::{Message, Note, Output, Record};
 
 /// After this many fruitless terms a ledger stops trying its partners' leaders.
@@ -45,6 +46,9 @@ pub(super) struct Pace {
     calm_since: Duration,
     /// This view has decided a block of its own kind.
     pub fruitful: bool,
+    /// It is new and has yet to, so that no entry can be called ignored; and when that ended.
+    opening: bool,
+    opened_at: Duration,
     /// Times gone solo since the last commit.
     solo_spells: u32,
     slow_pongs: u32,
@@ -81,7 +85,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let side = self.side_mut(ledger);
             let short = side.ticket.is_some() && now < side.pace.entered_at + calm;
-            let unrest = (side.pace.unrest + u32::from(short)).min(TIMEOUT_DOUBLINGS_MAX + 1);
+            // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
+            let least = if side.view.1 > 0 && view.1 == 0 { 3 } else { 0 };
+            let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
             let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
             let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
             side.pace = Pace {
@@ -90,11 +96,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 failures,
                 unrest,
                 calm_since: now,
+                opening: true,
                 solo_spells,
                 ..Pace::default()
             };
             (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
             side.offers.clear();
+            side.resting = 0;
         }
         if !entering.is_empty() {
             self.log(Record::Quorum(quorum.clone()));
@@ -144,6 +152,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if fruit {
                 let spells = (now.saturating_sub(pace.calm_since).as_millis() / calm.as_millis().max(1)) as u32;
                 (pace.unrest, pace.calm_since) = (pace.unrest.saturating_sub(spells), pace.calm_since + calm * spells);
+                if std::mem::take(&mut pace.opening) {
+                    pace.opened_at = now;
+                }
                 pace.fruitful = true;
                 pace.failures *= u32::from(starving);
                 pace.solo_spells *= u32::from(solo || starving);
@@ -190,12 +201,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
         let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger);
         let ignored = self.pending.watched_since(ledger, ballot.is_joint());
+        // One that rests sees no polkas, only the decisions that proposals bring now and then.
+        let side = &self.sides[&ledger];
+        let unseen = SETTLE_INTERVAL * u32::from(self.rests(&ballot, &self.me, side.resting, &side.hubs));
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
             (pace.owed_since.is_some_and(expired), "the leader is silent"),
-            (pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at))), "nothing is decided"),
-            (ignored.is_some_and(expired), "an entry is ignored"),
+            (
+                pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
+                "nothing is decided",
+            ),
+            (!pace.opening && ignored.is_some_and(|since| expired(since.max(pace.opened_at))), "an entry is ignored"),
             (!self.is_current(&ballot), "a partner has left the ballot"),
         ]
         .into_iter()
@@ -309,11 +326,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn ping(&mut self, peer: Identity) {
         self.send([peer], Message::Ping { sent_us: self.now.monotonic.as_micros() as u64 });
-    }
-
-    /// How many views have lately followed each other quickly.
-    pub(super) fn unrest(&self, ledger: LedgerId) -> u32 {
-        self.sides[&ledger].pace.unrest
     }
 
     pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
