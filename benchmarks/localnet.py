@@ -1,0 +1,107 @@
+"""A fresh localnet with WAN delay, and the faults that a measurement can inject into it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+PARTITION = "hotel+rail"
+START_TIMEOUT_S = 120
+REJOIN_TIMEOUT_S = 90
+FAULTS = ["kill-leader", "pause-leader", "cut-region", "kill-other", "wipe-other"]
+
+
+@dataclass
+class Localnet:
+    chimera: Path
+    directory: Path
+
+    def manifest(self) -> Json:
+        manifest: Json = json.loads((self.directory / "localnet.json").read_text())
+        return manifest
+
+    def leaders(self) -> dict[str, str]:
+        manifest = self.manifest()
+        url = manifest["gateways"][0]["url"] + "/v1/status"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {manifest['token']}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as answer:
+            return {partition["name"]: partition["leader"] for partition in json.load(answer)["partitions"]}
+
+    def memory_gib(self) -> tuple[float, float]:
+        """The resident anonymous memory of all validators, and of all gateways."""
+        manifest = self.manifest()
+        validators, gateways = (sum(anonymous_gib(p["pid"]) for p in manifest[k]) for k in ("validators", "gateways"))
+        return validators, gateways
+
+    def log_lines(self, name: str = "") -> list[str]:
+        paths = (self.directory / "logs").glob(f"{name}*")
+        return [line for path in paths for line in path.read_text(errors="replace").splitlines()]
+
+    def inject(self, fault: str) -> str:
+        """Injects a fault that lasts for the rest of the run, and says whom it hit."""
+        leaders = self.leaders()
+        validators = self.manifest()["validators"]
+        if fault.endswith("-other"):
+            others = (v for v in validators if v["name"] not in leaders.values())
+            victim = max(others, key=lambda v: v["weights"].get("hotel", 0) + v["weights"].get("rail", 0))
+        else:
+            victim = next(v for v in validators if v["name"] == leaders[PARTITION])
+        if fault == "cut-region":
+            # The region's gateway stays connected: its clients could not be served at all otherwise.
+            names = [v["name"] for v in validators if v["region"] == victim["region"]]
+            command = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
+            subprocess.run(command, check=True, capture_output=True)
+            return str(victim["region"])
+        os.kill(victim["pid"], signal.SIGSTOP if fault == "pause-leader" else signal.SIGKILL)
+        return self.restart_wiped(victim) if fault == "wipe-other" else str(victim["name"])
+
+    def restart_wiped(self, victim: Json) -> str:
+        """Empties a killed validator's disk before the supervisor restarts it, and times its return to voting."""
+        killed = time.monotonic()
+        time.sleep(0.1)
+        Path(victim["data_dir"]).rename(self.directory / "wiped")
+        # A ledger is in four partitions, and a validator rejoins each of its ledgers in each of them.
+        sides = 4 * len(victim["weights"])
+        while True:
+            rejoined = sum("votes again" in line for line in self.log_lines(victim["name"] + "."))
+            waited = time.monotonic() - killed
+            if rejoined >= sides or waited > REJOIN_TIMEOUT_S:
+                return f"{victim['name']} votes on {rejoined}/{sides} sides after {waited:.1f}s"
+            time.sleep(0.2)
+
+
+def anonymous_gib(pid: int) -> float:
+    try:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except OSError:
+        return 0
+    return sum(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) / 2**20
+
+
+@contextmanager
+def running(chimera: Path, directory: Path, flags: list[str]) -> Iterator[Localnet]:
+    log = directory.with_suffix(".log")
+    with log.open("w") as output:
+        command = [str(chimera), "localnet", "up", "--dir", str(directory), "--wan", *flags]
+        supervisor = subprocess.Popen(command, stdout=output, stderr=output)
+    try:
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while not (directory / "localnet.json").exists():
+            if supervisor.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"the localnet did not start: {log.read_text()[-300:]}")
+            time.sleep(0.1)
+        yield Localnet(chimera, directory)
+    finally:
+        supervisor.terminate()
+        supervisor.wait()
+        shutil.rmtree(directory, ignore_errors=True)
