@@ -21,7 +21,7 @@ The alternatives in this table were ruled out by reasoning, and weren't built.
 
 ## Measurements
 
-`cargo run --release -p chimera-inventory --example measure -- 200000 1000000`: 400,000 pools, five pools and 0.12
+The first form of `cargo run --release -p chimera-inventory --example measure -- 200000 1000000`: 400,000 pools, five pools and 0.12
 cancellations for each booking, blocks of 250 bookings, ten of them undecided. A booking's time includes its share of
 decoding, the block's signature check, the Merkle tree and the cancellations. Three runs of each variant side by side, on
 a 32-core AMD EPYC whose load average was about 85 from other work, so the figures are upper bounds and differences under
@@ -44,12 +44,49 @@ The aim of 2 µs isn't met. A profile of the second variant (3.5 µs under that 
 loop with its cache misses, about 0.5 in SHA-256 for the body, the leaf and the tree, 0.4 in finding and releasing the
 cancelled bookings, and about 0.3 each in decoding, encoding and the signature check.
 
-Records are all in memory, so 100 million bookings would take about 11 GB. Full chunks are byte for byte what a snapshot
-stores, so they could be read from the snapshot's pieces instead, leaving only the index in memory.
+Old records are read from disk; `booking-store.md` has that decision.
+
+## Small batches
+
+Real blocks have about 50 batches of a few operations from five gateways, so the example now makes those: batches of five
+bookings, five signature chains, mimalloc, and the thread's CPU time. With 200,000 pools a ledger and 500,000 bookings, three
+runs of every variant at once, while the load average was in the hundreds:
+
+| Variant, each on top of the last | µs a booking | caches flushed, 250 in a block | µs a flushed block of 25 |
+|---|---|---|---|
+| before | 4.21, 4.43, 4.65 | 5.20, 5.59, 6.19 | 510, 555, 592 |
+| a block's signatures checked as one batch | 3.49, 3.86, 4.00 | 4.55, 4.70, 4.91 | 347, 355, 374 |
+| decoding in place, leaves written without a `Leaf`, prefetch instructions | 3.10, 3.30, 3.46 | 4.48, 4.63, 4.86 | 342, 351, 371 |
+| thin LTO, one codegen unit, and curve25519's AVX-512 backend | 2.79, 3.14, 3.16 | 3.95, 3.97, 4.23 | 290, 329, 340 |
+| transparent huge pages (not kept) | 3.00, 3.02, 3.25 | 3.75, 3.81, 4.35 | 289, 292, 355 |
+
+A second comparison took the compiler's settings apart, without the AVX-512 backend. It isn't kept: it needs a `--cfg` flag
+that `cargo install` wouldn't pass, and these figures show as large a gain without it.
+
+| Release profile | µs a booking |
+|---|---|
+| default | 4.03, 4.25, 4.63 |
+| one codegen unit | 3.99, 4.25, 4.33 |
+| thin LTO | 3.96, 4.08, 4.17 |
+| both (chosen) | 3.49, 3.59, 3.65 |
+
+With both, a clean build of the binary took 916 CPU-seconds, and a build after a change to consensus 425. Giving one codegen
+unit only to `types`, `ops` and `inventory` took 1,123 for a clean build, and showed no clear gain. For quick builds, set
+`CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`.
+
+The weights of the batch check come from a hash of all that it checks, so it needs no random source. Five signatures of one
+key cost about 90 µs together. A leader remembers the signatures that it admitted, and skips them in its blocks.
+
+What is left of a booking, by a profile without LTO: 17% in the batch loop, where most samples fall on the prefetch
+instructions; 13% SHA-256, in compressions that the leaf and certificate formats fix; 12% signatures; 5% BLAKE3 of the batch,
+which consensus has hashed once already; and about 10% in the chain of cache misses that a cancellation follows. Copying the
+summaries and hashing the channel heads didn't show among a small block's larger costs, so they were left alone. Nor are keys
+kept decoded: the batch verifier takes only bytes, and decodes each key once.
 
 ## Wrong guesses
 
 - Prefetching was expected to matter most. It saves 10 to 15%.
+- Huge pages were expected to remove the stalls on prefetches. In this virtual machine they changed nothing measurable.
 - `settled` was first taken as a height below which everything is final. The property test found a side that inherited
   a merge's height through a second merge, and then settled a block that its partner had voided. A side now settles only
   a joint block that it has at exactly that height.

@@ -8,7 +8,7 @@ certificate must bind the pools' names, and a retry through another gateway must
 ## Choices
 
 The alternatives were weighed on paper. The one measurement is of the result: 73 bytes a booking in a block, with five
-pools, a UUID key, 0.12 cancellations and a batch header for every 25 (`crates/inventory/examples/measure.rs`).
+pools, a UUID key, 0.12 cancellations and a batch header for every 25 (an earlier form of `crates/inventory/examples/measure`).
 
 - **Pools travel as numbers, and are hashed as digests.** Names would be about 45 bytes each, digests 16, and numbers are
   up to 3. But one gateway may know a pool's number while another doesn't yet, so numbers can't be part of what is compared.

@@ -34,7 +34,7 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
     let network = &joint.network.clone();
     let mut base = Replica::new(network, network.base_chain(ledger));
     let mut signer = BatchSigner::new(network.clone(), base.partition, Author::Operator(ledger), secret());
-    let sets = Sets::new(network.clone(), base.partition);
+    let [sets, joint_sets] = [base.partition, JOINT].map(|partition| Sets::new(network.clone(), partition));
     for (round, numbers) in (0..pools).collect::<Vec<_>>().chunks(1_000).enumerate() {
         let op = Operation::Stock(Stock {
             key: round.to_string(),
@@ -48,8 +48,12 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
         if round % 8 == 7 || numbers.last() == Some(&(pools - 1)) {
             let imports = joint.app.imports(&base.app.exports(ledger, &base.proof(&sets), &sets)[0]);
             joint.extend(&imports, 0);
+            // The acknowledgement empties the base chain's outbox.
+            let back = joint.app.exports(ledger, &joint.proof(&joint_sets), &joint_sets);
+            base.extend(&back.iter().flat_map(|export| base.app.imports(export)).collect::<Vec<_>>(), 0);
         }
     }
+    assert_eq!(base.app.channel(ledger, JOINT).unacknowledged, 0);
     base
 }
 
