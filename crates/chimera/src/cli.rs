@@ -1,15 +1,16 @@
 //! The command line: every command, and where it leads.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitCode, Termination};
 
 use anyhow::{Context, Result};
+use chimera_gateway::{GatewayConfig, ValidatorConfig};
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{accounts, bookings, items, rebalance, status, stock, validators, verify};
+use crate::commands::{accounts, bookings, items, pools, rebalance, status, stock, validators, verify};
 use crate::setup::{configure, first_start, genesis, keygen, tokens};
 use crate::{demo, localnet};
 
@@ -48,9 +49,9 @@ enum Command {
     /// Shows a booking
     Booking(bookings::BookingArgs),
     /// Shows a pool's units
-    Pool(items::PoolArgs),
+    Pool(pools::PoolArgs),
     /// Counts the units of many pools
-    Search(items::SearchArgs),
+    Search(pools::SearchArgs),
     /// Sends any operation from a JSON file
     Send(bookings::SendArgs),
     /// Checks a certificate, or evidence of double signing, offline
@@ -134,8 +135,8 @@ impl Cli {
             Command::Cancel(args) => block_on(bookings::amend(args, Operation::Cancel)),
             Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
             Command::Booking(args) => block_on(bookings::read(args)),
-            Command::Pool(args) => block_on(items::pool(args)),
-            Command::Search(args) => block_on(items::search(args)),
+            Command::Pool(args) => block_on(pools::pool(args)),
+            Command::Search(args) => block_on(pools::search(args)),
             Command::Send(args) => block_on(bookings::send(args)),
             Command::Verify(args) => verify::run(args).map(Termination::report),
             Command::Stock(command) => block_on(stock::run(command)),
@@ -155,7 +156,7 @@ impl Cli {
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),
             Command::Check(args) => chimera_check::run(args),
-            Command::Gateway(file) => chimera_gateway::run_gateway(&file.config).map(Termination::report),
+            Command::Gateway(file) => run_gateway(&file.config).map(Termination::report),
         }
     }
 }
@@ -165,10 +166,17 @@ impl ValidatorArgs {
         let Some(ValidatorStep::Init(file)) = self.step else {
             return chimera_gateway::run_validator(&self.config.context("give --config")?);
         };
+        // Once is enough, since the disk is then tied to this genesis.
+        genesis::read_checked(&ValidatorConfig::read(&file.config)?.node.genesis)?;
         first_start::run(&file.config)?;
         println!("The disk is ready. From now on, start with `chimera validator --config {}`.", file.config.display());
         Ok(())
     }
+}
+
+fn run_gateway(config: &Path) -> Result<()> {
+    genesis::read_checked(&GatewayConfig::read(config)?.node.genesis)?;
+    chimera_gateway::run_gateway(config)
 }
 
 /// Runs on the main thread, which a localnet's processes must not outlive.

@@ -20,6 +20,13 @@ pub fn replace(path: &Path, contents: &str, mode: u32) -> Result<()> {
     write_file(path, contents.as_bytes(), mode, Existing::Replace)
 }
 
+/// Removes a file, so that a power loss doesn't bring it back.
+pub fn remove(path: &Path) -> std::io::Result<()> {
+    std::fs::remove_file(path)?;
+    let absolute = std::path::absolute(path)?;
+    absolute.parent().map_or(Ok(()), |parent| std::fs::File::open(parent)?.sync_all())
+}
+
 pub fn create_private_dir(path: &Path) -> Result<()> {
     DirBuilder::new()
         .recursive(true)

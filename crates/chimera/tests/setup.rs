@@ -2,11 +2,12 @@
 
 mod common;
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
-use chimera_types::{Ballot, Evidence, Hash, Kind, Scheme, Statement, Vote};
+use chimera_types::{Ballot, Evidence, Hash, Kind, Scheme, Secret, Statement, Vote};
 use common::*;
 
 fn mode(path: &Path) -> u32 {
@@ -39,6 +40,46 @@ fn a_genesis_needs_only_sound_cards() {
     let network = chimera_node::read_genesis(&path("genesis.json")).unwrap();
     assert_eq!([0, 1].map(|ledger| network.ledger(ledger).set.require_overlap), [false, true]);
     chimera(genesis).fails_with("genesis.json");
+}
+
+#[test]
+fn a_genesis_with_an_unproven_vote_key_is_refused() {
+    let home = tempfile::tempdir().unwrap();
+    let chimera = |words: &str| run(home.path(), words.split(' '));
+    std::fs::write(home.path().join("network.csv"), "name,region,hotel\na,eu,9\nrogue,eu,1\n").unwrap();
+    chimera("keygen validator a --region eu --address localhost:7400").ok();
+    chimera("keygen validator rogue --region eu --address localhost:7401").ok();
+    chimera("keygen operator hotel").ok();
+    chimera("keygen gateway g").ok();
+    chimera("genesis --network network.csv --cards .").ok();
+
+    let path = home.path().join("genesis.json");
+    let mut genesis = chimera_node::read_genesis(&path).unwrap().genesis().clone();
+    let validators = &mut Arc::make_mut(&mut genesis.ledgers[0].set).validators;
+    let rogue = validators.iter_mut().find(|validator| validator.card.name == "rogue").unwrap();
+    rogue.card.possession = Secret::from_seed([7; 32]).prove_possession();
+    std::fs::write(&path, serde_json::to_vec(&genesis).unwrap()).unwrap();
+
+    let files = "--genesis genesis.json --data-dir data --tokens tokens.toml";
+    chimera(&format!("configure validator --out a.toml --key a.key {files}")).ok();
+    let keys = "--key g.gateway.key --operator-key hotel=hotel.operator.key";
+    chimera(&format!("configure gateway --out g.toml --region eu {keys} {files}")).ok();
+    for command in ["validator init --config a.toml", "gateway --config g.toml", "verify --genesis genesis.json x"] {
+        chimera(command).fails_with("rogue has no valid proof of possession");
+    }
+    assert!(home.path().join("a.key.unused").exists());
+}
+
+#[test]
+fn a_tokens_file_keeps_its_owner() {
+    let home = tempfile::tempdir().unwrap();
+    let (path, add) = (home.path().join("tokens.toml"), || run(home.path(), "token add --file tokens.toml".split(' ')));
+    add().ok();
+    // Only root can give a file away.
+    let owner = if rustix::process::geteuid().is_root() { 4_321 } else { rustix::process::geteuid().as_raw() };
+    std::os::unix::fs::chown(&path, Some(owner), None).unwrap();
+    add().ok();
+    assert_eq!((std::fs::metadata(&path).unwrap().uid(), mode(&path)), (owner, 0o600));
 }
 
 #[test]

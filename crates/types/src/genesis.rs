@@ -43,7 +43,7 @@ pub struct Network {
 }
 
 impl Genesis {
-    /// Checks every card's signatures, at a pairing each. Whoever builds or approves a genesis does this once.
+    /// Checks every card's signatures, at a pairing each. Whoever is given a genesis does this once.
     pub fn check_cards(&self) -> Result<(), String> {
         let mut checked = BTreeSet::new();
         let cards = self.ledgers.iter().flat_map(|ledger| &ledger.set.validators).map(|v| &v.card);

@@ -1,109 +1,22 @@
-//! Commands about a ledger's items: `pool`, `search`, `move`, `withdraw` and `retire`.
+//! Commands that change a ledger's items: `move`, `withdraw` and `retire`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use chimera_ops::limits::{PAGE_MAX, UNITS_PER_POOL_MAX};
+use chimera_ops::limits::UNITS_PER_POOL_MAX;
 use chimera_ops::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::output::{headline, print_json, print_table, show, succeeded};
+use super::output::{headline, print_json, show};
 use super::stock::{OPERATIONS_IN_FLIGHT_MAX, POOLS_PER_CHUNK_MAX};
 use super::target::{Connection, Key, Target};
 use crate::files::{self, PUBLIC};
 use crate::progress;
 
 const RECORD_FORMAT: u32 = 1;
-
-#[derive(clap::Args)]
-pub struct PoolArgs {
-    pool: String,
-    #[arg(long)]
-    ledger: String,
-    /// [default: each of the ledger's partitions]
-    #[arg(long)]
-    partition: Option<String>,
-    #[command(flatten)]
-    target: Target,
-}
-
-pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Result<ExitCode> {
-    let connection = target.connect()?;
-    let (id, ledger) = connection.ledger(&ledger)?;
-    let partitions = match &partition {
-        Some(name) => vec![connection.partition(name)?],
-        None => connection.partitions_of(id),
-    };
-    let mut reads = Vec::new();
-    for partition in partitions {
-        let read = ReadPool { partition: partition.clone(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
-        let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;
-        reads.push(Outcome { partition: Some(partition), ..outcome });
-    }
-    let cell = |tally: &Option<Tally>| match units_in(tally) {
-        units if units.is_empty() => "0".into(),
-        units => format!("{} ({units})", units.len()),
-    };
-    let row = |read: &Outcome| {
-        [read.partition.clone().unwrap_or_default(), cell(&read.free), cell(&read.booked), cell(&read.pending)]
-    };
-    match target.json {
-        true => reads.iter().try_for_each(print_json)?,
-        false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING"], reads.iter().map(row)),
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-pub fn units_in(tally: &Option<Tally>) -> Units {
-    match tally {
-        Some(Tally::Units(units)) => units.iter().copied().collect(),
-        _ => Units::default(),
-    }
-}
-
-#[derive(clap::Args)]
-pub struct SearchArgs {
-    /// [default: every pool with the prefix]
-    #[arg(value_name = "POOL", conflicts_with = "prefix")]
-    pools: Vec<String>,
-    #[arg(long)]
-    ledger: String,
-    #[arg(long)]
-    partition: String,
-    #[arg(long)]
-    prefix: Option<String>,
-    /// The most pools to show
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=i64::from(PAGE_MAX)))]
-    limit: u32,
-    /// Continues an earlier search
-    #[arg(long)]
-    cursor: Option<String>,
-    #[command(flatten)]
-    target: Target,
-}
-
-pub async fn search(args: SearchArgs) -> Result<ExitCode> {
-    let SearchArgs { pools, ledger, partition, prefix, limit, cursor, target } = args;
-    let connection = target.connect()?;
-    let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
-    let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
-    let search = Search { partition, ledger, pools, prefix, cursor, limit: Some(limit) };
-    let outcome = connection.send(Operation::Search(search)).await?;
-    let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
-    let row = |PoolCounts { pool, free, booked, pending, elsewhere }: &PoolCounts| {
-        let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
-        let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
-        [pool.clone(), free.to_string(), booked.to_string(), pending.to_string(), elsewhere.join(", ")]
-    };
-    print_table(["POOL", "FREE", "BOOKED", "PENDING", "FREE ELSEWHERE"], pools.iter().map(row));
-    if let Some(cursor) = &outcome.next {
-        println!("There are more. The next page's --cursor is {cursor:?}");
-    }
-    Ok(ExitCode::SUCCESS)
-}
 
 /// Which free units to take from each pool. With neither flag, all of them.
 #[derive(clap::Args)]

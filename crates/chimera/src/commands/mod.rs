@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod bookings;
 pub mod items;
 pub mod output;
+pub mod pools;
 pub mod rebalance;
 pub mod status;
 pub mod stock;

@@ -12,8 +12,8 @@ use chimera_ops::{Operation, Outcome, ReadPool, Reason, Status, Stock, Units};
 use chimera_types::{Hash, LedgerId, Network};
 use serde::Serialize;
 
-use super::items::units_in;
 use super::output::{headline, print_json, succeeded};
+use super::pools::units_in;
 use super::target::{Connection, Target};
 use crate::progress::{self, Progress};
 use crate::tables::{Source, StockRow, parse_inventory};

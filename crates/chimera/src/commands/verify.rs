@@ -11,6 +11,7 @@ use serde_json::{Map, Value, json};
 use super::bookings::read_request;
 use super::output::{describe, print_json, printable, words};
 use crate::files;
+use crate::setup::genesis;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,7 +44,7 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     fn check(&self) -> Result<String> {
-        let verifier = Verifier::new(chimera_node::read_genesis(&self.genesis)?);
+        let verifier = Verifier::new(genesis::read_checked(&self.genesis)?);
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;
         let op = self.op.as_deref().map(read_request).transpose()?.map(|request| request.op);

@@ -31,5 +31,5 @@ pub fn run(config: &Path) -> Result<()> {
         pass.display()
     );
     chimera_node::initialize(&node)?;
-    std::fs::remove_file(&pass).with_context(|| format!("the disk is ready, but remove {} by hand", pass.display()))
+    files::remove(&pass).with_context(|| format!("the disk is ready, but remove {} by hand", pass.display()))
 }

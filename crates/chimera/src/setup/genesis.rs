@@ -67,6 +67,15 @@ pub fn write(network: &Network, path: &Path) -> Result<()> {
     files::create(path, &files::json_text(network.genesis())?, PUBLIC)
 }
 
+/// Reads a genesis that somebody else may have built. A vote key without a proof of possession could be chosen to cancel
+/// the others in a sum, and so sign for a whole ledger.
+pub fn read_checked(path: &Path) -> Result<Arc<Network>> {
+    let network = chimera_node::read_genesis(path)?;
+    let checked = network.genesis().check_cards().map_err(anyhow::Error::msg);
+    checked.with_context(|| format!("the genesis {} is not sound", path.display()))?;
+    Ok(network)
+}
+
 /// Checked cards, by [`PublicCard::file_stem`].
 pub type Cards = BTreeMap<String, PublicCard>;
 

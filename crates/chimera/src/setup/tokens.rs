@@ -1,8 +1,9 @@
 //! `chimera token`: the bearer tokens that one process accepts.
 
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use chimera_gateway::Tokens;
 
 use crate::files::{self, PRIVATE};
@@ -61,6 +62,9 @@ pub fn read(path: &Path) -> Result<Tokens> {
     toml::from_str(&files::read_text(path)?).map_err(|_| anyhow!("{} is not a tokens file", path.display()))
 }
 
+/// Keeps the file's owner. A service that couldn't read what root had written would go on accepting a revoked token.
 fn write(path: &Path, tokens: &Tokens) -> Result<()> {
-    files::replace(path, &toml::to_string(tokens)?, PRIVATE)
+    let owner = std::fs::metadata(path).ok().map(|old| old.uid());
+    files::replace(path, &toml::to_string(tokens)?, PRIVATE)?;
+    chown(path, owner, None).with_context(|| format!("cannot give {} back to its owner", path.display()))
 }

@@ -1,9 +1,10 @@
 //! Accepts connections, plain or TLS, and serves HTTP/1.1 and HTTP/2 on them.
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -31,7 +32,15 @@ pub fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(&tls.certificate)
         .and_then(Iterator::collect)
         .with_context(|| format!("reading the certificate {}", tls.certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&tls.key).with_context(|| format!("reading {}", tls.key.display()))?;
+    let read_key = || {
+        // A group may read it, which is how certificate tools share a key with services.
+        ensure!(
+            std::fs::metadata(&tls.key)?.permissions().mode() & 0o007 == 0,
+            "any user may read it; run chmod o= on it"
+        );
+        Ok(PrivateKeyDer::from_pem_file(&tls.key)?)
+    };
+    let key = read_key().with_context(|| format!("reading {}", tls.key.display()))?;
     let mut config =
         rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()?

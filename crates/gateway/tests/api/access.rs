@@ -1,6 +1,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use chimera_gateway::{Server, Tls};
+use chimera_node::{Existing, PRIVATE, PUBLIC, write_file};
 use chimera_ops::Request;
 use serde_json::{Value, json};
 
@@ -82,7 +83,11 @@ fn a_client_books_over_https() {
     let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let tls = Tls { certificate: cluster.dir.path().join("chain.pem"), key: cluster.dir.path().join("key.pem") };
     std::fs::write(&tls.certificate, issued.cert.pem()).unwrap();
-    std::fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
+    let (key, mut exposed) = (issued.signing_key.serialize_pem(), cluster.gateway_config("secure"));
+    exposed.api.tls = Some(tls.clone());
+    write_file(&tls.key, key.as_bytes(), PUBLIC, Existing::Refuse).unwrap();
+    assert!(format!("{:#}", Server::gateway(&exposed).err().unwrap()).contains("any user may read it"));
+    write_file(&tls.key, key.as_bytes(), PRIVATE, Existing::Replace).unwrap();
     cluster.start_gateway("secure", |config| config.api.tls = Some(tls));
 
     let urls = vec![format!("https://{}", cluster.address("secure"))];
