@@ -11,13 +11,24 @@ fn a_restarted_node_says_behind_until_it_hears_a_quorum() {
     ["gateway", "s0", "s1", "s2", "h", "r"].iter().for_each(|name| cluster.stop(name));
     cluster.start_validator("h");
     cluster.start_gateway("gateway", |_| {});
-    for node in ["h", "gateway"] {
+    cluster.start_gateway("new", |_| {});
+    let (nodes, local) = (["h", "gateway", "new"], with(read_rooms(SHARED), json!({"consistency": "local"})));
+    for node in nodes {
         assert_eq!(cluster.call(node, "", "/healthz", None).status(), 200);
         assert_eq!(cluster.call(node, "", "/readyz", None).status(), 503);
-        let local = with(read_rooms(SHARED), json!({"consistency": "local"}));
-        eventually("it says so", || at(&cluster.post(node, ACCOUNT, &local), "/error/code") == "behind");
+        eventually("it says so", || {
+            let answer = cluster.post(node, ACCOUNT, &local);
+            assert_eq!(at(&answer, "/status"), "error");
+            at(&answer, "/error/code") == "behind"
+        });
     }
     assert_eq!(at(&cluster.send(&bundle("early")), "/error/code"), "behind");
+
+    ["s0", "s1", "s2", "r"].iter().for_each(|name| cluster.start_validator(name));
+    for node in nodes {
+        cluster.await_ready(node);
+        assert_eq!(at(&cluster.post(node, ACCOUNT, &local), "/free"), json!([0, 1, 2, 3, 4, 5, 6, 7, 8, 9]));
+    }
 }
 
 #[test]
