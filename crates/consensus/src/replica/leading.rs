@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Draft, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
-    Statement, body_digest,
+    body_digest,
 };
 
 use super::Replica;
@@ -112,16 +112,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    pub(super) fn time_polka(&mut self, polka: &Statement) {
-        let Some(placement) = self.placements.get(&polka.ballot.sets).filter(|_| !self.leads.is_empty()) else {
-            return;
-        };
-        let farthest = placement.regions.iter().map(|region| self.round_trip_to(&region.name)).max();
-        if let Some(lead) = self.leads.get_mut(&polka.ballot) {
-            lead.tempo.on_polka(polka.height, farthest.unwrap_or_default(), self.now.monotonic);
-        }
-    }
-
     pub(super) fn next_proposal_at(&self) -> Option<Duration> {
         self.leads.keys().filter_map(|ballot| self.proposal_due(ballot)).min()
     }
@@ -211,8 +201,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let timing = &self.config.timing;
-        let paced =
-            lead.proposed_at + timing.block_interval + lead.tempo.drag().min(self.timeout(ballot.sets[0].ledger) / 2);
+        let paced = lead.proposed_at
+            + timing.block_interval
+            + lead.tempo.pause(&last.block).min(self.timeout(ballot.sets[0].ledger) / 2);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::Height;
+use chimera_types::{Application, Ballot, Block, Disk, Entry, Height, Statement};
+
+use super::Replica;
 
 /// Polkas may be this much later than at best before the pace slows.
-const SLACK: Duration = Duration::from_millis(10);
+const SLACK: Duration = Duration::from_millis(8);
 /// How much of a second the best time is forgotten in each second, so that a lost region doesn't look like load.
 const FORGETTING: u32 = 200;
+const FULL_BLOCK_BYTES: usize = 40_000;
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -32,7 +35,7 @@ impl Tempo {
         self.sent.iter().rev().find(|&&(_, at)| at <= then).map(|&(height, _)| height)
     }
 
-    /// `enough` is a time in which the network alone brings every vote, so that a ballot begun in overload sees it.
+    /// `enough` is what the network alone should take, so that a lasting overload never becomes the best time.
     pub fn on_polka(&mut self, height: Height, enough: Duration, now: Duration) {
         let Some(&(_, at)) = self.sent.iter().rev().find(|&&(sent, _)| sent == height) else { return };
         let took = now.saturating_sub(at);
@@ -43,8 +46,45 @@ impl Tempo {
         self.excess = (self.excess * 7 + (took - best)) / 8;
     }
 
-    /// What to add to the least time between blocks.
+    /// How far behind the validators are.
     pub fn drag(&self) -> Duration {
-        self.excess.saturating_sub(SLACK) * 3 / 4
+        self.excess.saturating_sub(SLACK)
+    }
+
+    /// What to add to the least time before the next block. A small block costs as much as a full one and keeps fewer
+    /// clients waiting, so a quiet partition gives way most.
+    pub fn pause(&self, last: &Block) -> Duration {
+        let bytes: usize = last.entries.iter().map(Entry::size).sum();
+        self.drag() * (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 30) as u32 / 10
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn time_polka(&mut self, polka: &Statement) {
+        let enough = self.leads.contains_key(&polka.ballot).then(|| self.quorum_round_trip(&polka.ballot));
+        if let Some((lead, enough)) = self.leads.get_mut(&polka.ballot).zip(enough) {
+            lead.tempo.on_polka(polka.height, enough, self.now.monotonic);
+        }
+    }
+
+    /// The round trip within which a quorum of those who are voting lies.
+    fn quorum_round_trip(&self, ballot: &Ballot) -> Duration {
+        let (placement, hubs) = (self.placement(ballot), &self.leads[ballot].hubs);
+        let mut regions: Vec<_> =
+            placement.regions.iter().map(|region| (self.round_trip_to(&region.name), region)).collect();
+        regions.sort_by_key(|&(round_trip, _)| round_trip);
+        let (mut voters, mut radius) = (Vec::new(), Duration::ZERO);
+        for (round_trip, region) in regions {
+            if placement.committee.quorate(voters.iter().copied()).len() == ballot.sets.len() {
+                break;
+            }
+            let due = self.due_from(ballot, &region.name);
+            let seats = region.seats.iter().zip(&region.members);
+            voters.extend(
+                seats.filter(|(_, member)| due.is_none_or(|due| hubs.has_voted(member, due))).map(|(seat, _)| seat),
+            );
+            radius = round_trip;
+        }
+        radius
     }
 }
