@@ -59,7 +59,7 @@ class Localnet:
         if fault == "cut-region":
             # The region's gateway stays connected: its clients could not be served at all otherwise.
             names = [v["name"] for v in validators if v["region"] == victim["region"]]
-            command = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
+            command: list[str | Path] = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
             subprocess.run(command, check=True, capture_output=True)
             return str(victim["region"])
         os.kill(victim["pid"], signal.SIGSTOP if fault == "pause-leader" else signal.SIGKILL)
