@@ -5,6 +5,7 @@ use std::sync::Arc;
 use chimera_consensus::{Manifest, Message, Proposal, Standing};
 use chimera_types::*;
 
+use crate::Path;
 use crate::world::{MS, Micros, SECOND, Seat, World};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -15,6 +16,8 @@ pub enum Adversary {
     Equivocator,
     /// Ignores every entry that it is sent.
     Censor,
+    /// As leader it lets as many rest as can, whoever is missing, and keeps promising more. It often doesn't vote.
+    Idler,
     /// Sends everything late, though not so late as to time out.
     Sluggard,
     /// Shows blocks to only some peers, serves none, and hoards quorums until much later.
@@ -33,9 +36,23 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 11] = {
+    pub const ALL: [Adversary; 13] = {
         use Adversary::*;
-        [Twin, Twin, Equivocator, Equivocator, Censor, Sluggard, Withholder, Liar, Forger, Replayer, Amnesiac]
+        [
+            Twin,
+            Twin,
+            Equivocator,
+            Equivocator,
+            Censor,
+            Idler,
+            Idler,
+            Sluggard,
+            Withholder,
+            Liar,
+            Forger,
+            Replayer,
+            Amnesiac,
+        ]
     };
 }
 
@@ -81,6 +98,7 @@ impl World {
             (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
                 Some(self.with_wrong_outcomes(seat, &proposal))
             }
+            (Adversary::Idler, Some(proposal)) => Some(self.with_all_resting(seat, &proposal)),
             (Adversary::Liar, _) => self.lie(&message),
             (Adversary::Forger, _) => self.forge(&message),
             _ => None,
@@ -88,6 +106,7 @@ impl World {
         let deceived = self.dice.pick(&[50, 100]);
         for peer in to {
             let (message, delay) = match (adversary, &message, &false_version) {
+                (Adversary::Idler, Message::Vote(..), _) if !(self.now / SECOND / 2).is_multiple_of(3) => continue,
                 _ if *peer == me => (&message, 0),
                 (_, _, Some(false_version)) if self.dice.percent(deceived) => (false_version, 0),
                 (Adversary::Sluggard, ..) => (&message, self.dice.within(100 * MS..400 * MS)),
@@ -178,6 +197,14 @@ impl World {
             replica.app_mut().discard(&header.hash());
         }
         Some(header)
+    }
+
+    fn with_all_resting(&mut self, seat: Seat, original: &Proposal) -> Message {
+        if original.resting > 0 {
+            self.coverage.reach(Path::AllResting);
+        }
+        let idle = Proposal { resting: u16::MAX, more: true, ..original.clone() };
+        Message::Proposal(Arc::new(self.signed(seat, &idle, Block::clone(&original.block))))
     }
 
     fn with_wrong_outcomes(&mut self, seat: Seat, original: &Proposal) -> Message {

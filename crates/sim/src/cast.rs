@@ -144,15 +144,18 @@ pub fn within_bound(weights: &Weights, faulty: impl Fn(ValidatorId) -> bool) -> 
 fn draw_weights(dice: &mut Dice, ledgers: usize, shared: usize) -> Vec<Weights> {
     let own = |dice: &mut Dice| (4 - shared + usize::from(dice.percent(20))).min(if ledgers == 2 { 4 } else { 2 });
     let owners: Vec<_> = (0..ledgers).flat_map(|ledger| vec![ledger; own(dice)]).collect();
-    let spares = dice.below(3);
+    // Beside much heavier validators, the spares serve as light ones, which may rest.
+    let (skewed, founders) = (dice.percent(25), shared + owners.len());
+    let (spares, scale) = if skewed { (1 + dice.below(3), 8) } else { (dice.below(3), 1) };
     let (spread, core_bonus) = (dice.pick(&[1, 1, 2, 5]), dice.pick(&[0, 0, 1, 3]));
     let weights_of = |ledger| {
         let weight = |id: usize| match id.checked_sub(shared).map(|index| owners.get(index)) {
-            None => 1 + dice.below(spread) + core_bonus,
-            Some(Some(&owner)) if owner == ledger || dice.percent(10) => 1 + dice.below(spread),
+            None => scale * (1 + dice.below(spread) + core_bonus),
+            Some(Some(&owner)) if owner == ledger || dice.percent(10) => scale * (1 + dice.below(spread)),
+            Some(None) if skewed => dice.below(4),
             Some(_) => 0,
         };
-        (0..VALIDATORS_MAX.min(shared + owners.len() + spares)).map(weight).map(|weight| weight as Weight).collect()
+        (0..VALIDATORS_MAX.min(founders + spares)).map(weight).map(|weight| weight as Weight).collect()
     };
     (0..ledgers).map(weights_of).collect()
 }

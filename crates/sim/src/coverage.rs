@@ -43,6 +43,10 @@ paths! {
     Rejoined,
     InvalidBlock,
     Evidence,
+    /// A correct leader let light validators rest.
+    Resting,
+    /// A Byzantine leader told all who can rest to do so.
+    AllResting,
     /// A wholly Byzantine ledger decided two conflicting blocks.
     PartnerForked,
     /// A wholly Byzantine ledger certified something that no correct validator would.

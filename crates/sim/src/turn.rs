@@ -172,6 +172,11 @@ impl World {
                 return Ok(());
             }
             (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
+            (None, Message::Proposal(p))
+                if p.resting > 0 && p.hubs[0] == self.processes[seat.process].secret.identity() =>
+            {
+                self.coverage.reach(Path::Resting);
+            }
             (None, _) => {}
         }
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
+    Application, Block, Disk, Draft, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
 };
 
 use super::reads::Reads;
@@ -22,6 +22,8 @@ use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, S
 
 /// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A key may start this long after its set's first block, and still take itself for new.
+const JUST_JOINED_MS: u64 = 10_000;
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -32,6 +34,9 @@ pub(super) struct Start {
     markers: BTreeMap<LedgerId, Hash>,
     /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
     trusted: BTreeSet<LedgerId>,
+    /// Ledgers for which it votes only because its log says that the key is new. An old copy of a log may say so too.
+    newborn: BTreeSet<LedgerId>,
+    born_at_ms: u64,
     since: Duration,
     query_at: Duration,
 }
@@ -94,6 +99,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             _ => Standing::Lost,
         };
+        let newborn = ledgers.iter().copied().filter(|&ledger| standing(ledger) == Standing::Ready).collect();
         let mut replica = Replica {
             me: config.secret.identity(),
             app,
@@ -125,7 +131,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             fetching: Default::default(),
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),
-            start: Start { since: now.monotonic, ..Start::default() },
+            start: Start { newborn, born_at_ms: now.wall_ms, since: now.monotonic, ..Start::default() },
             config,
         };
         replica.replay(survey);
@@ -224,10 +230,33 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
+    fn is_newborn(&self, ledger: LedgerId) -> bool {
+        self.start.newborn.contains(&ledger) && self.acceptor.votes(ledger).lock.is_none()
+    }
+
+    /// A block from well before this start shows that the key may have voted already.
+    pub(super) fn check_age(&mut self, draft: &Draft) {
+        if draft.time_ms.saturating_add(JUST_JOINED_MS) < self.start.born_at_ms {
+            self.doubt_birth(draft);
+        }
+    }
+
+    /// Turns a first start into an ordinary restart, for the ledgers whose set had this key at a block that it missed.
+    pub(super) fn doubt_birth(&mut self, missed: &Draft) {
+        for id in missed.links.iter().map(|link| link.set) {
+            if self.is_newborn(id.ledger) && self.sets.get(id).is_none_or(|set| set.weight_of(&self.me) > 0) {
+                self.start.newborn.remove(&id.ledger);
+                self.start.since = self.now.monotonic;
+                self.side_mut(id.ledger).standing = Standing::Starting;
+                self.emit(Output::Changed);
+            }
+        }
+    }
+
     /// Looks in a peer's status for a vote of this key that the log doesn't have.
     pub(super) fn check_for_rollback(&mut self, status: &Status) {
-        let starting: Vec<_> =
-            self.ledgers.iter().copied().filter(|l| self.sides[l].standing == Standing::Starting).collect();
+        let unsure = |&ledger: &LedgerId| self.sides[&ledger].standing == Standing::Starting || self.is_newborn(ledger);
+        let starting: Vec<_> = self.ledgers.iter().copied().filter(unsure).collect();
         let unlogged = |statement: &Statement| {
             starting.iter().any(|&ledger| {
                 let member = |set: &chimera_types::SetId| {
@@ -254,6 +283,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             || status.quorums.iter().any(|quorum| unlogged(&quorum.statement) && signed(quorum));
         if shown {
             starting.iter().for_each(|&ledger| self.side_mut(ledger).standing = Standing::Lost);
+            self.start.newborn.clear();
             self.log(Record::Lost(self.lost_ledgers()));
             self.note(Note::RolledBack);
             self.emit(Output::Changed);
