@@ -18,6 +18,8 @@ const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
 /// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
 const CALM_TIMEOUTS: u32 = 6;
+/// How long a new view may take over its first block before the entries that it leaves out count against it.
+const OPENING_TIMEOUTS: u32 = 3;
 const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
 const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
 /// How many more validators each repeat of a wish goes to, in case those before were faulty.
@@ -46,7 +48,7 @@ pub(super) struct Pace {
     calm_since: Duration,
     /// This view has decided a block of its own kind.
     pub fruitful: bool,
-    /// It is new and has yet to, so that no entry can be called ignored; and when that ended.
+    /// It is new and has yet to, so that entries must wait longer; and when that ended.
     opening: bool,
     opened_at: Duration,
     /// Times gone solo since the last commit.
@@ -204,6 +206,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // One that rests sees no polkas, only the decisions that proposals bring now and then.
         let side = &self.sides[&ledger];
         let unseen = SETTLE_INTERVAL * u32::from(self.rests(&ballot, &self.me, side.resting, &side.hubs));
+        let opened_at =
+            if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
@@ -212,7 +216,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
                 "nothing is decided",
             ),
-            (!pace.opening && ignored.is_some_and(|since| expired(since.max(pace.opened_at))), "an entry is ignored"),
+            (ignored.is_some_and(|since| expired(since.max(opened_at))), "an entry is ignored"),
             (!self.is_current(&ballot), "a partner has left the ballot"),
         ]
         .into_iter()

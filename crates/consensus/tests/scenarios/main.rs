@@ -4,7 +4,7 @@ mod cluster;
 mod fakes;
 mod partner;
 
-use chimera_consensus::{Note, Standing};
+use chimera_consensus::{Note, Record, Standing};
 use cluster::{A, B, Cluster, GATEWAY, set};
 use fakes::{Command, MemoryDisk};
 
@@ -176,4 +176,39 @@ fn a_read_is_fresh_only_with_the_ledgers_quorum() {
     cluster.cut.clear();
     cluster.run(1_000);
     assert!(cluster.replica(GATEWAY).read_is_fresh(read, B));
+}
+
+/// Restarts validator 1 on a disk that was copied before its first start.
+fn restore_unborn_copy(cluster: &mut Cluster) {
+    cluster.kill(1);
+    cluster.disks[1] = MemoryDisk::default();
+    Record::Born.append_to(&mut cluster.disks[1]);
+    cluster.start(1);
+}
+
+#[test]
+fn a_disk_from_before_the_first_start_is_noticed_by_its_votes() {
+    let mut cluster = disjoint();
+    cluster.kill(2);
+    cluster.load(300, |_, _| {});
+    restore_unborn_copy(&mut cluster);
+    cluster.run(8_000);
+    assert!(cluster.notes.contains(&(1, Note::RolledBack)));
+    assert!(!is_ready(&mut cluster, 1));
+}
+
+#[test]
+fn a_first_start_in_a_running_partition_rejoins_like_a_restart() {
+    let mut cluster = disjoint();
+    // Peers that restart forget its votes.
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    cluster.run(100);
+    (0..=GATEWAY).filter(|&index| index != 1).for_each(|index| cluster.start(index));
+    cluster.run(10_000);
+    cluster.load(300, |_, _| {});
+    restore_unborn_copy(&mut cluster);
+    cluster.run(8_000);
+    assert!(cluster.notes.contains(&(1, Note::Rejoined(A))) && !cluster.notes.contains(&(1, Note::RolledBack)));
+    cluster.kill(2);
+    cluster.load(300, |_, _| {});
 }
