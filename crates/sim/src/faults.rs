@@ -279,10 +279,11 @@ impl World {
             if wipe {
                 *disk = MemoryDirectory::default();
             } else if let Some(name) = self.dice.any(disk.list().unwrap_or_default()) {
-                // Only the first half: damage to the last write can't be told from a tear, and counts as a rollback.
+                // Damage to the last write can't be told from a tear, and counts as a rollback.
+                let vouched = disk.last_addition(&name);
                 let flip = |bytes: &mut [u8]| {
-                    let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
-                    bytes.get_mut(self.dice.below(used / 2 + 1)).into_iter().for_each(|byte| *byte ^= 1);
+                    let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1;
+                    bytes.get_mut(self.dice.below(vouched.unwrap_or(used))).into_iter().for_each(|byte| *byte ^= 1);
                 };
                 disk.tamper(&name, flip).expect("the file was just listed");
             }

@@ -59,10 +59,10 @@ impl World {
         }
         let concerned = |order: &Order| order.operator == Some(ledger) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
-        self.demand("P6: transfers arrive", |world| world.transfers_have_arrived(ledger))?;
+        self.await_transfers("P6: transfers arrive", ledger)?;
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_home(ledger, from));
         self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
-        self.demand("P6: the moves home arrive", |world| world.transfers_have_arrived(ledger))?;
+        self.await_transfers("P6: the moves home arrive", ledger)?;
         self.sell_a_unit(ledger, home)?;
         self.reconnect();
         Ok(())
@@ -95,7 +95,7 @@ impl World {
         }
         self.demand("new bundles are answered", |world| world.all_answered(promised))?;
         for ledger in self.cast.ledgers().filter(|&ledger| rogue != Some(ledger)) {
-            self.demand("transfers arrive", |world| world.transfers_have_arrived(ledger))?;
+            self.await_transfers("transfers arrive", ledger)?;
             for partition in self.partitions_of(ledger) {
                 self.await_witnesses(partition, ledger)?;
                 for seat in self.witnesses(partition, ledger) {
@@ -151,11 +151,17 @@ impl World {
         (0..self.processes.len()).filter(counts).map(|process| Seat { process, partition }).collect()
     }
 
-    fn transfers_have_arrived(&self, ledger: LedgerId) -> Verdict {
-        let partitions = self.partitions_of(ledger);
-        for (&from, &to) in partitions.iter().flat_map(|from| partitions.iter().map(move |to| (from, to))) {
+    fn await_transfers(&mut self, goal: &str, ledger: LedgerId) -> Verdict {
+        let heights: Vec<_> =
+            self.partitions_of(ledger).into_iter().map(|p| (p, self.chains.seen(p, ledger))).collect();
+        self.demand(goal, |world| world.transfers_have_arrived(ledger, &heights))
+    }
+
+    /// Whether a gateway has reached these heights, and shows nothing on its way between their partitions.
+    fn transfers_have_arrived(&self, ledger: LedgerId, heights: &[(PartitionId, Height)]) -> Verdict {
+        for (&(from, goal), &(to, _)) in heights.iter().flat_map(|from| heights.iter().map(move |to| (from, to))) {
             let height = self.gateway(from).height(Some(ledger));
-            ensure!(height >= self.chains.seen(from, ledger), "g0 is at height {height} in partition {from}");
+            ensure!(height >= goal, "g0 is at height {height} in partition {from}");
             let (sent, received) =
                 (self.gateway(from).channel(ledger, to).sent, self.gateway(to).channel(ledger, from).received);
             ensure!(sent == received, "{received} of ledger {ledger}'s {sent} have come from partition {from} to {to}");

@@ -21,6 +21,8 @@ struct State {
     /// How many more changes and syncs succeed, and how the rest fail.
     failure: Option<(usize, io::ErrorKind)>,
     salts: u32,
+    /// The file that a sync last added to, and where the addition begins.
+    last_addition: Option<(usize, usize)>,
 }
 
 #[derive(Clone, Default)]
@@ -98,6 +100,12 @@ impl MemoryDirectory {
         }
         state.unsynced_names.drain(..).filter(|_| survives()).for_each(|change| change.apply(&mut state.synced_names));
         state.names = state.synced_names.clone();
+    }
+
+    /// Where the directory's last synced addition begins, if it was to this file. Nothing vouches for it yet.
+    pub fn last_addition(&self, name: &str) -> Option<usize> {
+        let state = lock(&self.0);
+        state.last_addition.filter(|&(inode, _)| state.names.get(name) == Some(&inode)).map(|(_, offset)| offset)
     }
 
     /// Changes a file's bytes behind the store's back.
@@ -191,8 +199,12 @@ impl File for MemoryFile {
         let mut state = lock(&self.directory.0);
         state.spend()?;
         let inode = &mut state.inodes[self.inode];
-        inode.overwritten.clear();
+        let first_change = |(offset, old): (usize, Vec<u8>)| {
+            Some(offset + old.iter().zip(&inode.bytes[offset..]).position(|(old, new)| old != new)?)
+        };
+        let start = inode.overwritten.drain(..).filter_map(first_change).min().filter(|&start| start > 0);
         inode.synced_size = inode.bytes.len();
+        state.last_addition = start.map(|start| (self.inode, start)).or(state.last_addition);
         Ok(())
     }
 }
