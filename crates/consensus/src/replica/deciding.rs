@@ -17,8 +17,8 @@ const WAITING_MAX: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Learning {
-    /// The statements above the root with a verified quorum, and of which ledgers. It saves checking one twice.
-    known: BTreeMap<Statement, Vec<LedgerId>>,
+    /// The statements above the root with a verified quorum, and the ledgers of each. It saves checking one twice.
+    known: BTreeMap<Statement, Vec<Vec<LedgerId>>>,
     /// Verified polkas and decisions whose block hasn't been executed.
     pub waiting: Vec<(Quorum, Vec<LedgerId>)>,
     /// The highest block that every ledger decided in one joint ballot, with that quorum. No ledger within its fault
@@ -33,6 +33,12 @@ pub(super) struct Learning {
 }
 
 impl Learning {
+    /// Separate quorums of these ledgers don't count: only one of them all lets a joint block settle.
+    fn knows(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
+        let covers = |known: &Vec<LedgerId>| ledgers.iter().all(|ledger| known.contains(ledger));
+        self.known.get(statement).is_some_and(|known| known.iter().any(covers))
+    }
+
     pub fn unanimous_height(&self) -> Height {
         self.unanimous.as_ref().map(|quorum| quorum.statement.height).max(self.prunable.map(|root| root.0)).unwrap_or(0)
     }
@@ -71,7 +77,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
-        let unknown = self.learning.known.get(statement).is_none_or(|known| !ledgers.iter().all(|l| known.contains(l)));
+        let unknown = !self.learning.knows(statement, ledgers);
         let open = self.tree.get(&statement.block).map_or(statement.height > self.tree.root().height(), |node| {
             !node.committed || statement.height > self.learning.unanimous_height()
         });
@@ -95,11 +101,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Kind::Wish => return self.enter_view(&quorum, &ledgers),
             Kind::OneB | Kind::TwoA => {}
         }
-        let known = self.learning.known.entry(statement.clone()).or_default();
-        if ledgers.iter().all(|ledger| known.contains(ledger)) {
+        if self.learning.knows(statement, &ledgers) {
             return;
         }
-        known.extend(&ledgers);
+        self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
         self.enter_view(&quorum, &ledgers);
         self.announce(&quorum, &ledgers);
         let now = self.now.monotonic;

@@ -23,6 +23,8 @@ const SETTLE_SIXTEENTHS: Height = 4;
 pub(super) const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
+/// A faulty hub can make every block need a retry, so that wait must not grow with the timeout for long.
+const RETRY_TIMEOUTS_MAX: u32 = 4;
 const VERDICT_ATTEMPTS_MAX: usize = 2;
 
 pub(super) struct Lead {
@@ -350,7 +352,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn retry(&mut self, ballot: &Ballot) {
         let Some(lead) = self.leads.get(ballot) else { return };
         let (now, first) = (self.now.monotonic, ballot.sets[0].ledger);
-        if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + self.timeout(first) * 3 / 5 {
+        let patience = (self.timeout(first) * 3 / 5).min(self.config.timing.timeout * RETRY_TIMEOUTS_MAX);
+        if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + patience {
             return;
         }
         let others =
