@@ -294,7 +294,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The strongest proof there is for a block from the root up, if any ledger has decided it.
     pub fn proof(&self, hash: &Hash) -> Option<Proof> {
-        self.tree.proof(hash, |draft| self.anchors(&draft.sets()))
+        self.tree.proof(hash, &self.sets, |draft| self.anchors(&draft.sets()))
     }
 
     /// The highest executed block that one of the partition's ledgers has decided.

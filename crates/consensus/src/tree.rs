@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_types::{
     Block, Draft, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof, Quorum, Results,
-    ValidatorSet,
+    Sets, ValidatorSet,
 };
 
 pub(crate) struct Decision {
@@ -183,7 +183,9 @@ impl Tree {
     }
 
     /// The strongest proof there is for a block. `anchors` gives the ledgers connected to all others at a block.
-    pub fn proof(&self, hash: &Hash, anchors: impl Fn(&Draft) -> Vec<LedgerId>) -> Option<Proof> {
+    pub fn proof(&self, hash: &Hash, sets: &Sets, anchors: impl Fn(&Draft) -> Vec<LedgerId>) -> Option<Proof> {
+        // A Byzantine ledger can disown its quorums with a false handover, and one bad quorum spoils a whole proof.
+        let counts = |quorum: &Quorum, ledger| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
         let node = self.get(hash)?;
         let (mut quorums, mut descendants) = (Vec::<Quorum>::new(), BTreeMap::new());
         let mut add = |ledger: LedgerId, quorum: &Quorum| {
@@ -194,12 +196,15 @@ impl Tree {
             }
         };
         for (&ledger, through) in &node.decided_through {
-            let decisions = self.get(through)?.decisions.iter().filter(|d| d.ledgers.contains(&ledger));
-            add(ledger, &decisions.max_by_key(|decision| decision.ledgers.len())?.quorum);
+            let decisions = self.get(through)?.decisions.iter().filter(|d| counts(&d.quorum, ledger));
+            if let Some(decision) = decisions.max_by_key(|decision| decision.ledgers.len()) {
+                add(ledger, &decision.quorum);
+            }
         }
         if let Some(through) = node.overlap_through.filter(|_| !node.committed).and_then(|hash| self.get(&hash))
             && let Some((polka, decision)) =
                 through.joint_polka.as_ref().zip(through.anchored_decision(&anchors(through.draft())))
+            && sets.ledgers().iter().all(|&ledger| counts(polka, ledger))
         {
             add(decision.ledgers[0], polka);
             add(decision.ledgers[0], &decision.quorum);
