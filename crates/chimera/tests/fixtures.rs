@@ -1,0 +1,70 @@
+//! What each release left behind still opens and verifies. `fixtures/make` adds a release's folder.
+
+mod common;
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use common::*;
+use serde_json::{Value, json};
+
+fn releases() -> Vec<PathBuf> {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    assert!(fixtures.join("0.1.0").is_dir());
+    std::fs::read_dir(fixtures).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()).collect()
+}
+
+fn certificate(release: &Path, name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(release.join(format!("certificates/{name}.json"))).unwrap()).unwrap()
+}
+
+#[test]
+fn old_certificates_verify_and_altered_ones_do_not() {
+    let scratch = tempfile::tempdir().unwrap();
+    for release in releases() {
+        let verify = |file: &Path| {
+            finish(command(&release).args(["verify", "--genesis", "genesis.json", "--sets", "sets.json"]).arg(file))
+        };
+        for name in ["booked", "refused", "cancelled", "moved", "booked-after-handovers"] {
+            verify(&release.join(format!("certificates/{name}.json"))).ok();
+            let (mut outcome, altered) = (certificate(&release, name), scratch.path().join("altered.json"));
+            outcome["key"] = "another".into();
+            std::fs::write(&altered, outcome.to_string()).unwrap();
+            verify(&altered).fails_with("not verified");
+        }
+    }
+}
+
+#[test]
+fn an_old_data_directory_opens_with_its_snapshot_and_log() {
+    for release in releases() {
+        let home = tempfile::tempdir().unwrap();
+        finish(Command::new("cp").arg("-R").arg(release.join(".")).arg(home.path())).ok();
+        std::fs::set_permissions(home.path().join("a.key"), Permissions::from_mode(0o600)).unwrap();
+        let chimera = |words: &str| run(home.path(), words.split(' '));
+        std::fs::write(home.path().join("token"), chimera("token add --file tokens.toml").ok().out).unwrap();
+        let api = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let files = "--genesis genesis.json --key a.key --data-dir data --tokens tokens.toml";
+        chimera(&format!("configure validator --out a.toml {files} --listen 127.0.0.1:0 --api {api}")).ok();
+        let mut validator = command(home.path());
+        let _validator =
+            Guard(validator.args(["validator", "--config", "a.toml"]).stderr(Stdio::null()).spawn().unwrap());
+
+        let at = format!("--json --partition hotel+rail --url http://{api} --genesis genesis.json --token-file token");
+        let read = |words: &str| chimera(&format!("{words} {at}")).ok().json();
+        // The first is only in the snapshot, and the second only in the log.
+        for (key, name) in [("early", "booked"), ("late", "booked-after-handovers")] {
+            let booking = &read(&format!("booking {key}"))["booking"];
+            assert_eq!(
+                (&booking["state"], &booking["holds"]),
+                (&json!("booked"), &certificate(&release, name)["holds"])
+            );
+        }
+        assert_eq!(read("booking undone")["booking"]["state"], "cancelled");
+        assert_eq!(read("booking greedy")["booking"]["state"], "refused");
+        let rooms = read("pool p --ledger hotel");
+        assert_eq!((&rooms["booked"], &rooms["free"]), (&json!([0, 1, 2]), &json!([3, 4, 5, 6, 7])));
+    }
+}
