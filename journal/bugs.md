@@ -9,6 +9,7 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | A 1b was checked only for the offered block, though it decides the ancestors too. One Byzantine leader could hide a false verdict or time in a parent (P2, P3). | Check every ancestor that has no polka. |
 | A reader that had adopted a handover above its own height took answers from new members who knew nothing yet (P4). | Count no answer until the handover is reached. |
 | A Byzantine partner withheld its votes on block R, had a merge decided whose other side forked below R, and then released them. Replicas made R their root and lost their own ledger's decided block (P6). | The root moves only to a height that every ledger's chain has settled. A joint block settles only what all decided in one ballot, and a merge on top of it may bring in nothing that forks lower. |
+| A copy of a disk from before the key's first start voted at once when restored. | A first start turns into a restart on signs that the key has served: see Restarts in the protocol. Treating every first start as a restart would close the last 10 s too; it wasn't tried. |
 
 ## By fault runs on real processes
 
@@ -37,6 +38,15 @@ None of these forked a chain or booked a unit twice. All but the last two were s
 | A wiped validator rejoined, restarted before its next vote, and took a vote from before the wipe for another rollback. | a wipe, then a crash | Rejoining records the decided block as its latest vote. That first let it repeat a joint vote that only one of its ledgers had on record, which the simulator caught in its next run. |
 | A download counted a piece as present that the store was about to drop. | a restart during a download | Ask whether the piece is stored, not whether it can be read. |
 
+The long run, after resting and adaptive timeouts were added, found these:
+
+| Bug | Needed | Fix |
+|---|---|---|
+| No entry counted as ignored until a view had decided a block of its own kind, which its leader could put off for ever. | a Byzantine leader | That allowance ends after three timeouts. |
+| A validator that had each ledger's quorum on a block apart took the quorum of all for old news. It then refused every block that settled that one, until a solo round. | votes more than 150 ms apart at one hub; nobody need be Byzantine | A quorum is news unless one known quorum covers all its ledgers. |
+| The leader's retry waited three fifths of a timeout that had grown to 16 s, and every block needed one. | a withholding hub | The retry waits four base timeouts at most. |
+| A partner's false handover disowned its own earlier quorum. Left in a proof, that spoiled the certificate of the other ledger's own business (P1). | a Byzantine partner | A proof holds only quorums that still count. |
+
 The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, and the next 3,000 no dropped merge at all.
 Cutting a ledger off at the moment of a proposal, and drawing less overlap, raised that to 75 and 17 in 1,500. The polka bug
 appeared in the first run after.
@@ -48,10 +58,13 @@ appeared in the first run after.
 | A side shows the bookings of the replica's committed height. | A side's own chain may have settled more than the replica has seen quorums for. | The same exact comparison, at the greater of the two heights. |
 | Every replica reaches the latest height. | An adversary can keep a chain growing, and a distant replica is then always a block behind. | Every replica reaches the height of the moment when the check began. |
 | A block with overlap assurance has a proof. | On a Byzantine ledger's own chain it may be a fork, and pruned at once. | Checked in partitions whose ledgers are all within their bounds. |
+| Transfers have arrived once a gateway is at the latest height and shows none on its way. | The same moving goal, kept moving by a twin's requests to rejoin. | The heights of the moment when the check began. |
+| A flipped bit in the first half of a log is always noticed. | In a young log that can be the last write, which looks torn. It made a correct validator vote twice, by a rollback that the guarantees exclude. | Any byte before the last write. |
 
 ## Known and not fixed
 
 - A Byzantine ledger can sign two different validator sets under one number. Votes name sets only by number, so a replica or
   client that adopted one can't verify joint quorums under the other, its own ledger's included. No chain forks, but that
   replica may stop following the shared partition. The remedy is for a ballot to name the hashes of its sets.
-- A copy of a data directory from before the key's first start votes at once when restored.
+  Deciding again in a solo ballot isn't enough: two groups of one ledger can hold conflicting locks from joint ballots, each
+  behind a polka that the other can't verify, and then no solo block is fresh for a quorum.
