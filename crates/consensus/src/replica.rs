@@ -126,6 +126,8 @@ struct Peer {
     /// When it was last sent a status that it hadn't asked for.
     prompted_at: Option<Duration>,
     caught: bool,
+    /// When it was pinged as the next leader, if nothing has come since.
+    hailed_at: Option<Duration>,
     /// Since when a question for reads has had no useful answer.
     unanswered_since: Option<Duration>,
     /// It was sent this follower's credentials.
@@ -178,7 +180,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.on_stranger(from, message);
         }
         let peer = self.peers.entry(from).or_default();
-        (peer.heard_at, peer.broke_at, peer.down) = (Some(now.monotonic), None, false);
+        (peer.heard_at, peer.broke_at, peer.hailed_at, peer.down) = (Some(now.monotonic), None, None, false);
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, seals) => self.on_vote(from, vote, seals),

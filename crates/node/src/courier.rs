@@ -13,8 +13,8 @@ use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, Inventory};
 use chimera_types::{Application, Disk, Entry, Evidence, Handover, Identity, LedgerId, PartitionId, Sets, VoteKey};
 
-/// Each export repeats what the last one had until that is acknowledged, so they are spaced out.
-const EXPORT_GAP: Duration = Duration::from_millis(100);
+/// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
+const EXPORT_GAP: Duration = Duration::from_millis(300);
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;

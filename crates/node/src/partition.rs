@@ -18,6 +18,7 @@ use crate::report::Report;
 use crate::storage::{Letter, Storage};
 use crate::{Courier, Hook, Replica, random};
 
+const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
 /// How long a partition that a peer woke may take to learn that this validator is one of its members.
 const PROBATION: Duration = Duration::from_secs(60);
@@ -61,6 +62,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
     timing.block_interval = config.block_interval_ms.map_or(timing.block_interval, Duration::from_millis);
     // A round of questions costs validators about as many messages as a block does.
     timing.read_interval = timing.block_interval;
+    timing.timeout = timing.timeout.max(timing.block_interval * BLOCKS_PER_TIMEOUT_MIN);
     let config = chimera_consensus::Config {
         network,
         partition,

@@ -40,6 +40,7 @@ pub(super) struct Lead {
     opening: bool,
     proposed_at: Duration,
     settled_at: Duration,
+    settled_early_at: Duration,
     retried_at: Duration,
     pub hubs: Hubs,
     pub tempo: Tempo,
@@ -77,6 +78,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     opening: true,
                     proposed_at: Duration::ZERO,
                     settled_at: now,
+                    settled_early_at: Duration::ZERO,
                     retried_at: now,
                     tempo: Tempo::default(),
                     hubs: Hubs::new(&self.sides[&ballot.sets[0].ledger].hubs),
@@ -203,9 +205,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let timing = &self.config.timing;
-        let paced = lead.proposed_at
-            + timing.block_interval
-            + lead.tempo.pause(&last.block).min(self.timeout(ballot.sets[0].ledger) / 2);
+        let paced = lead.proposed_at + timing.block_interval + lead.tempo.pause(&last.block).min(timing.timeout / 4);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);
@@ -244,13 +244,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             true => Default::default(),
             false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
         };
+        let mut settled_early = false;
         if after_merge && !draft.is_merge() {
             draft.settled = parent.height();
         } else if !draft.is_merge() {
             let settleable = self.settleable(&draft, parent);
             let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
                 || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
-            if (stale || picked.has_own_business) && !self.is_wary_of_verdicts(ballot, parent) {
+            // A move can't take a unit whose cancellation is unsettled, so it brings the verdict forward.
+            settled_early = picked.has_own_business && now >= self.leads[ballot].settled_early_at + SETTLE_INTERVAL / 3;
+            if (stale || settled_early) && !self.is_wary_of_verdicts(ballot, parent) {
                 draft.settled = settleable;
             }
         }
@@ -258,6 +261,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let execution = self.app.execute(&draft, &picked.entries);
         let Some(lead) = self.leads.get_mut(ballot) else { return };
         lead.proposed_at = now;
+        if settled_early {
+            lead.settled_early_at = now;
+        }
         match execution {
             Ok(execution) => {
                 lead.opening = false;

@@ -12,6 +12,8 @@ use crate::tree::Node;
 use crate::{Message, Output};
 
 const BYTES_PER_SENDER_MAX: usize = 32 << 20;
+/// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
+const BLOCK_WORK_AIM: u64 = 60_000;
 /// What an entry is charged beyond its bytes, which bounds their number too.
 const OVERHEAD_BYTES: usize = 512;
 /// How long another's entry is kept by a replica that neither leads nor watches it.
@@ -165,6 +167,9 @@ impl Pending {
         for (item, admission) in
             self.items.values().filter(|item| item.fits(ballot)).filter_map(|i| Some((i, i.admission?)))
         {
+            if work >= BLOCK_WORK_AIM {
+                break;
+            }
             if full.contains(&item.sender)
                 || bytes + item.bytes > BLOCK_BYTES_MAX
                 || work + admission.work > BLOCK_WORK_MAX
@@ -175,7 +180,7 @@ impl Pending {
             (bytes, work) = (bytes + item.bytes, work + admission.work);
             picked.entries.push(item.entry.clone());
             picked.hashes.push(item.hash);
-            picked.has_own_business |= admission.owner.is_some();
+            picked.has_own_business |= admission.owner.is_some() && !item.carried;
         }
         picked
     }

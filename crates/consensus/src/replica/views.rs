@@ -211,6 +211,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
+            (
+                side.proposed.is_none() && pace.opening && self.ignores_hail(ledger, &ballot),
+                "the new leader is gone too",
+            ),
             (pace.owed_since.is_some_and(expired), "the leader is silent"),
             (
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
@@ -221,6 +225,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         ]
         .into_iter()
         .find_map(|(holds, reason)| holds.then_some(reason))
+    }
+
+    /// Whether the leader hasn't answered the ping that came with our wish. A whole region often fails together.
+    fn ignores_hail(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
+        let (placement, leader) = (self.placement(ballot), self.leader(ballot));
+        let hailed_at = self.peers.get(&leader).and_then(|peer| peer.hailed_at);
+        hailed_at.zip(placement.region_of(&leader)).is_some_and(|(at, region)| {
+            let patience = self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) * 2 / 5;
+            let recent = self.sides[&ledger].pace.entered_at < at + self.timeout(ledger);
+            recent && self.now.monotonic >= at + patience
+        })
     }
 
     /// Why a new term would be better than this working ballot, if it would.
@@ -295,6 +310,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn wish(&mut self, ballot: Ballot, attempt: usize) {
+        if attempt == 0 {
+            let next = self.leader(&ballot);
+            self.peers.entry(next).or_default().hailed_at = Some(self.now.monotonic);
+            self.ping(next);
+        }
         let placement = self.placement(&ballot);
         let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
         to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
