@@ -56,6 +56,7 @@ appeared in the first run after.
 | Check | Why it was wrong | Now |
 |---|---|---|
 | A side shows the bookings of the replica's committed height. | A side's own chain may have settled more than the replica has seen quorums for. | The same exact comparison, at the greater of the two heights. |
+| That settled height is the one in the side's last block. | A merge names the least of its parents', so an earlier block may have settled more. | The greatest on the side's chain. |
 | Every replica reaches the latest height. | An adversary can keep a chain growing, and a distant replica is then always a block behind. | Every replica reaches the height of the moment when the check began. |
 | A block with overlap assurance has a proof. | On a Byzantine ledger's own chain it may be a fork, and pruned at once. | Checked in partitions whose ledgers are all within their bounds. |
 | Transfers have arrived once a gateway is at the latest height and shows none on its way. | The same moving goal, kept moving by a twin's requests to rejoin. | The heights of the moment when the check began. |

@@ -164,9 +164,12 @@ impl World {
         let replica = &process.hosts[&seat.partition].replica;
         let (inventory, height) = (replica.app(), replica.app().height(None));
         for &ledger in self.network.ledgers_of(seat.partition) {
-            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet.
-            let tip = replica.block(&replica.decided(ledger).1);
-            let recorded = tip.map_or(height, |tip| height.max(tip.header.draft.settled));
+            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet. A merge names
+            // only what all sides have settled, and takes none of them back.
+            let chain = std::iter::successors(replica.block(&replica.decided(ledger).1), |block| {
+                replica.block(&block.header.draft.link(ledger)?.parent)
+            });
+            let recorded = chain.map(|block| block.header.draft.settled).fold(height, Height::max);
             for (pool, name) in POOLS.iter().enumerate() {
                 let [committed, booked] =
                     [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
