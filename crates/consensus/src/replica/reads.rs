@@ -16,6 +16,7 @@ use crate::{Message, Output, Standing};
 const ROUNDS_MAX: usize = 64;
 /// How often those who have stopped answering are asked as well.
 const RECALL_INTERVAL: Duration = Duration::from_secs(2);
+const INTERVALS_BETWEEN_ROUNDS_MAX: u32 = 2;
 const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
 /// Weight beyond a quorum is asked too, by this part of it.
 const SPARE_PART: u64 = 12;
@@ -105,7 +106,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn next_ask_at(&self) -> Option<Duration> {
         let (reads, timing) = (&self.reads, &self.config.timing);
         if reads.needed > reads.asked {
-            return Some(reads.asked_at + timing.read_interval);
+            // A leader slows down when validators are short of time, and rounds then slow down with its blocks.
+            let awaits_block = |side: &super::Side| side.pace.owed_since.is_some_and(|since| since <= reads.asked_at);
+            let intervals = if self.sides.values().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
+            return Some(reads.asked_at + timing.read_interval * intervals);
         }
         let waiting = self.ledgers.iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
         (waiting && reads.is_active(self.now.monotonic)).then_some(reads.asked_at + timing.timeout)

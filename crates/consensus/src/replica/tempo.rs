@@ -11,7 +11,7 @@ use super::Replica;
 const SLACK: Duration = Duration::from_millis(8);
 /// How much of a second the best time is forgotten in each second, so that a lost region doesn't look like load.
 const FORGETTING: u32 = 200;
-const FULL_BLOCK_BYTES: usize = 40_000;
+const FULL_BLOCK_BYTES: usize = 60_000;
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl Tempo {
     /// clients waiting, so a quiet partition gives way most.
     pub fn pause(&self, last: &Block) -> Duration {
         let bytes: usize = last.entries.iter().map(Entry::size).sum();
-        self.drag() * (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 30) as u32 / 10
+        self.drag() * (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32 / 10
     }
 }
 

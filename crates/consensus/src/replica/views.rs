@@ -38,7 +38,7 @@ pub(super) struct Pace {
     entered_at: Duration,
     pub progressed_at: Duration,
     /// Since when the leader owes a proposal.
-    owed_since: Option<Duration>,
+    pub owed_since: Option<Duration>,
     /// Since when there has been something to decide.
     busy_since: Option<Duration>,
     /// Views entered since one did its job.

@@ -1,0 +1,63 @@
+# What a block costs
+
+**Problem.** The first whole system needed 26 of 32 cores for 10,000 bookings/s on `tessera`, at a p99 of two seconds. The base
+chains, with 8% of the traffic, took as much CPU as the two bundle partitions. So the cost was fixed for each block and
+validator, about 2.5 ms, and five busy partitions have 395 validators between them.
+
+All figures are single runs of `holiday` on `tessera` with WAN delay, 15 to 30 s long, on a 32-core machine that was also
+compiling. They show the steps, not the result; `docs/performance.md` has that.
+
+| Step | Rate | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| first run | 10,000 | 1,123 | 2,018 |
+| read rounds at the pace of blocks, to the fewest validators (the `baseline` tag) | 10,000 | 677 | 1,480 |
+| seals in place of a pairing for each polka | 10,000 | 396 | 563 |
+| light validators rest; syncs waited for in place; fewer timer wake-ups | 25,000 | 420 | 666 |
+| no pairings for routine statuses; 60 ms between blocks | 25,000 | 323 | 482 |
+| pace set by the polkas' lateness, with huge pages | 25,000 | 326 | 572 |
+| the same without | 25,000 | 321 | 444 |
+
+## Believing a polka
+
+A pairing takes about 1.4 ms on a busy core. BLS was a third of all CPU.
+
+- *Ed25519 votes:* 60 of them in a batch cost as much as the pairing. Not built.
+- *Precomputed lines for a fixed signer set:* estimated to save a fifth. Not built.
+- *One signature as the 1b of one block and the 2a of an earlier one:* halves the cost, but the 2a then waits for a block to
+  arrive, which by the round trips costs the farthest clients 42 ms, about what doubling the interval costs. Not built.
+- *Sums of pairwise authentication codes:* a few microseconds. Chosen.
+
+The price of seals is a lock that its holder can't prove, if a hub passes on good seals with a bad signature. The first polka of
+each ballot is always verified, so such a lock has a provable polka of its own rank below it, and new leaders try the reported
+locks in turn. The simulator's lying adversary does exactly this. `experiments/` has the patch that turns seals off.
+
+## Resting
+
+Half of `tessera`'s validators hold 13% of the weight. A quorum needs four of the five regions with or without them, so letting
+them rest costs no round trip. It does nothing for `tessera-flat`, which is why that network is slower on one machine. Letting the
+farthest region rest too looked free, but its own clients need its votes: their floor would go from 266 to 289 ms.
+
+A review found that a resting validator took any proposal for progress, so a faulty leader could keep it from ever asking for
+another. It now waits for decisions, and the 13% is enforced by the receiver.
+
+## Pace
+
+A fixed interval is either slow when idle or collapses when busy: at 40 ms the machine saturated, and with all seven partitions
+busy an outage fed on itself through leader changes. The leader now adds to the interval whatever its polkas take beyond the
+network's time. My first version measured against the best time seen, which crept up under steady load until the pace never
+moved. The next let the pause grow with the timeout: at 90,000 offered, blocks fell to one a second, were huge, and looked like a
+silent leader (41,600/s, with leader changes). With the pause and the block size capped it was 48,300/s, with none.
+
+## Snapshots
+
+Every replica takes the same snapshot at the same height. With 190 of them on one disk, the first one took p99 to 1.8 s. They are
+now four times rarer, and written at 2.5 times the log's rate.
+
+## Wrong guesses
+
+- **Huge pages.** I credited them with a gain that came from resting, in the same commit. Measured alone they saved no CPU, and the
+  first touch of each stalled a thread for about 10 ms in this virtual machine.
+- **Priorities.** Lowering the resting validators' priority changed p99 from 490 to 479 ms, which is noise.
+- **Not returning freed memory** to the kernel: 491 against 482 ms.
+- **Halving the block rate** first saved almost nothing. That is how I found that the statuses exchanged every second each carried
+  a newer quorum, and so cost a pairing.
