@@ -16,6 +16,8 @@ compiling. They show the steps, not the result; `docs/performance.md` has that.
 | no pairings for routine statuses; 60 ms between blocks | 25,000 | 323 | 482 |
 | pace set by the polkas' lateness, with huge pages | 25,000 | 326 | 572 |
 | the same without | 25,000 | 321 | 444 |
+| shorter pauses and blocks (two runs) | 25,000 | 314, 316 | 417, 420 |
+| read rounds and quiet partitions slow down more (two runs, alternating with those; reads' p99 rose from 263 to 283) | 25,000 | 310, 306 | 409, 404 |
 
 ## Believing a polka
 
