@@ -306,7 +306,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
-        *peer == self.me || self.validators.contains(peer) || self.app.may_follow(self.guests.get(peer).unwrap_or(peer))
+        *peer == self.me || self.is_validator(peer) || self.account_of(peer).is_some()
     }
 
     /// Whether others' votes pass through this replica, so that it must not stand still for its own disk.

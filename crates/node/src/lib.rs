@@ -16,6 +16,7 @@ mod metrics;
 mod node;
 mod partition;
 mod peers;
+mod rations;
 mod report;
 mod storage;
 

@@ -55,6 +55,7 @@ metrics! {
     peer_messages_sent: Counter = Counter::default, "Messages sent to peers";
     peer_messages_received: Counter = Counter::default, "Messages received from peers";
     peer_messages_malformed: Counter = Counter::default, "Messages that could not be decoded";
+    peer_messages_dropped: Counter = Counter::default, "Messages of peers that had used up their share of the thread";
     peer_sent_bytes: Counter = Counter::default, "Bytes of messages sent to peers";
     peer_received_bytes: Counter = Counter::default, "Bytes of messages received from peers";
 }

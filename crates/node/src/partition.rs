@@ -14,6 +14,7 @@ use chimera_types::{Hash, Identity, PartitionId, encode};
 
 use crate::launcher::Launcher;
 use crate::peers::Peers;
+use crate::rations::Rations;
 use crate::report::Report;
 use crate::storage::{Letter, Storage};
 use crate::{Courier, Hook, Replica, random};
@@ -31,6 +32,7 @@ pub(crate) struct Partition<H: Hook> {
     replica: Replica,
     endpoint: Endpoint,
     peers: Peers,
+    rations: Rations,
     storage: Storage,
     /// Only a validator has one.
     courier: Option<Courier>,
@@ -94,6 +96,7 @@ impl<H: Hook> Partition<H> {
             hook: (launcher.make_hook)(id, &mut replica),
             replica,
             peers: Peers::new(launcher.config.seeds.clone()),
+            rations: Rations::default(),
             storage: Storage::start(shared.fate.clone(), endpoint.waker(), meters.clone())?,
             endpoint,
             courier: launcher.validates().then(|| Courier::new(shared.identity)),
@@ -183,7 +186,11 @@ impl<H: Hook> Partition<H> {
 
     fn receive(&mut self, from: Identity, frame: &[u8], now: Now) {
         match borsh::from_slice(frame) {
-            Ok(message) => self.replica.receive(from, message, now),
+            Ok(message) => {
+                if !self.rations.deliver(&mut self.replica, from, message, now) {
+                    self.report.meters.peer_messages_dropped.inc();
+                }
+            }
             Err(error) => {
                 self.report.meters.peer_messages_malformed.inc();
                 tracing::debug!(peer = %from, %error, "cannot decode a message");

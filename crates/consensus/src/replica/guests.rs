@@ -8,6 +8,16 @@ use crate::{Message, Output};
 const FOLLOWERS_PER_ACCOUNT_MAX: usize = 128;
 
 impl<A: Application, D: Disk> Replica<A, D> {
+    /// Whether `peer` is in a ledger's latest set, or the one before.
+    pub fn is_validator(&self, peer: &Identity) -> bool {
+        self.validators.contains(peer)
+    }
+
+    /// The key of the account or operator by whose right `peer` follows.
+    pub fn account_of(&self, peer: &Identity) -> Option<Identity> {
+        Some(*self.guests.get(peer).unwrap_or(peer)).filter(|account| self.app.may_follow(account))
+    }
+
     fn credential_digest(&self, follower: &Identity) -> Hash {
         Hash::of("chimera/1/follower", &(self.config.network.id(), follower))
     }
