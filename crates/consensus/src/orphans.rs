@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chimera_types::{BLOCK_BYTES_MAX, Block, Entry, Hash, Height, body_digest};
+use chimera_types::{BLOCK_BYTES_MAX, Block, Entry, Hash, Height, LEDGERS_PER_PARTITION_MAX, body_digest};
 
 use crate::WINDOW;
 use crate::tree::Tree;
@@ -23,6 +23,11 @@ pub(crate) struct Whole {
 
 impl Whole {
     pub fn check(block: Arc<Block>) -> Option<Whole> {
+        // Only entries count toward the limit on memory, so a header must be small.
+        let (links, handovers) = (block.header.draft.links.len(), block.header.results.handovers.len());
+        if links.max(handovers) > LEDGERS_PER_PARTITION_MAX {
+            return None;
+        }
         let bytes = block.entries.iter().map(Entry::size).sum();
         let entry_hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
         let whole = bytes <= BLOCK_BYTES_MAX && body_digest(&entry_hashes) == block.header.draft.body;

@@ -141,7 +141,11 @@ impl Sets {
     /// The ledgers whose quorum the signers are, without checking the signature.
     pub fn weigh(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
         let statement = &quorum.statement;
-        let mut ledgers = self.voters(&statement.ballot)?.quorate(quorum.signers.iter());
+        let voters = self.voters(&statement.ballot)?;
+        if quorum.signers.0.len() > voters.members().len().div_ceil(8) {
+            return Err(ProofError::BadSignature);
+        }
+        let mut ledgers = voters.quorate(quorum.signers.iter());
         if statement.kind != Kind::Wish {
             let serving = |id: &&SetId| self.served_at(**id, statement.height);
             ledgers.retain(|&ledger| statement.ballot.sets.iter().filter(serving).any(|id| id.ledger == ledger));

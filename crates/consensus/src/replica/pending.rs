@@ -108,7 +108,9 @@ impl Pending {
 
     pub fn remove(&mut self, hash: &Hash) {
         if let Some(item) = self.by_hash.remove(hash).and_then(|arrival| self.items.remove(&arrival)) {
-            self.charged.entry(item.sender).and_modify(|bytes| *bytes -= item.bytes + OVERHEAD_BYTES);
+            // Followers' identities come and go, so one that owes nothing is forgotten.
+            let owed = self.charged.remove(&item.sender).map_or(0, |bytes| bytes - item.bytes - OVERHEAD_BYTES);
+            self.charged.extend((owed > 0).then_some((item.sender, owed)));
         }
     }
 
