@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fakes;
+mod forgeries;
 mod partner;
 
 use chimera_consensus::{Note, Record, Standing};
