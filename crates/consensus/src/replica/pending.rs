@@ -16,6 +16,8 @@ const BYTES_PER_SENDER_MAX: usize = 32 << 20;
 const BLOCK_WORK_AIM: u64 = 60_000;
 /// What an entry is charged beyond its bytes, which bounds their number too.
 const OVERHEAD_BYTES: usize = 512;
+/// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on.
+const WATCHED_PER_SENDER_MAX: usize = 16;
 /// How long another's entry is kept by a replica that neither leads nor watches it.
 const QUEUED_LIFETIME: Duration = Duration::from_secs(5);
 /// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
@@ -150,6 +152,10 @@ impl Pending {
             .map(|item| item.born_at)
     }
 
+    fn watched_for(&self, sender: &Identity) -> usize {
+        self.items.values().filter(|item| item.role == Role::Watched && item.sender == *sender).count()
+    }
+
     pub fn oldest_own(&self) -> Option<Duration> {
         self.items.values().find(|item| item.role == Role::Own).map(|item| item.born_at)
     }
@@ -278,7 +284,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let hash = entry.hash();
         self.prompt(from);
         let watched = self.pending.get_mut(&hash).is_some_and(|item| item.role != Role::Queued);
-        if self.mine.is_empty() || watched || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
+        let unheard = self.mine.is_empty() || watched || self.pending.watched_for(&from) >= WATCHED_PER_SENDER_MAX;
+        if unheard || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
             return;
         }
         let ledger = self.pending.get_mut(&hash).and_then(|item| item.owner()).unwrap_or(self.ledgers[0]);

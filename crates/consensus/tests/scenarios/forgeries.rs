@@ -166,3 +166,15 @@ fn a_snapshot_is_downloaded_only_with_a_true_quorum() {
         assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::FetchPiece(_))), downloaded);
     }
 }
+
+#[test]
+fn only_a_few_of_one_senders_complaints_are_passed_on_at_a_time() {
+    let mut scene = Scene::new();
+    let mut passed_on = |from, number: u64| {
+        let entry = Entry::Marker { ledger: A, nonce: Hash::of("complaint", &number), rejoin: false };
+        let sent = scene.answers(from, Message::Complain(entry.clone()));
+        sent.iter().any(|(_, message)| *message == Message::Submit(entry.clone()))
+    };
+    assert_eq!((0..20).filter(|&number| passed_on(GATEWAY, number)).count(), 16);
+    assert!(passed_on(7, 20));
+}
