@@ -62,8 +62,8 @@ pub struct Storm {
     ambush_at: Micros,
     /// Blocks that saboteurs have made up, and serve when asked.
     pub forks: BTreeMap<Hash, Arc<Block>>,
-    /// An amnesiac's disks at some earlier time.
-    backups: Vec<(ProcessId, Vec<MemoryDirectory>)>,
+    /// An amnesiac's disks at some earlier time, and whether they had been tampered with.
+    backups: Vec<(ProcessId, Vec<MemoryDirectory>, bool)>,
 }
 
 impl Storm {
@@ -301,11 +301,12 @@ impl World {
         let amnesiacs =
             (0..self.processes.len()).filter(|&id| self.processes[id].adversary == Some(Adversary::Amnesiac));
         let Some(id) = self.dice.any(amnesiacs) else { return };
-        self.storm.backups.push((id, self.processes[id].disks.iter().map(MemoryDirectory::copy).collect()));
+        let process = &self.processes[id];
+        self.storm.backups.push((id, process.disks.iter().map(MemoryDirectory::copy).collect(), process.tampered));
         if self.dice.percent(25) {
-            let (id, disks) = self.storm.backups.swap_remove(self.dice.below(self.storm.backups.len()));
+            let (id, disks, tampered) = self.storm.backups.swap_remove(self.dice.below(self.storm.backups.len()));
             self.crash_until(id, self.now + 200 * MS);
-            self.processes[id].disks = disks;
+            (self.processes[id].disks, self.processes[id].tampered) = (disks, tampered);
         }
     }
 }
