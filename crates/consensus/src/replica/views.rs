@@ -86,7 +86,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let side = self.side_mut(ledger);
-            let short = side.ticket.is_some() && now < side.pace.entered_at + calm;
+            // A solo round that did its work is meant to be short.
+            let served = side.view.1 > 0 && side.pace.fruitful && view.1 == 0;
+            let short = side.ticket.is_some() && !served && now < side.pace.entered_at + calm;
             // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
             let least = if side.view.1 > 0 && view.1 == 0 { 3 } else { 0 };
             let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
