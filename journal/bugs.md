@@ -45,7 +45,7 @@ The long run, after resting and adaptive timeouts were added, found these:
 | No entry counted as ignored until a view had decided a block of its own kind, which its leader could put off for ever. | a Byzantine leader | That allowance ends after three timeouts. |
 | A validator that had each ledger's quorum on a block apart took the quorum of all for old news. It then refused every block that settled that one, until a solo round. | votes more than 150 ms apart at one hub; nobody need be Byzantine | A quorum is news unless one known quorum covers all its ledgers. |
 | The leader's retry waited three fifths of a timeout that had grown to 16 s, and every block needed one. | a withholding hub | The retry waits four base timeouts at most. |
-| Every short view doubled the timeout, even a solo round that had done its work. Five silent leaders then took 80 s. | twins as leaders in a row | Such a round doesn't count. Each silent leader still costs a timeout, of up to 16 s. |
+| Every short view doubled the timeout, even a solo round that had done its work. Five silent leaders then took 80 s. | twins as leaders in a row | Such a round doesn't count, and a silent leader gets 8 s at most. Leaders are chosen by region and not by weight, so light faulty validators can still lead several views in a row. |
 | A partner's false handover disowned its own earlier quorum. Left in a proof, that spoiled the certificate of the other ledger's own business (P1). | a Byzantine partner | A proof holds only quorums that still count. |
 
 The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, and the next 3,000 no dropped merge at all.

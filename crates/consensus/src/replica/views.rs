@@ -16,6 +16,8 @@ const LONG_WAIT_UNREST: u32 = 4;
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
+/// A proposal takes one trip where a decision takes three, and faulty leaders may come several in a row.
+const SILENT_TIMEOUTS_MAX: u32 = 16;
 /// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
 const CALM_TIMEOUTS: u32 = 6;
 /// How long a new view may take over its first block before the entries that it leaves out count against it.
@@ -210,6 +212,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let unseen = SETTLE_INTERVAL * u32::from(self.rests(&ballot, &self.me, side.resting, &side.hubs));
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
+        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.config.timing.timeout);
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
@@ -217,7 +220,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 side.proposed.is_none() && pace.opening && self.ignores_hail(ledger, &ballot),
                 "the new leader is gone too",
             ),
-            (pace.owed_since.is_some_and(expired), "the leader is silent"),
+            (pace.owed_since.is_some_and(|since| self.now.monotonic >= since + silence), "the leader is silent"),
             (
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
                 "nothing is decided",
