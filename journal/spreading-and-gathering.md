@@ -1,0 +1,30 @@
+# Spreading blocks and gathering votes
+
+**Problem.** A block must reach about 100 validators in five regions, and two rounds of their votes must be added up. Doing
+both at the leader is simplest. It costs extra trips to and from the leader's region, and the leader sends each block 100 times.
+
+**Options.** The losers are [patches](../experiments/README.md) to 4ae3316. Each ran `benchmarks/measure --seconds 15
+--patience-ms 8000`, which is `holiday` at 25,000/s on `tessera`, in turn on one quiet 32-core AMD EPYC (Zen 3). Cells list every
+run. Nothing was missed; histories weren't checked.
+
+| Blocks | Votes | p50, ms | p99, ms | One-ledger p50, ms | Validators' cores |
+|---|---|--:|--:|--:|--:|
+| through hubs | at every hub, sealed (chosen) | 339, 336, 334 | 495, 498, 518 | 289, 288, 290 | 19.1, 19.1, 19.1 |
+| through hubs | at the leader, sealed | 380, 367 | 649, 524 | 318, 323 | 18.1, 18.4 |
+| from the leader | at the leader, sealed | 351, 352 | 543, 485 | 312, 315 | 18.2, 18.3 |
+| through hubs | at every hub, a pairing on each validator | 414, 403 | 975, 606 | 320, 310 | 20.0, 20.2 |
+
+**Choice.** Hubs with seals.
+
+- Gathering at every hub saves 28 to 46 ms at the median against gathering at the leader, close to the 41 ms that the round trips
+  predict. It costs about one core, for five copies of each vote.
+- Seals save 64 to 80 ms, because the machine is short of CPU.
+- Without relays the median is only 12 to 18 ms worse, and p99 can't be told apart. Relaying blocks is in itself a small loss
+  here: of the two forms that gather at the leader, the one without relays is faster. Loopback has no limit on bandwidth, which
+  is what relays are for: they cut the busiest validator's bytes from 104 blocks to 24.
+
+Erasure coding, a tree, and spreading from gateways were measured on the transport alone, in
+[experiments/spreading](../experiments/spreading/README.md).
+
+**Limits.** There are two runs of each loser. The machine was saturated in all of them, and the pace of blocks adapts to load, so
+the core counts understate the differences in cost.
