@@ -333,11 +333,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let now = self.now.monotonic;
         let mut due = Vec::new();
         let lagging: Vec<_> = self.ledgers.iter().copied().filter(|&ledger| !self.has_caught_up(ledger)).collect();
+        let tips: BTreeMap<_, _> = self.ledgers.iter().filter_map(|&l| Some((l, self.living_proposal(l)?))).collect();
         for item in self.pending.items.values_mut() {
             let ledger = item.owner().unwrap_or(self.ledgers[0]);
             // A block that the leader isn't building on holds nothing.
             let leads_to = |tip: Hash, block| !self.tree.contains(&tip) || self.tree.extends(ledger, &tip, block);
-            let tip = self.sides[&ledger].proposed.map(|mark| mark.block);
+            let tip = tips.get(&ledger).copied();
             if !item
                 .included_in
                 .as_ref()
@@ -366,6 +367,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.complain();
+    }
+
+    /// The newest proposal, unless the ledger has decided a rival of it.
+    fn living_proposal(&self, ledger: LedgerId) -> Option<Hash> {
+        let side = &self.sides[&ledger];
+        let (tip, decided) = (side.proposed?.block, side.decided.1);
+        let on_chain = self.tree.extends(ledger, &tip, &decided) || self.tree.extends(ledger, &decided, &tip);
+        (on_chain || !self.tree.contains(&tip)).then_some(tip)
     }
 
     fn review(&mut self, hash: Hash, entry: &Entry, role: Role) {
