@@ -46,6 +46,7 @@ The long run, after resting and adaptive timeouts were added, found these:
 | A validator that had each ledger's quorum on a block apart took the quorum of all for old news. It then refused every block that settled that one, until a solo round. | votes more than 150 ms apart at one hub; nobody need be Byzantine | A quorum is news unless one known quorum covers all its ledgers. |
 | The leader's retry waited three fifths of a timeout that had grown to 16 s, and every block needed one. | a withholding hub | The retry waits four base timeouts at most. |
 | Every short view doubled the timeout, even a solo round that had done its work. Five silent leaders then took 80 s. | twins as leaders in a row | Such a round doesn't count, and a silent leader gets 8 s at most. Leaders are chosen by region and not by weight, so light faulty validators can still lead several views in a row. |
+| An entry counted as ordered because the newest proposal held it, though a rival of that proposal had been decided. | an equivocating solo leader | A proposal that conflicts with the decided block holds nothing. |
 | A partner's false handover disowned its own earlier quorum. Left in a proof, that spoiled the certificate of the other ledger's own business (P1). | a Byzantine partner | A proof holds only quorums that still count. |
 
 The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, and the next 3,000 no dropped merge at all.
@@ -63,6 +64,7 @@ appeared in the first run after.
 | Transfers have arrived once a gateway is at the latest height and shows none on its way. | The same moving goal, kept moving by a twin's requests to rejoin. | The heights of the moment when the check began. |
 | A flipped bit in the first half of a log is always noticed. | In a young log that can be the last write, which looks torn. It made a correct validator vote twice, by a rollback that the guarantees exclude. | Any byte before the last write. |
 | A disk that nobody has tampered with is never called damaged. | A wipe cleared that mark, and an amnesiac then restored a damaged copy. | The mark goes with the copy. |
+| Seeds 0 to 299 reach every path. | A merge is dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | It goes on until every path is seen, for 1,200 seeds at most. |
 
 ## Known and not fixed
 
