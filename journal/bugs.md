@@ -47,6 +47,7 @@ The long run, after resting and adaptive timeouts were added, found these:
 | The leader's retry waited three fifths of a timeout that had grown to 16 s, and every block needed one. | a withholding hub | The retry waits four base timeouts at most. |
 | Every short view doubled the timeout, even a solo round that had done its work. Five silent leaders then took 80 s. | twins as leaders in a row | Such a round doesn't count, and a silent leader gets 8 s at most. Leaders are chosen by region and not by weight, so light faulty validators can still lead several views in a row. |
 | An entry counted as ordered because the newest proposal held it, though a rival of that proposal had been decided. | an equivocating solo leader | A proposal that conflicts with the decided block holds nothing. |
+| Every change of a partner's leader restarted the wait of this ledger's ignored entries too, so its own censor was never replaced (P6). | a Byzantine partner and a censoring solo leader | Only the entries of the ledgers that changed start over. |
 | A partner's false handover disowned its own earlier quorum. Left in a proof, that spoiled the certificate of the other ledger's own business (P1). | a Byzantine partner | A proof holds only quorums that still count. |
 
 The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, and the next 3,000 no dropped merge at all.

@@ -317,11 +317,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Starts over with a new leader, whose chain may lack what the last one's held.
-    pub(super) fn reoffer_pending(&mut self) {
+    /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
+    /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
+    pub(super) fn reoffer_pending(&mut self, ledgers: &[LedgerId]) {
         let now = self.now.monotonic;
         let leads = !self.leads.is_empty();
-        for item in self.pending.items.values_mut() {
+        for item in self.pending.items.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
             let offer_at = if item.carried && !leads { now + carry_delay(&self.me, &item.hash) } else { now };
             (item.offered_at, item.offer_at, item.included_in) = (None, offer_at, None);
         }

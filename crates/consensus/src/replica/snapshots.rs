@@ -224,7 +224,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.snapshots.quorum = Some(quorum);
             self.certify_snapshot();
             self.fetching.finish();
-            self.reoffer_pending();
+            self.reoffer_pending(&self.ledgers.clone());
         }
     }
 

@@ -140,7 +140,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
         self.send_status(leaders, false);
         self.subscribe();
-        self.reoffer_pending();
+        self.reoffer_pending(ledgers);
         self.emit(Output::Changed);
     }
 
