@@ -65,7 +65,26 @@ appeared in the first run after.
 | Transfers have arrived once a gateway is at the latest height and shows none on its way. | The same moving goal, kept moving by a twin's requests to rejoin. | The heights of the moment when the check began. |
 | A flipped bit in the first half of a log is always noticed. | In a young log that can be the last write, which looks torn. It made a correct validator vote twice, by a rollback that the guarantees exclude. | Any byte before the last write. |
 | A disk that nobody has tampered with is never called damaged. | A wipe cleared that mark, and an amnesiac then restored a damaged copy. | The mark goes with the copy. |
-| Seeds 0 to 299 reach every path. | A merge is dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | It goes on until every path is seen, for 1,200 seeds at most. |
+| Seeds 0 to 299 reach every path. | A merge is dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | It goes on until every path is seen, for 1,200 seeds at most. A path can now get four times rarer unnoticed. |
+
+## The long run
+
+Seeds 2,000 to 139,999 ran once each, and fixes went in as they were made. Of these 138,000, 18 failed: 12 on the bugs above
+and 6 on mistakes of the simulator. None forked a chain or booked a unit twice. Only the last row had every fix, and
+at one failure in 8,000 or so before it, more rare stalls are likely.
+
+| Commit | Seeds | Failed |
+|---|---|--:|
+| `29aa131` | 2,000 to 25,499 | 5 |
+| `997e8be`, before its change of pace | 25,500 to 31,749 | 1 |
+| `ba986ab` | 31,750 to 36,999 | 2 |
+| `b4d4ae3` | 37,000 to 40,249 | 0 |
+| `6071f5b` | 40,250 to 50,499 | 2 |
+| `60b4d15` | 50,500 to 74,499 | 4 |
+| `b60d32a` | 74,500 to 78,999 | 1 |
+| `76e763b` | 79,000 to 107,749 | 3 |
+| `c174e02` | 107,750 to 112,249 | 0 |
+| `1b527cb` | 112,250 to 139,999 | 0 |
 
 ## Known and not fixed
 
