@@ -36,7 +36,7 @@ stalled too, hotel's for 11.6 s and rail's for 8.4 s. The run's four other fault
 
 The likely cause is a lack of CPU. The machine had no idle time and a load average over 400. In one sample the run got 14
 cores, where runs 5 and 7 used 22 or more. Ballots were timing out before the fault. During it hotel's base chain went through
-ten terms, and its side of `air+hotel` eight solo rounds, three of them led by validators that were cut off. Leaders were
+ten terms, and its side of `air+hotel` eight solo rounds, four of them led by validators that were cut off. Leaders were
 still changing 48 s after the cut ended. Every open operation did get its answer in the end.
 
 That is outside the *Progress* assumption of [Guarantees](../docs/guarantees.md), but it shows a weakness that is **not fixed**: an overloaded network
@@ -89,7 +89,7 @@ booking, and includes the outage itself where a partition had no quorum. *Sold a
 | 7 | `wipe` (7) | 5.8 | 0.6 | 0.2 / 0.2 / 0.2 |  | 7.8 | 8.8 |
 | 7 | `rollback` (3) | 5.2 | 0.3 | 0.2 / 0.3 / 0.2 |  | 7.3 | 8.2 |
 
-Run 4's `cut-region` and its last `kill` each took a ledger's quorum or more. Its `rollback` did not test the vote.
+Run 4's `cut-region` and its last `kill` each left some ledger without its quorum. Its `rollback` did not test the vote.
 
 ## Promises
 
@@ -99,7 +99,7 @@ Run 4's `cut-region` and its last `kill` each took a ledger's quorum or more. It
 | P2: no partial bundles | Confirmed | 165,203 |
 | P3: no unit held twice | Confirmed | 111,462 |
 | P4: reads are prefixes, fresh, and include their tokens | Confirmed | 211,443 fresh; 91,289 with tokens |
-| P5: other base chains keep committing | Confirmed in runs 2, 5, 6 and 7, with gaps of at most 1.4 s. **Gaps of 8 to 12 s in run 1** | |
+| P5: other base chains keep committing | Confirmed in runs 2, 5, 6 and 7, with gaps of at most 1.4 s, and in run 4 (2.7 s, with a second fault). **Gaps of 8 to 12 s in run 1** | |
 | P6: no fork | Confirmed, against crashes and cuts | 279,141 |
 | P6, README: a ledger brings its free units home and sells them | In 3.5 to 13.8 s in runs 2 and 4 to 7. **Failed in run 1** | |
 | First option and lowest units; no false refusal | Confirmed | 110,513; 51,586 |
