@@ -16,7 +16,7 @@ chimera faults --wan
 
 All ran on one 32-core machine, which they shared, so the times are rough. Runs 1 and 4 ran together, beside CI and a dozen
 simulator jobs. Some of those jobs lasted into run 2's first round. Runs 3, 5 and 6 had one or two cores of CI beside them,
-and run 7 none. *Cores* is what a run used, in spot samples under load. Clients skip a story while too many are unfinished.
+and run 7 a benchmark with a second network. *Cores* is what a run used, in spot samples under load. Clients skip a story while too many are unfinished.
 
 | Run | Command | Seed | Cores | Lines | Skipped stories | Violations | |
 |--:|---|--:|--:|--:|--:|--:|---|
@@ -26,7 +26,7 @@ and run 7 none. *Cores* is what a run used, in spot samples under load. Clients 
 | 4 | C | 1 | 4 | 90,114 | 0 | 0 | passed |
 | 5 | A, `tessera` | 2 | 22 to 24 | 155,162 | 888 | 0 | passed |
 | 6 | A, `tessera-flat` | 2 | 23 to 30 | 166,513 | 1,198 | 0 | passed |
-| 7 | A, `tessera` | 3 | 22 to 32 | 170,623 | 1,399 | 0 | passed |
+| 7 | A, `tessera` | 3 | unknown | 170,623 | 1,399 | 0 | passed |
 
 ## The failure
 
@@ -35,13 +35,13 @@ gateway. The cut took 36% of air's weight, 21% of hotel's and 11% of rail's, so 
 stalled too, hotel's for 11.6 s and rail's for 8.4 s. The run's four other faults never came.
 
 The likely cause is a lack of CPU. The machine had no idle time and a load average over 400. In one sample the run got 14
-cores, where runs 5 and 7 used 22 or more. Ballots were timing out before the fault. During it hotel's base chain went through
+cores, where run 5 used 22 or more. Ballots were timing out before the fault. During it hotel's base chain went through
 ten terms, and its side of `air+hotel` eight solo rounds, four of them led by validators that were cut off. Leaders were
 still changing 48 s after the cut ended. Every open operation did get its answer in the end.
 
 That is outside the *Progress* assumption of [Guarantees](../docs/guarantees.md), but it shows a weakness that is **not fixed**: an overloaded network
-keeps changing ballots instead of settling at a slower pace. Runs 5 and 7 passed with more CPU. They also had other seeds,
-so they don't prove the cause.
+keeps changing ballots instead of settling at a slower pace. Run 5 passed with more CPU, but it also had another seed,
+so it doesn't prove the cause.
 
 ## Rounds
 
