@@ -101,7 +101,12 @@ fn false_decision(network: &Network, block: Hash, signature: Aggregate) -> Quoru
     let ballot = Ballot { term: 1_000, round: 0, sets: committee.sets().iter().map(|set| set.id).collect() };
     let mut signers = Signers::none(committee.members().len());
     (0..committee.members().len()).for_each(|member| signers.insert(member));
-    Quorum { statement: Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block }, signers, signature }
+    Quorum {
+        statement: Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block },
+        signers,
+        signature,
+        enclosed: Vec::new(),
+    }
 }
 
 fn false_handover(network: &Network, signature: Aggregate) -> Arc<Handover> {
@@ -199,7 +204,15 @@ fn bundles_commit_and_memory_stays_bounded_during_each_flood() {
         chimera_node::read_key(&keys.find(|path| path.to_string_lossy().ends_with(".account.key")).unwrap()).unwrap();
     let (follower, point) = (|| Flooder::new(network, Some(&account)), account.prove_possession());
     let quorum = false_decision(network, Hash::ZERO, point);
-    let side = |&set| SideStatus { set, term: 0, round: 0, standing: Standing::Ready, lock: None };
+    let side = |&set| SideStatus {
+        set,
+        line: Hash::ZERO,
+        disputed: false,
+        term: 0,
+        round: 0,
+        standing: Standing::Ready,
+        lock: None,
+    };
     let sides = quorum.statement.ballot.sets.iter().map(side).collect();
     let status =
         Message::Status(Box::new(Status { reply: true, sides, quorums: vec![quorum.clone(); 32], your_vote: None }));

@@ -74,6 +74,28 @@ pub enum Message {
     Pong {
         sent_us: u64,
     },
+    /// Asks how the receiver came to a set, since its line of handovers isn't the sender's.
+    FetchLine(SetId),
+    Line {
+        handover: Arc<Handover>,
+        line: Hash,
+    },
+}
+
+impl Message {
+    pub(crate) fn for_each_quorum(&mut self, mut change: impl FnMut(&mut Quorum)) {
+        match self {
+            Message::Proposal(proposal) => Arc::make_mut(proposal).quorums.iter_mut().for_each(change),
+            Message::Quorum(quorum) | Message::Snapshot { quorum, .. } => change(quorum),
+            Message::Status(status) => status.quorums.iter_mut().for_each(change),
+            Message::Blocks { quorums, .. } => quorums.iter_mut().for_each(change),
+            Message::Handovers(handovers) => {
+                handovers.iter_mut().for_each(|handover| change(&mut Arc::make_mut(handover).decision))
+            }
+            Message::Line { handover, .. } => change(&mut Arc::make_mut(handover).decision),
+            _ => {}
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -124,6 +146,10 @@ pub struct Status {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SideStatus {
     pub set: SetId,
+    /// The digest of the handovers that led the sender to that set.
+    pub line: Hash,
+    /// The sender knows that this ledger has signed two sets under one number.
+    pub disputed: bool,
     pub term: u32,
     pub round: u32,
     pub standing: Standing,

@@ -63,6 +63,8 @@ pub enum Note {
     InvalidBlock(String),
     /// A ledger decided two conflicting blocks, so it is beyond its fault bound. The second is ignored.
     LedgerForked(LedgerId),
+    /// A ledger signed two validator sets under one number. The partition stays solo for good.
+    RivalSets(LedgerId),
     /// A snapshot could not be restored.
     BadSnapshot(String),
 }

@@ -24,6 +24,8 @@ pub enum Record {
     Born,
     /// A polka that was believed for its seal. Its signature was not verified.
     Sealed(Quorum),
+    /// A valid handover under a number that another has taken.
+    Rival(Arc<Handover>),
 }
 
 impl Record {

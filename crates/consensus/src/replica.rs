@@ -12,6 +12,7 @@ mod proposals;
 mod reads;
 mod recovery;
 mod reserve;
+mod rivals;
 mod seals;
 mod snapshots;
 mod status;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, SetId, Sets,
+    Application, Ballot, Block, Disk, Handover, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, SetId, Sets,
     Statement, Vote,
 };
 
@@ -141,6 +142,8 @@ pub struct Replica<A, D> {
     app: A,
     disk: D,
     sets: Sets,
+    /// The proof against each ledger that has signed two sets under one number.
+    rivals: BTreeMap<LedgerId, Arc<Handover>>,
     ledgers: Vec<LedgerId>,
     /// The ledgers whose latest set has this key.
     mine: Vec<LedgerId>,
@@ -190,6 +193,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, *status),
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::FetchLine(id) => self.on_fetch_line(from, id),
+            Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
             Message::Unknown => self.peers.entry(from).or_default().introduced = false,
             Message::Follow { proposals } => self.on_follow(from, proposals),
@@ -369,10 +374,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.post(to, message, false);
     }
 
-    fn post(&mut self, to: impl IntoIterator<Item = Identity>, message: Message, durable: bool) {
+    fn post(&mut self, to: impl IntoIterator<Item = Identity>, mut message: Message, durable: bool) {
         let to: Vec<_> = to.into_iter().collect::<BTreeSet<_>>().into_iter().collect();
         self.introduce(&to);
         if !to.is_empty() {
+            self.enclose_disputed_sets(&mut message);
             self.emit(Output::Send { to, message, durable });
         }
     }

@@ -168,7 +168,7 @@ impl Tally {
         let mut signers = Signers::none(self.committee.members().len());
         shares.iter().for_each(|&(member, _)| signers.insert(member));
         let signed = self.committee.signed(&signers, &statement.digest(sets.network(), sets.partition()), &signature);
-        signed.then(|| Quorum { statement: statement.clone(), signers, signature })
+        signed.then(|| Quorum::new(statement.clone(), signers, signature))
     }
 
     /// The members with bad shares, by bisection of shares whose sum is bad.

@@ -7,7 +7,7 @@ use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::Key;
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
-    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, SetId,
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
@@ -95,8 +95,7 @@ impl<'a> Opened<'a> {
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
-                let known = |&set: &SetId| channel.is_some_and(|channel| channel.peer_sets.get(set).is_some());
-                handover.decision.statement.ballot.sets.iter().all(known)
+                channel.is_some_and(|channel| channel.can_read(&handover.decision))
             }
             Opened::Handover(handover) => handover.set.id.epoch == side.set.id.epoch + 1,
             _ => true,

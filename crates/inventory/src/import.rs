@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Entry, Handover, Hash, LedgerId, PartitionId, Proof, Sets, encode};
+use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, PartitionId, Proof, Quorum, Sets, encode};
 
 use crate::Inventory;
 use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
@@ -29,7 +29,7 @@ pub struct Export {
     proof: Proof,
     heads: Heads,
     outbox: Arc<VecDeque<Transfer>>,
-    handovers: Vec<Arc<Handover>>,
+    sets: Arc<Sets>,
 }
 
 /// A handover of another partition, which this one needs to check that partition's proofs.
@@ -82,7 +82,10 @@ impl Import {
 
     pub fn work(&self) -> u64 {
         let items: usize = self.transfers.iter().map(Vec::len).sum();
-        PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64
+        let work = PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64;
+        // An enclosed set may need a pairing for each card, so such an import has a block to itself.
+        let plain = self.proof.quorums.iter().all(|quorum| quorum.enclosed.is_empty());
+        if plain { work } else { work.max(BLOCK_WORK_MAX) }
     }
 
     /// Whether it has a transfer or an acknowledgement that the channel lacks.
@@ -93,9 +96,8 @@ impl Import {
 
     /// Whether the channel has the transfers before these, and the sets that signed the proof.
     pub fn is_ready(&self, channel: &Channel) -> bool {
-        let mut voters = self.proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
         (self.transfers.is_empty() || self.first <= channel.head.received)
-            && voters.all(|&set| channel.peer_sets.get(set).is_some())
+            && self.proof.quorums.iter().all(|quorum| channel.can_read(quorum))
     }
 
     pub fn is_proven(&self, channel: &Channel) -> bool {
@@ -150,6 +152,12 @@ impl Side {
 }
 
 impl Channel {
+    /// Whether the peer's sets that made a quorum are known here, or come with it.
+    pub fn can_read(&self, quorum: &Quorum) -> bool {
+        let ids = &quorum.statement.ballot.sets;
+        ids.iter().all(|&id| quorum.enclosed_set(id).or(self.peer_sets.get(id)).is_some())
+    }
+
     /// The peer's sets with this handover among them, if it is valid.
     pub fn after(&self, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
         if let Some(known) = self.peer_sets.get(handover.set.id) {
@@ -180,6 +188,10 @@ impl Inventory {
         else {
             return Vec::new();
         };
+        // The destination may have been told otherwise of a partner's quorums, and one bad quorum spoils a proof.
+        let (mut proof, sets) = (proof.clone(), Arc::new(sets.clone()));
+        let own = |quorum: &Quorum| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
+        proof.quorums.retain(|quorum| quorum.statement.kind == Kind::TwoA && own(quorum));
         let used = mark.summary.channels.iter().filter(|(_, channel)| channel.head.sent + channel.head.received > 0);
         let export = |(&to, channel): (&PartitionId, &Channel)| Export {
             ledger,
@@ -188,23 +200,43 @@ impl Inventory {
             proof: proof.clone(),
             heads: executed.heads.clone(),
             outbox: channel.outbox.clone(),
-            handovers: sets.history(),
+            sets: sets.clone(),
         };
         used.map(export).collect()
     }
 
+    fn channel_for(&self, export: &Export) -> Option<&Channel> {
+        self.side(export.ledger)?.decided().summary.channels.get(&export.from)
+    }
+
+    /// Whether this partition and the export's source have been shown different sets of some ledger.
+    pub fn disputes(&self, export: &Export) -> bool {
+        let differs =
+            |channel: &Channel| export.sets.ledgers().iter().any(|&l| export.sets.disputes(&channel.peer_sets, l));
+        self.channel_for(export).is_some_and(differs)
+    }
+
     /// The entries, in order, that bring this partition up to date with an export. Often there are none.
     pub fn imports(&self, export: &Export) -> Vec<Entry> {
-        let Export { ledger, proof, heads, outbox, .. } = export;
-        let channel = self.side(*ledger).and_then(|side| side.decided().summary.channels.get(&export.from));
+        let Export { ledger, proof, heads, outbox, sets, .. } = export;
+        let channel = self.channel_for(export);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
         let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
         if missing == 0 && head.received <= channel.acknowledged() {
             return Vec::new();
         }
-        let unknown = export.handovers.iter().filter(|handover| channel.peer_sets.get(handover.set.id).is_none());
-        let carried = |handover: &Arc<Handover>| PeerHandover { ledger: *ledger, handover: handover.clone() };
-        let mut entries: Vec<_> = unknown.map(|handover| entry(PEER_HANDOVER_TAG, &carried(handover))).collect();
+        // A partner that signed two sets under one number may have shown this partition the other.
+        let disputed = |partner: LedgerId| partner != *ledger && sets.disputes(&channel.peer_sets, partner);
+        let mut entries = Vec::new();
+        for handover in sets.history().iter().filter(|handover| channel.peer_sets.get(handover.set.id).is_none()) {
+            if !disputed(handover.set.id.ledger) {
+                let mut handover = handover.clone();
+                sets.enclose(&mut Arc::make_mut(&mut handover).decision, disputed);
+                entries.push(entry(PEER_HANDOVER_TAG, &PeerHandover { ledger: *ledger, handover }));
+            }
+        }
+        let mut proof = proof.clone();
+        proof.quorums.iter_mut().for_each(|quorum| sets.enclose(quorum, disputed));
 
         let mut start = outbox.len() - missing;
         loop {

@@ -201,7 +201,12 @@ impl World {
         let shares: Vec<_> = members.iter().map(|member| secret(member).share(scheme, &digest)).collect();
         let mut signers = Signers::none(committee.members().len());
         members.iter().for_each(|&member| signers.insert(member));
-        Quorum { statement, signers, signature: scheme.aggregate(shares.iter()).expect("a quorum has members") }
+        Quorum {
+            statement,
+            signers,
+            signature: scheme.aggregate(shares.iter()).expect("a quorum has members"),
+            enclosed: Vec::new(),
+        }
     }
 
     pub fn ticket(&self, ballot: &Ballot) -> Quorum {

@@ -72,6 +72,8 @@ pub struct Courier {
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
     retry: bool,
+    /// An entry was dropped, perhaps because the destination has since learned of another set than its proof's.
+    dropped: bool,
     /// Exports that the replica took and may not have ordered yet, with the size of their entries.
     carried: BTreeMap<Slot, Vec<(Export, usize)>>,
 }
@@ -85,6 +87,7 @@ impl Courier {
             evidence: Vec::new(),
             waiting: BTreeMap::new(),
             retry: false,
+            dropped: false,
             carried: BTreeMap::new(),
         }
     }
@@ -97,7 +100,8 @@ impl Courier {
     pub fn observe(&mut self, output: &Output) {
         match output {
             Output::Evidence(evidence) => self.evidence.push(evidence.clone()),
-            Output::Decided { .. } | Output::Restored | Output::Changed | Output::Dropped(_) => self.retry = true,
+            Output::Dropped(_) => (self.retry, self.dropped) = (true, true),
+            Output::Decided { .. } | Output::Restored | Output::Changed => self.retry = true,
             _ => {}
         }
     }
@@ -113,6 +117,9 @@ impl Courier {
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
+        if std::mem::take(&mut self.dropped) {
+            self.recall_outdated(replica.app().borrow());
+        }
         if std::mem::take(&mut self.retry) {
             let mut waiting = std::mem::take(&mut self.waiting);
             waiting.retain(|_, parcel| !self.deliver(replica, parcel));
@@ -124,6 +131,16 @@ impl Courier {
             parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
         }
         parcels
+    }
+
+    /// Takes back the exports whose entries would now be written differently.
+    fn recall_outdated(&mut self, inventory: &Inventory) {
+        for (slot, carried) in &mut self.carried {
+            if let Some((newest, _)) = carried.last().filter(|(newest, _)| inventory.disputes(newest)) {
+                self.waiting.entry(*slot).or_insert_with(|| Parcel(Content::Export(newest.clone().into())));
+                carried.clear();
+            }
+        }
     }
 
     fn announcements(&mut self, sets: &Sets) -> Vec<(PartitionId, Parcel)> {

@@ -79,14 +79,18 @@ impl Rations {
 }
 
 fn is_fetch(message: &Message) -> bool {
-    matches!(message, Message::Fetch { .. } | Message::FetchPiece(_))
+    matches!(message, Message::Fetch { .. } | Message::FetchPiece(_) | Message::FetchLine(_))
 }
 
 fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer>; 2] {
     let peer = Some(Payer::Peer(from));
     if replica.is_validator(&from) {
         // Blocks and votes are the partition's own work, and may take the whole thread.
-        let asks = is_fetch(message) || matches!(message, Message::Complain(_) | Message::Status(_));
+        let asks = is_fetch(message)
+            || matches!(
+                message,
+                Message::Complain(_) | Message::Status(_) | Message::Handovers(_) | Message::Line { .. }
+            );
         return [peer.filter(|_| asks), None];
     }
     match (replica.account_of(&from), message) {

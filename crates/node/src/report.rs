@@ -40,6 +40,12 @@ impl Report {
             Output::Noted(Note::LedgerForked(ledger)) => {
                 error!(ledger = name(*ledger), "a ledger decided two conflicting blocks: it is beyond its fault bound");
             }
+            Output::Noted(Note::RivalSets(ledger)) => {
+                error!(
+                    ledger = name(*ledger),
+                    "a ledger signed two validator sets under one number: no more bundles here"
+                );
+            }
             Output::Noted(note) => tracing::debug!(?note),
             _ => {}
         }

@@ -60,7 +60,8 @@ impl World {
                 shares.push(secret.share(Scheme::Simulated, &digest));
             }
         }
-        let quorum = Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter())? };
+        let quorum =
+            Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter())?, enclosed: Vec::new() };
         sets.verify(&quorum).is_ok().then_some(quorum)
     }
 

@@ -75,7 +75,7 @@ impl Proof {
                 Kind::TwoA => {
                     decided_by.extend(quorate.iter().copied().filter(reaches));
                     let partial = quorate != sets.ledgers();
-                    if partial && sets.voters(&statement.ballot)?.anchors().iter().any(|l| quorate.contains(l)) {
+                    if partial && sets.signatories(quorum)?.anchors().iter().any(|l| quorate.contains(l)) {
                         anchored.push(place);
                     }
                 }

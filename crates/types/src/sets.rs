@@ -5,7 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Committee, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId, ValidatorSet,
+    Ballot, Committee, Hash, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId,
+    ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
@@ -20,6 +21,13 @@ pub struct Handover {
     pub decision: Quorum,
 }
 
+impl Handover {
+    /// The same for every proof of one handover.
+    fn digest(&self) -> Hash {
+        Hash::of("chimera/1/handover", &(self.header.hash(), self.set.hash()))
+    }
+}
+
 /// The validator sets that one partition is known to have had.
 #[derive(Debug, Clone)]
 pub struct Sets {
@@ -27,13 +35,15 @@ pub struct Sets {
     partition: PartitionId,
     /// For each ledger, the handover to epoch 1, then to epoch 2, and so on.
     handovers: BTreeMap<LedgerId, Vec<Arc<Handover>>>,
+    /// For each adopted set, a digest of its ledger's handovers up to it.
+    lines: BTreeMap<SetId, Hash>,
     committees: Arc<Mutex<BTreeMap<Vec<SetId>, Arc<Committee>>>>,
 }
 
 impl Sets {
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
         let handovers = network.ledgers_of(partition).iter().map(|&ledger| (ledger, Vec::new())).collect();
-        Sets { network, partition, handovers, committees: Arc::default() }
+        Sets { network, partition, handovers, lines: BTreeMap::new(), committees: Arc::default() }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -76,12 +86,59 @@ impl Sets {
         all
     }
 
+    /// The handover that brought in a set.
+    pub fn handover(&self, id: SetId) -> Option<&Arc<Handover>> {
+        self.handovers(id.ledger).get(id.epoch.checked_sub(1)? as usize)
+    }
+
+    /// A digest of the line of handovers that leads to a set. Correct ledgers have only one line.
+    pub fn line(&self, id: SetId) -> Option<Hash> {
+        self.get(id).map(|_| self.lines.get(&id).copied().unwrap_or(Hash::ZERO))
+    }
+
+    /// Whether `other` has followed another line of a ledger's handovers.
+    pub fn disputes(&self, other: &Sets, ledger: LedgerId) -> bool {
+        let shared = self.latest(ledger).id.min(other.latest(ledger).id);
+        self.line(shared) != other.line(shared)
+    }
+
     /// Verifies a handover and adds it. Returns whether it was new.
     pub fn adopt(&mut self, handover: &Arc<Handover>) -> Result<bool, ProofError> {
-        let Handover { set, header, decision } = &**handover;
+        let set = &handover.set;
         if self.get(set.id).is_some() {
             return Ok(false);
         }
+        self.check_decision(handover)?;
+        if !self.has_sound_cards(set) {
+            return Err(ProofError::BadHandover);
+        }
+        let before = self.line(self.latest(set.id.ledger).id);
+        self.lines.insert(set.id, Hash::of("chimera/1/line", &(before, handover.digest())));
+        self.handovers.entry(set.id.ledger).or_default().push(handover.clone());
+        Ok(true)
+    }
+
+    /// Whether the set before it has decided this handover too, besides the one that was adopted.
+    pub fn is_rival(&self, handover: &Handover) -> bool {
+        let Some(adopted) = self.handover(handover.set.id) else { return false };
+        // The adopted handover ended the old set's service, perhaps below the rival's height.
+        let before = || {
+            let mut sets = self.clone();
+            let kept = sets.handovers.entry(adopted.set.id.ledger).or_default();
+            kept.truncate(adopted.set.id.epoch as usize - 1);
+            sets
+        };
+        (adopted.header != handover.header || adopted.set != handover.set) && before().check_decision(handover).is_ok()
+    }
+
+    /// A ledger beyond its bound could otherwise name a key that cancels its partners' keys in a sum.
+    fn has_sound_cards(&self, set: &ValidatorSet) -> bool {
+        let known: Vec<_> = self.latest(set.id.ledger).validators.iter().map(|validator| &validator.card).collect();
+        let mut new_cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !known.contains(card));
+        set.check_shape().is_ok() && new_cards.all(|card| card.check(self.network.scheme()).is_ok())
+    }
+
+    fn check_decision(&self, Handover { set, header, decision }: &Handover) -> Result<(), ProofError> {
         let SetId { ledger, epoch } = set.id;
         let old = Some(SetId { ledger, epoch: epoch.wrapping_sub(1) });
         let voters = decision.statement.ballot.sets.iter().copied().find(|id| id.ledger == ledger);
@@ -91,17 +148,7 @@ impl Sets {
             && header.results.handovers.contains(&set.hash())
             && decision.statement.kind == Kind::TwoA
             && decision.statement.block == header.hash();
-        if !bound || !self.verify(decision)?.contains(&ledger) {
-            return Err(ProofError::BadHandover);
-        }
-        // A ledger beyond its bound could otherwise name a key that cancels its partners' keys in a sum.
-        let known: Vec<_> = self.latest(ledger).validators.iter().map(|validator| &validator.card).collect();
-        let mut new_cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !known.contains(card));
-        if set.check_shape().is_err() || new_cards.any(|card| card.check(self.network.scheme()).is_err()) {
-            return Err(ProofError::BadHandover);
-        }
-        self.handovers.entry(ledger).or_default().push(handover.clone());
-        Ok(true)
+        if bound && self.verify(decision)?.contains(&ledger) { Ok(()) } else { Err(ProofError::BadHandover) }
     }
 
     pub fn committee(&self, ids: &[SetId]) -> Result<Arc<Committee>, ProofError> {
@@ -123,11 +170,45 @@ impl Sets {
 
     /// The committee of a ballot, if the ballot has a shape that this partition allows.
     pub fn voters(&self, ballot: &Ballot) -> Result<Arc<Committee>, ProofError> {
+        self.check_shape(ballot)?;
+        self.committee(&ballot.sets)
+    }
+
+    fn check_shape(&self, ballot: &Ballot) -> Result<(), ProofError> {
         let well_formed = match ballot.is_joint() {
             true => ballot.ledgers().eq(self.ledgers().iter().copied()),
             false => ballot.sets.len() == 1 && self.ledgers().len() > 1,
         };
-        if well_formed { self.committee(&ballot.sets) } else { Err(ProofError::BadBallot) }
+        if well_formed { Ok(()) } else { Err(ProofError::BadBallot) }
+    }
+
+    /// The committee that a quorum's signers are places in.
+    pub fn signatories(&self, quorum: &Quorum) -> Result<Arc<Committee>, ProofError> {
+        let ballot = &quorum.statement.ballot;
+        if quorum.enclosed.is_empty() {
+            return self.voters(ballot);
+        }
+        self.check_shape(ballot)?;
+        let fits = |set: &Arc<ValidatorSet>| ballot.sets.contains(&set.id) && set.check_shape().is_ok();
+        if quorum.enclosed.len() > ballot.sets.len() || !quorum.enclosed.iter().all(fits) {
+            return Err(ProofError::Malformed);
+        }
+        let set = |&id: &SetId| quorum.enclosed_set(id).or(self.get(id)).cloned().ok_or(ProofError::UnknownSet(id));
+        Ok(Arc::new(Committee::new(self.network.scheme(), ballot.sets.iter().map(set).collect::<Result<_, _>>()?)))
+    }
+
+    /// Adds to a joint quorum the sets that it is read with here, of the ledgers that are `disputed`.
+    pub fn enclose(&self, quorum: &mut Quorum, disputed: impl Fn(LedgerId) -> bool) {
+        let ids = &quorum.statement.ballot.sets;
+        let lacks =
+            |id: &&SetId| ids.len() > 1 && id.epoch > 0 && disputed(id.ledger) && quorum.enclosed_set(**id).is_none();
+        let sets: Vec<_> = ids.iter().filter(lacks).filter_map(|&id| self.get(id).cloned()).collect();
+        quorum.enclosed.extend(sets);
+    }
+
+    /// The enclosed sets that aren't the ones adopted here.
+    fn foreign<'a>(&self, quorum: &'a Quorum) -> impl Iterator<Item = &'a Arc<ValidatorSet>> {
+        quorum.enclosed.iter().filter(|set| self.get(set.id) != Some(set))
     }
 
     /// Whether the set was the partition's at this height, as far as is known.
@@ -141,11 +222,12 @@ impl Sets {
     /// The ledgers whose quorum the signers are, without checking the signature.
     pub fn weigh(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
         let statement = &quorum.statement;
-        let voters = self.voters(&statement.ballot)?;
+        let voters = self.signatories(quorum)?;
         if quorum.signers.0.len() > voters.members().len().div_ceil(8) {
             return Err(ProofError::BadSignature);
         }
         let mut ledgers = voters.quorate(quorum.signers.iter());
+        ledgers.retain(|&ledger| self.foreign(quorum).all(|set| set.id.ledger != ledger));
         if statement.kind != Kind::Wish {
             let serving = |id: &&SetId| self.served_at(**id, statement.height);
             ledgers.retain(|&ledger| statement.ballot.sets.iter().filter(serving).any(|id| id.ledger == ledger));
@@ -157,7 +239,8 @@ impl Sets {
     pub fn verify(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
         let ledgers = self.weigh(quorum)?;
         let digest = quorum.statement.digest(&self.network, self.partition);
-        let signed = self.voters(&quorum.statement.ballot)?.signed(&quorum.signers, &digest, &quorum.signature);
+        let signed = self.signatories(quorum)?.signed(&quorum.signers, &digest, &quorum.signature)
+            && self.foreign(quorum).all(|set| self.has_sound_cards(set));
         if signed { Ok(ledgers) } else { Err(ProofError::BadSignature) }
     }
 }

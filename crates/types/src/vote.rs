@@ -1,7 +1,9 @@
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Epoch, Hash, Height, LedgerId, Network, PartitionId, SetId, Share};
+use crate::{Aggregate, Epoch, Hash, Height, LedgerId, Network, PartitionId, SetId, Share, ValidatorSet};
 
 /// Round 0 of a term is joint. Later rounds are solo, and each ledger has its own.
 #[derive(
@@ -103,4 +105,18 @@ pub struct Quorum {
     pub statement: Statement,
     pub signers: Signers,
     pub signature: Aggregate,
+    /// Sets of the ballot as the sender knows them, in case their ledger has signed two under one number. They aren't
+    /// signed. One that differs from the verifier's own only says whose keys are in the signature, and weighs nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub enclosed: Vec<Arc<ValidatorSet>>,
+}
+
+impl Quorum {
+    pub fn new(statement: Statement, signers: Signers, signature: Aggregate) -> Quorum {
+        Quorum { statement, signers, signature, enclosed: Vec::new() }
+    }
+
+    pub fn enclosed_set(&self, id: SetId) -> Option<&Arc<ValidatorSet>> {
+        self.enclosed.iter().find(|set| set.id == id)
+    }
 }

@@ -101,7 +101,7 @@ impl Forge {
                 shares.push(secret.share(Scheme::Bls, &statement.digest(&self.network, partition)));
             }
         }
-        Quorum { statement, signers, signature: Scheme::Bls.aggregate(shares.iter()).unwrap() }
+        Quorum { statement, signers, signature: Scheme::Bls.aggregate(shares.iter()).unwrap(), enclosed: Vec::new() }
     }
 
     pub fn quorum(&self, kind: Kind, header: &Header, voters: &[usize]) -> Quorum {

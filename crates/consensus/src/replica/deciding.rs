@@ -54,7 +54,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         quorums.iter().for_each(|quorum| self.on_quorum(from, quorum.clone()));
     }
 
-    pub(super) fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
+    pub(super) fn on_quorum(&mut self, from: Identity, mut quorum: Quorum) {
+        if !self.unwrap_enclosed(&mut quorum) {
+            return self.prompt(from);
+        }
         let ledgers = match self.sets.weigh(&quorum) {
             Ok(ledgers) => ledgers,
             Err(ProofError::UnknownSet(_)) => return self.prompt(from),
@@ -73,7 +76,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The other ledgers may still be locked on such a polka, or need such a snapshot.
     pub(super) fn is_of_every_ledger(&self, quorum: &Quorum) -> bool {
         let ballot = &quorum.statement.ballot;
-        self.sets.voters(ballot).is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == ballot.sets.len())
+        self.sets
+            .signatories(quorum)
+            .is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == ballot.sets.len())
     }
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {

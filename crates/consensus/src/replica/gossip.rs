@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Handover, Identity, Kind, Quorum, SetId};
+use chimera_types::{Application, Disk, Handover, Hash, Identity, Kind, Quorum, SetId};
 
 use super::Replica;
 use super::leading::distinct;
@@ -46,6 +46,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
         let report = |(&ledger, side): (_, &super::Side)| SideStatus {
             set: self.sets.latest(ledger).id,
+            line: self.sets.line(self.sets.latest(ledger).id).unwrap_or(Hash::ZERO),
+            disputed: self.rivals.contains_key(&ledger),
             term: side.view.0,
             round: side.view.1,
             standing: side.standing,
@@ -75,8 +77,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if status.sides.len() != self.ledgers.len() || status.quorums.len() > QUORUMS_PER_STATUS_MAX {
             return;
         }
+        self.compare_lines(from, &status.sides);
         let informed = self.send_handovers(from, &status);
-        let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
+        let unknown =
+            |side: &SideStatus| !self.rivals.contains_key(&side.set.ledger) && self.sets.get(side.set).is_none();
+        let behind = status.sides.iter().any(unknown);
         self.check_for_rollback(&status);
         // While proposals flow they bring all that is needed, and each newer quorum here would cost a pairing.
         let routine = |quorum: &Quorum| {
@@ -99,7 +104,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_stranger(&mut self, from: Identity, message: Message) {
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
-            Message::Status(status) => {
+            Message::FetchLine(id) => self.on_fetch_line(from, id),
+            Message::Line { handover, line } => self.on_line(from, &handover, line),
+            Message::Status(status) if status.sides.len() == self.ledgers.len() => {
+                self.compare_lines(from, &status.sides);
                 let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
                 if !self.send_handovers(from, &status) && behind {
                     self.send_status([from], false);
@@ -116,8 +124,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Returns whether the peer lacked any.
     fn send_handovers(&mut self, to: Identity, status: &Status) -> bool {
-        let lacks =
-            |id: SetId| status.sides.iter().any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch);
+        // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
+        let follows = |side: &&SideStatus| self.sets.line(side.set) == Some(side.line);
+        let lacks = |id: SetId| {
+            status.sides.iter().filter(follows).any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch)
+        };
         if !self.sets.latest_ids().into_iter().any(lacks) {
             return false;
         }
@@ -147,7 +158,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Moves a ledger to its next set. Returns whether the handover was valid and new.
     pub(super) fn adopt_handover(&mut self, handover: &Arc<Handover>) -> bool {
         let old = self.everyone().clone();
-        if self.sets.adopt(handover) != Ok(true) {
+        let mut handover = Handover::clone(handover);
+        let readable = self.unwrap_enclosed(&mut handover.decision);
+        let handover = &Arc::new(handover);
+        if !readable || self.sets.adopt(handover) != Ok(true) {
+            self.consider_rival(handover);
             return false;
         }
         self.log(Record::Handover(handover.clone()));

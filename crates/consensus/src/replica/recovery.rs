@@ -47,6 +47,7 @@ struct Survey {
     acceptor: Acceptor,
     lost: Option<Vec<LedgerId>>,
     handovers: Vec<Arc<chimera_types::Handover>>,
+    rivals: BTreeMap<LedgerId, Arc<chimera_types::Handover>>,
     manifests: Vec<Arc<Manifest>>,
     certificates: Vec<Quorum>,
     /// The blocks and quorums to replay, with their heights.
@@ -68,6 +69,7 @@ fn survey(disk: &mut impl Disk) -> Survey {
             Some(Record::Votes(acceptor)) => survey.acceptor = acceptor,
             Some(Record::Lost(ledgers)) => survey.lost = Some(ledgers),
             Some(Record::Handover(handover)) => survey.handovers.push(handover),
+            Some(Record::Rival(rival)) => _ = survey.rivals.insert(rival.set.id.ledger, rival),
             Some(Record::Snapshot(manifest)) => survey.manifests.push(manifest),
             Some(Record::Born) => (survey.born, survey.lost) = (positions.len() == 1, Some(Vec::new())),
             Some(Record::Sealed(polka)) => {
@@ -105,6 +107,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             app,
             disk,
             sets: Sets::new(network.clone(), partition),
+            rivals: survey.rivals.clone(),
             sides: ledgers
                 .iter()
                 .map(|&ledger| (ledger, Side::new(network.origin(partition), standing(ledger))))
@@ -273,7 +276,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let (network, key) = (&self.config.network, self.config.secret.vote_key());
         let signed = |quorum: &Quorum| {
-            let me = self.sets.voters(&quorum.statement.ballot).ok().and_then(|voters| voters.index_of(&self.me));
+            let me = self.sets.signatories(quorum).ok().and_then(|voters| voters.index_of(&self.me));
             me.is_some_and(|me| quorum.signers.contains(me)) && self.sets.verify(quorum).is_ok()
         };
         let shown = status

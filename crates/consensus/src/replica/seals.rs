@@ -70,7 +70,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && node.next_sets.is_empty()
         });
         let proven = |ledger| self.best(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
-        *kind == Kind::OneB && ordinary && self.is_current(ballot) && ballot.ledgers().all(proven)
+        *kind == Kind::OneB
+            && polka.enclosed.is_empty()
+            && ordinary
+            && self.is_current(ballot)
+            && ballot.ledgers().all(proven)
     }
 
     fn is_sealed(&self, polka: &Quorum, seal: Seal) -> bool {

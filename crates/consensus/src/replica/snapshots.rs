@@ -101,7 +101,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_snapshot_quorum(&mut self, quorum: Quorum) {
-        if !self.snapshots.is_news(&quorum.statement) {
+        if !quorum.statement.ballot.is_joint() || !self.snapshots.is_news(&quorum.statement) {
             return;
         }
         let mut to = self.everyone().audience(&self.sides[&self.ledgers[0]].hubs, &self.me);
@@ -129,7 +129,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // All that outlives blocks is written again, behind the records that may go.
         let restated = self.log(Record::Snapshot(manifest));
         let tickets = distinct(self.sides.values().flat_map(|side| [&side.ticket, &side.best]).flatten());
-        let handovers = self.sets.history().into_iter().map(Record::Handover);
+        let rivals: Vec<_> = self.rivals.values().cloned().map(Record::Rival).collect();
+        let handovers = self.sets.history().into_iter().map(Record::Handover).chain(rivals);
         let votes = [Record::Votes(self.acceptor.clone()), Record::Lost(self.lost_ledgers()), Record::Quorum(quorum)];
         for record in handovers.chain(tickets.into_iter().map(Record::Quorum)).chain(votes) {
             self.log(record);
@@ -158,7 +159,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, quorum: Quorum) {
+    pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, mut quorum: Quorum) {
         let wanted = self.snapshots.download.as_ref().map_or(self.fetching.was_asked(&from), |download| {
             download.asked.values().any(|(peer, _)| *peer == from)
                 && download.quorum.statement.height < quorum.statement.height
@@ -170,7 +171,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.tree.contains(&manifest.header.hash()) {
             return self.fetching.skip_to(from, height, self.now.monotonic);
         }
-        if self.is_of_every_ledger(&quorum) && self.sets.verify(&quorum).is_ok() {
+        if self.unwrap_enclosed(&mut quorum) && self.is_of_every_ledger(&quorum) && self.sets.verify(&quorum).is_ok() {
             // A piece that can be read may be about to be dropped, and one that is there may be damaged.
             let lacks = |hash: &Hash| !self.disk.has_piece(hash) || self.disk.piece(hash).is_none();
             let missing = manifest.pieces.iter().copied().filter(lacks).collect();

@@ -227,6 +227,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             ),
             (ignored.is_some_and(|since| expired(since.max(opened_at))), "an entry is ignored"),
             (!self.is_current(&ballot), "a partner has left the ballot"),
+            (self.is_shunned(&ballot), "a ledger has signed rival sets"),
         ]
         .into_iter()
         .find_map(|(holds, reason)| holds.then_some(reason))
@@ -250,7 +251,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !ballot.is_joint() {
             let back_off = self.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
             let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
-            return (side.pace.fruitful && age >= back_off && drained).then_some("partners may be back");
+            return (side.pace.fruitful && age >= back_off && drained && self.rivals.is_empty())
+                .then_some("partners may be back");
         }
         let (placement, next) = (self.placement(&ballot), self.successor(&ballot));
         let alive = next == self.me
@@ -308,7 +310,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
-        wishes.retain(|(ballot, _)| !(needs_solo && ballot.is_joint()));
+        wishes.retain(|(ballot, _)| !(needs_solo && ballot.is_joint()) && !self.is_shunned(ballot));
         wishes.sort();
         wishes.dedup_by(|one, other| one.0 == other.0);
         wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));

@@ -20,7 +20,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             false => self.sets.get(**id).is_some_and(|set| set.weight_of(&self.me) > 0),
         };
         let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
-        if mine.iter().all(|ledger| self.sides[ledger].standing == Standing::Ready) { mine } else { Vec::new() }
+        let ready = mine.iter().all(|ledger| self.sides[ledger].standing == Standing::Ready);
+        if ready && !self.is_shunned(ballot) { mine } else { Vec::new() }
     }
 
     /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.

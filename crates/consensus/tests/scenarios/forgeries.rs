@@ -79,7 +79,12 @@ impl Scene {
         let mut signers = Signers::none(voters.members().len());
         named.for_each(|index| signers.insert(voters.index_of(&secret(index).identity()).unwrap()));
         let shares: Vec<_> = signing.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-        Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter()).unwrap() }
+        Quorum {
+            statement,
+            signers,
+            signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
+            enclosed: Vec::new(),
+        }
     }
 
     /// Its signature is false, so only its seals can convince.

@@ -32,7 +32,12 @@ fn decide(cluster: &mut Cluster, term: u32, signers: std::ops::Range<usize>, blo
     let mut bitmap = Signers::none(voters.members().len());
     signers.clone().for_each(|index| bitmap.insert(voters.index_of(&secret(index).identity()).unwrap()));
     let shares: Vec<_> = signers.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-    let quorum = Quorum { statement, signers: bitmap, signature: Scheme::Simulated.aggregate(shares.iter()).unwrap() };
+    let quorum = Quorum {
+        statement,
+        signers: bitmap,
+        signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
+        enclosed: Vec::new(),
+    };
 
     let mut inbox = vec![(secret(0).identity(), Message::Quorum(quorum))];
     for _ in 0..10 {

@@ -209,7 +209,12 @@ impl Chain {
             signers.insert(member);
             shares.push(secret(seed).share(Scheme::Simulated, &digest));
         }
-        Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter()).unwrap() }
+        Quorum {
+            statement,
+            signers,
+            signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
+            enclosed: Vec::new(),
+        }
     }
 
     /// The outcome of `op`, at a position in a block that `ledgers` decided.
