@@ -11,6 +11,7 @@ mod pending;
 mod proposals;
 mod reads;
 mod recovery;
+mod relay;
 mod reserve;
 mod rivals;
 mod seals;
@@ -169,6 +170,7 @@ pub struct Replica<A, D> {
     leads: BTreeMap<Ballot, leading::Lead>,
     pending: pending::Pending,
     gossip: gossip::Gossip,
+    relaying: relay::Relaying,
     fetching: catch_up::Fetching,
     snapshots: snapshots::Snapshots,
     reads: reads::Reads,
@@ -179,6 +181,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Handles a message from an authenticated peer. Anything wrong with it is ignored.
     pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
         self.now = now;
+        self.finish_proposal();
         if !self.knows(&from) {
             return self.on_stranger(from, message);
         }
@@ -236,6 +239,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
     pub fn tick(&mut self, now: Now) {
         self.now = now;
+        self.finish_proposal();
         self.prune();
         for (quorum, ledgers) in self.tallies.overdue(&self.sets, now.monotonic) {
             self.learn(quorum, ledgers);
@@ -314,9 +318,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         *peer == self.me || self.is_validator(peer) || self.account_of(peer).is_some()
     }
 
-    /// Whether others' votes pass through this replica, so that it must not stand still for its own disk.
+    /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.
     pub fn is_hub(&self) -> bool {
-        self.sides.values().any(|side| side.hubs.contains(&self.me))
+        self.relaying.feeds_others || self.sides.values().any(|side| side.hubs.contains(&self.me))
     }
 
     fn is_busy(&self) -> bool {

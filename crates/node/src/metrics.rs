@@ -47,6 +47,7 @@ metrics! {
     ready: Gauge = Gauge::default, "1 while a validator votes for all of its ledgers, or a follower has caught up";
     leader_changes: Counter = Counter::default, "New ballots, counted for each ledger";
     blocks_executed: Counter = Counter::default, "Blocks executed, decided or not";
+    ordered_bytes: Counter = Counter::default, "Bytes of the entries in executed blocks";
     double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";
     log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
     snapshots: Counter = Counter::default, "Snapshots written";

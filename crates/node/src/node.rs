@@ -8,7 +8,6 @@ use chimera_consensus::Record;
 use chimera_net::{Acceptor, Settings, Transport};
 use chimera_store::{Durability, Store};
 use chimera_types::{Card, Identity, Network, PartitionId, Secret};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::data_dir::DataDir;
 use crate::handle::Shared;
@@ -68,7 +67,6 @@ impl<R: Send + 'static> Node<R> {
         ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
         config.region = config.region.or(card.map(|card| card.region.clone()));
 
-        raise_file_limit();
         let transport = Transport::new(Settings {
             conditions: config.conditions.clone(),
             ..Settings::new(network.id(), secret.clone())
@@ -128,12 +126,4 @@ fn claim(data: &DataDir, validates: bool) -> Result<()> {
         );
     }
     data.write_label()
-}
-
-/// A hub of several large partitions needs more than the usual soft limit of 1,024 descriptors.
-fn raise_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
-    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus};
 use chimera_net::Endpoint;
+use chimera_types::Entry;
 use tracing::{error, info, warn};
 
 use crate::Replica;
@@ -25,7 +26,10 @@ impl Report {
     pub fn observe(&mut self, replica: &Replica, output: &Output) {
         let name = |ledger| replica.sets().network().ledger(ledger).name.as_str();
         match output {
-            Output::Executed { .. } => _ = self.meters.blocks_executed.inc(),
+            Output::Executed { block, .. } => {
+                self.meters.blocks_executed.inc();
+                self.meters.ordered_bytes.inc_by(block.entries.iter().map(Entry::size).sum::<usize>() as u64);
+            }
             Output::Changed => self.next_at = Duration::ZERO,
             Output::Restored => info!("caught up from a snapshot"),
             Output::Evidence(evidence) => {

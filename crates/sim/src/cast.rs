@@ -34,7 +34,8 @@ pub struct Keys {
 pub static KEYS: LazyLock<Keys> = LazyLock::new(|| {
     let secrets = |role, count| (0..count as u64).map(|i| Secret::from_seed(Hash::of(role, &i).0)).collect::<Vec<_>>();
     let validators = secrets("validator", VALIDATORS_MAX);
-    let cards_of = |(id, secret)| REGIONS.map(|r| Card::new(format!("v{id}"), r.into(), "sim:0".into(), secret)).into();
+    let cards_of =
+        |(id, secret)| REGIONS.map(|r| Card::new(format!("v{id}"), r.into(), format!("v{id}:0"), secret)).into();
     Keys {
         cards: validators.iter().enumerate().map(cards_of).collect(),
         validators,

@@ -104,6 +104,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let above = self.fetching.cursor.max(self.tree.root().height());
         (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
         self.send([peer], Message::Fetch { above, block });
+        self.bypass_relays();
         self.subscribe();
     }
 

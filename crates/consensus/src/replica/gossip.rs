@@ -206,8 +206,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.send_status([from], false);
     }
 
-    /// Whom to follow, and whether for proposals. A follower takes blocks from its region's hub, and hears the
-    /// leader and its successor too. A validator follows its hub only while it has reads waiting.
+    /// Whom to follow, and whether for proposals. A follower takes blocks from its region's tree, and hears the hub,
+    /// the leader and its successor. A validator follows its hub only while it has reads waiting, or a relay fails.
     fn sources(&self) -> BTreeMap<Identity, bool> {
         let mut sources = BTreeMap::new();
         // Decisions that come without their blocks show a hub's silence soonest.
@@ -218,15 +218,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for &ledger in &self.ledgers {
             let ballot = self.ballot_of(ledger);
             let voter = ballot.ledgers().any(|ledger| self.mine.contains(&ledger));
-            if !self.mine.is_empty() && !self.reads.is_recent(self.now.monotonic) {
-                continue;
-            }
             let (placement, leader) = (self.placement(&ballot), self.leader(&ballot));
             let near = |hub: &&Identity| {
                 placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.config.region)
             };
             let hub = self.sides[&ledger].hubs.iter().find(near).copied().unwrap_or(leader);
-            *sources.entry(hub).or_default() |= !voter;
+            let listens = self.mine.is_empty() || self.reads.is_recent(self.now.monotonic);
+            let feeder = self.block_source(placement, &self.sides[&ledger].hubs, hub);
+            sources.extend(feeder.filter(|_| voter || listens).map(|feeder| (feeder, true)));
+            if !listens {
+                continue;
+            }
+            sources.entry(hub).or_default();
             if !voter {
                 *sources.entry(leader).or_default() |= self.is_down(&hub) || silent(&hub);
                 sources.entry(self.successor(&ballot)).or_default();

@@ -1,4 +1,4 @@
-//! Receives the leader's proposals, and relays them.
+//! Receives the leader's proposals.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use super::Replica;
 use crate::acceptor::Mark;
 use crate::orphans::Whole;
 use crate::placement::HUBS_MAX;
-use crate::{Message, Proposal, WINDOW};
+use crate::{Proposal, WINDOW};
 
 const QUORUMS_PER_PROPOSAL_MAX: usize = 32;
 
@@ -24,6 +24,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 return self.prompt(from);
             }
         }
+        self.on_copy(from, &proposal);
         let leader = self.leader(ballot);
         let statement = Self::statement_of(&proposal);
         let first = ballot.sets[0].ledger;
@@ -49,6 +50,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.relay(&proposal);
             self.accept_proposal(&proposal, statement);
         }
+        self.relaying.unfinished = Some((from, proposal, whole));
+        if !self.relaying.feeds_others {
+            self.finish_proposal();
+        }
+    }
+
+    /// The costly part. A relay does it at its next input or tick, so that the block can leave first.
+    pub(super) fn finish_proposal(&mut self) {
+        let Some((from, proposal, whole)) = self.relaying.unfinished.take() else { return };
         self.on_quorums(from, &proposal.quorums);
         self.fetching.hint(from);
         if !self.tree.contains(&whole.hash) {
@@ -58,7 +68,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
             node.followed = proposal.more;
         }
-        if !ballot.is_joint() {
+        if !proposal.ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
         }
     }
@@ -71,13 +81,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             height: header.draft.height,
             block: header.hash(),
         }
-    }
-
-    /// Passes a proposal on, before executing it: to this hub's region, and to subscribers.
-    pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
-        let mut to = self.placement(&proposal.ballot).audience(&proposal.hubs, &self.me);
-        to.extend(self.gossip.subscribers(true));
-        self.send(to, Message::Proposal(proposal.clone()));
     }
 
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {

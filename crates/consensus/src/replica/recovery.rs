@@ -131,6 +131,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             leads: BTreeMap::new(),
             pending: Default::default(),
             gossip: Default::default(),
+            relaying: Default::default(),
             fetching: Default::default(),
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),

@@ -27,6 +27,13 @@ pub struct Cluster {
     pub notes: Vec<(usize, Note)>,
     pub restored: Vec<usize>,
     pub messages: usize,
+    /// The copies that each validator has sent to others.
+    pub proposals_sent: BTreeMap<usize, usize>,
+    /// How often a validator has fetched.
+    pub fetches: usize,
+    /// These send everything but proposals.
+    pub withholding: BTreeSet<usize>,
+    hubs: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
     proven: BTreeMap<Hash, (Duration, Proven)>,
     decided: BTreeMap<(LedgerId, Height), Hash>,
@@ -34,7 +41,7 @@ pub struct Cluster {
 
 pub fn set(ledger: LedgerId, epoch: Epoch, members: impl IntoIterator<Item = usize>) -> Arc<ValidatorSet> {
     let validator = |index: usize| {
-        let card = Card::new(format!("v{index}"), format!("r{}", index % 3), "-".into(), &secret(index));
+        let card = Card::new(format!("v{index}"), format!("r{}", index % 3), format!("v{index}:0"), &secret(index));
         Validator { card, weight: 1 }
     };
     let validators = members.into_iter().map(validator).collect();
@@ -71,6 +78,10 @@ impl Cluster {
             notes: Vec::new(),
             restored: Vec::new(),
             messages: 0,
+            proposals_sent: BTreeMap::new(),
+            fetches: 0,
+            withholding: BTreeSet::new(),
+            hubs: Vec::new(),
             proven: BTreeMap::new(),
             decided: BTreeMap::new(),
         };
@@ -92,6 +103,10 @@ impl Cluster {
 
     pub fn leader(&mut self) -> usize {
         self.replica(GATEWAY).status().ledgers[0].leader.name[1..].parse().unwrap()
+    }
+
+    pub fn is_hub(&self, index: usize) -> bool {
+        self.hubs.contains(&self.secrets[index].identity())
     }
 
     pub fn start(&mut self, index: usize) {
@@ -166,7 +181,15 @@ impl Cluster {
         self.replica(index).tick(clock);
         for output in self.replica(index).outputs() {
             match output {
+                Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}
                 Output::Send { to, message, .. } => {
+                    self.fetches += usize::from(index != GATEWAY && matches!(message, Message::Fetch { .. }));
+                    if let Message::Proposal(proposal) = &message {
+                        let gateway = self.secrets[GATEWAY].identity();
+                        *self.proposals_sent.entry(index).or_default() +=
+                            to.iter().filter(|&&peer| peer != gateway).count();
+                        self.hubs.clone_from(&proposal.hubs);
+                    }
                     let to = to.iter().filter_map(|peer| self.secrets.iter().position(|s| s.identity() == *peer));
                     for peer in to {
                         self.messages += 1;

@@ -4,6 +4,7 @@ mod cluster;
 mod fakes;
 mod forgeries;
 mod partner;
+mod relays;
 
 use chimera_consensus::{Note, Record, Standing};
 use cluster::{A, B, Cluster, GATEWAY, set};

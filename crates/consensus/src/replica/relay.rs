@@ -1,0 +1,134 @@
+//! Spreads a block within a region along a binary tree under the hub, so that nobody sends many copies of it.
+//!
+//! Every replica derives the tree from the sets and the proposal's hubs. Relays aren't trusted: the sender goes around
+//! one that is down, and whoever has had to fetch a block takes the next ones from the hub for a while.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Disk, Identity};
+
+use super::Replica;
+use crate::orphans::Whole;
+use crate::placement::Placement;
+use crate::{Message, Proposal};
+
+const FANOUT: usize = 2;
+/// A hub serves a region with no more other members than this by itself.
+const DIRECT_MAX: usize = 3;
+/// How long the hub serves a replica that went without a block. It doubles if that happens again soon, so that a relay
+/// gains little by working now and then.
+const BYPASS_MIN: Duration = Duration::from_secs(2);
+const BYPASS_MAX: Duration = Duration::from_secs(256);
+/// A relay is silent once the hub's copies have come for this long without any of its own.
+const SILENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Relaying {
+    bypass: Duration,
+    bypass_until: Duration,
+    /// When a relay last passed on a proposal.
+    served_at: Duration,
+    /// The last proposal went on to other validators.
+    pub feeds_others: bool,
+    /// A proposal whose execution waits until the driver has had a chance to send it on.
+    pub unfinished: Option<(Identity, Arc<Proposal>, Whole)>,
+}
+
+/// One region's members as a heap. The hub is at place 0.
+struct RelayTree {
+    members: Vec<Identity>,
+    /// How many of them the hub feeds.
+    trunks: usize,
+}
+
+impl RelayTree {
+    /// `None` if the region has no hub, or needs no tree. On a single host the bytes are free and the hops are not.
+    fn of(placement: &Placement, hubs: &[Identity], region: &str) -> Option<RelayTree> {
+        let members = &placement.regions.iter().find(|known| known.name == region)?.members;
+        if members.len() <= 1 + DIRECT_MAX || is_on_one_host(placement) {
+            return None;
+        }
+        let place = hubs.iter().position(|hub| members.contains(hub))?;
+        // The first members lead and are hubs, here or in other partitions, so they are the leaves.
+        let others = members.iter().rev().filter(|member| !hubs.contains(member));
+        // The leader has the other hubs to feed as well.
+        let trunks = if place == 0 && hubs.len() > FANOUT { 1 } else { FANOUT };
+        Some(RelayTree { members: [hubs[place]].into_iter().chain(others.copied()).collect(), trunks })
+    }
+
+    fn place_of(&self, member: &Identity) -> Option<usize> {
+        self.members.iter().position(|known| known == member)
+    }
+
+    fn children(&self, place: usize) -> std::ops::Range<usize> {
+        let end = 1 + self.trunks + place * FANOUT;
+        (if place == 0 { 1 } else { end - FANOUT })..end.min(self.members.len())
+    }
+
+    /// The children of a place, and those of any child that is down. That child gets its copy too, in case it is back.
+    fn fed_by(&self, place: usize, is_down: &impl Fn(&Identity) -> bool) -> Vec<Identity> {
+        let below = |child: usize| if is_down(&self.members[child]) { self.fed_by(child, is_down) } else { Vec::new() };
+        self.children(place).flat_map(|child| [self.members[child]].into_iter().chain(below(child))).collect()
+    }
+
+    /// The leaf from which a follower takes its blocks. Followers spread over those least likely to lead elsewhere.
+    fn leaf_for(&self, follower: &Identity) -> Option<Identity> {
+        let leaves: Vec<_> = (1..self.members.len()).filter(|&place| self.children(place).is_empty()).collect();
+        leaves.get(usize::from(follower.0[0]) % (leaves.len() / 2).max(1)).map(|&place| self.members[place])
+    }
+}
+
+fn is_on_one_host(placement: &Placement) -> bool {
+    let mut hosts = placement.committee.members().iter().map(|m| m.card.address.rsplit_once(':').map(|(host, _)| host));
+    let first = hosts.next();
+    hosts.all(|host| Some(host) == first)
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Passes a proposal on, before executing it: down the tree or to this hub's region, and to subscribers.
+    pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
+        let placement = self.placement(&proposal.ballot);
+        let mut to = placement.audience(&proposal.hubs, &self.me);
+        let tree = RelayTree::of(placement, &proposal.hubs, &self.config.region);
+        if let Some((place, tree)) = tree.and_then(|tree| Some((tree.place_of(&self.me)?, tree))) {
+            to.retain(|member| !tree.members.contains(member));
+            to.extend(tree.fed_by(place, &|member| self.is_down(member)));
+        }
+        self.relaying.feeds_others = !to.is_empty();
+        to.extend(self.gossip.subscribers(true));
+        self.send(to, Message::Proposal(proposal.clone()));
+    }
+
+    /// Whom to ask for the proposals of a ballot whose hubs are `hubs`, if anyone. A voter is sent them unasked.
+    pub(super) fn block_source(&self, placement: &Placement, hubs: &[Identity], hub: Identity) -> Option<Identity> {
+        let bypassing = self.now.monotonic < self.relaying.bypass_until;
+        let tree = RelayTree::of(placement, hubs, &self.config.region);
+        if placement.committee.index_of(&self.me).is_some() {
+            let below_a_relay = |tree: RelayTree| tree.place_of(&self.me) > Some(tree.trunks);
+            return (bypassing && tree.is_some_and(below_a_relay)).then_some(hub);
+        }
+        let leaf = tree.and_then(|tree| tree.leaf_for(&self.me));
+        Some(leaf.filter(|leaf| !bypassing && !self.is_down(leaf)).unwrap_or(hub))
+    }
+
+    /// A block had to be fetched.
+    pub(super) fn bypass_relays(&mut self) {
+        let (relaying, now) = (&mut self.relaying, self.now.monotonic);
+        if now >= relaying.bypass_until {
+            let relapsed = now < relaying.bypass_until + 2 * relaying.bypass;
+            relaying.bypass = if relapsed { (2 * relaying.bypass).min(BYPASS_MAX) } else { BYPASS_MIN };
+            relaying.bypass_until = now + relaying.bypass;
+        }
+    }
+
+    /// Keeps a voter's bypass going for as long as the hub's copies are the only ones.
+    pub(super) fn on_copy(&mut self, from: Identity, proposal: &Proposal) {
+        let (relaying, now) = (&mut self.relaying, self.now.monotonic);
+        if !proposal.hubs.contains(&from) {
+            relaying.served_at = now;
+        } else if !self.mine.is_empty() && now < relaying.bypass_until && now > relaying.served_at + SILENCE {
+            relaying.bypass_until = relaying.bypass_until.max(now + BYPASS_MIN);
+        }
+    }
+}
