@@ -10,9 +10,12 @@ use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{accounts, bookings, items, pools, rebalance, status, stock, validators, verify};
+use crate::commands::{accounts, bookings, feed, items, pools, rebalance, retire, status, stock, validators, verify};
 use crate::setup::{configure, first_start, genesis, keygen, tokens};
 use crate::{demo, localnet};
+
+/// What a shell reports of a program that SIGPIPE ended.
+const EXIT_CLOSED_PIPE: i32 = 141;
 
 /// Books items on separate ledgers as one atomic bundle
 #[derive(clap::Parser)]
@@ -52,6 +55,8 @@ enum Command {
     Pool(pools::PoolArgs),
     /// Counts the units of many pools
     Search(pools::SearchArgs),
+    /// Lists the changes to an account's bookings, or to a ledger's items
+    Feed(feed::Args),
     /// Sends any operation from a JSON file
     Send(bookings::SendArgs),
     /// Checks a certificate, or evidence of double signing, offline
@@ -67,14 +72,14 @@ enum Command {
     /// Takes free units out of sale
     Withdraw(items::WithdrawArgs),
     /// Closes past pools for good
-    Retire(items::RetireArgs),
+    Retire(retire::Args),
     /// Admits, limits and suspends marketplaces, and rotates their keys
     #[command(subcommand)]
     Account(accounts::AccountCommand),
     /// Rotates an operator's keys
     #[command(subcommand)]
     Operator(accounts::OperatorCommand),
-    /// Changes a ledger's validators
+    /// Changes a ledger's validators, and rotates their keys
     #[command(subcommand)]
     Validators(validators::Command),
     /// Shows the network's health, and whether a validator is safe to stop
@@ -127,6 +132,7 @@ impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         start_log(self.log_format);
         raise_file_limit();
+        end_quietly_at_closed_pipe();
         localnet::die_with_supervisor()?;
         match self.command {
             Command::Demo => block_on(demo::run()),
@@ -137,13 +143,14 @@ impl Cli {
             Command::Booking(args) => block_on(bookings::read(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),
+            Command::Feed(args) => block_on(feed::run(args)),
             Command::Send(args) => block_on(bookings::send(args)),
             Command::Verify(args) => verify::run(args).map(Termination::report),
             Command::Stock(command) => block_on(stock::run(command)),
             Command::Move(args) => block_on(items::move_items(args)),
             Command::Rebalance(args) => block_on(rebalance::run(args)),
             Command::Withdraw(args) => block_on(items::withdraw(args)),
-            Command::Retire(args) => block_on(items::retire(args)),
+            Command::Retire(args) => block_on(retire::run(args)),
             Command::Account(command) => block_on(accounts::account(command)),
             Command::Operator(command) => block_on(accounts::operator(command)),
             Command::Validators(command) => block_on(validators::run(command)),
@@ -192,6 +199,17 @@ fn start_log(format: LogFormat) {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
+}
+
+/// `println!` panics when its reader has left, as `head` does. SIGPIPE's default is no cure: sockets raise it too.
+fn end_quietly_at_closed_pipe() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => {
+            std::process::exit(EXIT_CLOSED_PIPE)
+        }
+        _ => report(panic),
+    }));
 }
 
 /// The usual soft limit of 1,024 is too low for a large network's connections.

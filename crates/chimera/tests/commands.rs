@@ -106,6 +106,20 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     net.run("withdraw --ledger hotel --partition hotel --units 98-99", &[ROOM]).ok();
     let found = net.run("search --json --ledger hotel --partition hotel --prefix Graz/ --limit 1", &[]).ok().json();
     assert_eq!((&found["pools"][0]["free"], &found["pools"][0]["elsewhere"]["hotel+rail"]), (&json!(13), &json!(45)));
+    let feed = net.run("feed --json --partition hotel --ledger hotel", &[]).ok().json();
+    let states: Vec<_> =
+        feed["changes"].as_array().unwrap().iter().filter_map(|change| change["state"].as_str()).collect();
+    assert_eq!((states.len(), &states[..2], states[4]), (5, &["held", "booked"][..], "cancelled"));
+    for cursor in [feed["next"].as_str().unwrap(), "now"] {
+        assert!(net.run("feed --partition hotel --cursor", &[cursor]).ok().out.starts_with("To continue"));
+    }
+
+    let past = "retire --json --ledger hotel --prefix Graz/Harborline/ --containing 2027-07-15";
+    let second_night = json!([nights[1].trim_start_matches("hotel:")]);
+    assert_eq!(net.run(past, &["--dry-run"]).ok().json()["pools"], second_night);
+    assert_eq!(net.run(past, &[]).ok().json()["pools"], second_night);
+    assert_eq!(net.run(past, &[]).ok().json()["pools"], json!([]));
+    net.run("book", &nights[..1]).ok();
     net.run("retire --ledger hotel", &[ROOM]).ok();
     assert_eq!(net.run("book --json", &nights).exits(3).json()["reason"], "unknown_pool");
 
@@ -123,6 +137,13 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     net.run("operator rotate --ledger air --card new/rail.operator.card.json", &[]).fails_with("not of air.operator");
     net.run("operator rotate --ledger rail --card new/rail.operator.card.json", &[]).ok();
     assert_ne!(net.run("account limit marketplace --ledger rail --none --timeout 2", &[]).code, 0);
+}
+
+#[test]
+fn a_reader_that_leaves_is_no_crash() {
+    let (home, (reader, writer)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
+    drop(reader);
+    assert_eq!(finish(command(home.path()).args(["keygen", "account", "a"]).stdout(writer)).exits(141).err, "");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::process::Stdio;
+
 use chimera_localnet::Request;
 use common::*;
 use rustix::process::Signal;
@@ -78,6 +80,7 @@ fn validators_join_and_leave() {
     let before = net.bundle("before", "rail");
     let dry = net.run("validators set --ledger rail newcomer=1000 --dry-run", &[]).ok();
     assert!(dry.out.contains("disconnects hotel and rail"), "{dry:?}");
+    assert!(dry.out.contains("rail will decide nothing until enough of these have caught up: newcomer"), "{dry:?}");
     assert_eq!(net.manifest().validators.len(), 7);
     net.run("validators set --ledger rail nobody=0", &[]).fails_with("not a validator of rail");
 
@@ -90,7 +93,7 @@ fn validators_join_and_leave() {
     // No quorum of rail can now do without the newcomer.
     net.write("after.json", net.bundle("after", "rail"));
     net.assert_kept(&before, &["--url", &net.validator("newcomer").url]);
-    net.write("sets.json", net.get("/v1/sets"));
+    net.write("sets.json", net.run("validators history", &[]).ok().out);
     let verify = "verify --genesis net/genesis.json after.json";
     run(net.home.path(), verify.split(' ')).fails_with("newer handovers are needed");
     run(net.home.path(), verify.split(' ').chain(["--sets", "sets.json"])).ok();
@@ -105,6 +108,37 @@ fn validators_join_and_leave() {
     net.bundle("apart", "rail");
 }
 
+/// The steps of docs/operations.md, for a validator that three ledgers share.
+#[test]
+fn a_validator_rotates_its_key() {
+    let net = Net::up(&["--no-restart"]);
+    let (before, old) = (net.bundle("before", "rail"), net.validator("core-2"));
+    let chimera = |words: &str| run(net.home.path(), words.split(' '));
+    let [peer, api] = free_ports().map(|port| format!("127.0.0.1:{port}"));
+    chimera(&format!("keygen validator core-2 --region {} --address {peer} --out new", old.region)).ok();
+    let files = "--genesis net/genesis.json --key new/core-2.key --data-dir new/data --tokens net/tokens.toml";
+    chimera(&format!("configure validator --out new.toml {files} --listen {peer} --api {api}")).ok();
+    chimera("validator init --config new.toml").ok();
+    let mut start = command(net.home.path());
+    let _new = Guard(start.args(["validator", "--config", "new.toml"]).stderr(Stdio::null()).spawn().unwrap());
+
+    let retired = || net.run("status --retired net/keys/core-2.card.json", &[]);
+    net.run("status --retired new/core-2.card.json", &[]).fails_with("ever had that key");
+    for (ledger, weight) in &old.weights {
+        assert!(retired().exits(3).out.contains(&format!("it has weight {weight} in {ledger}")));
+        net.run("validators rotate --card new/core-2.card.json --ledger", &[ledger]).ok();
+        net.bundle(ledger, "rail");
+    }
+    eventually("the old key to retire", || (retired().code == 0).then_some(()));
+    net.control().ask(Request::Kill("core-2".into())).unwrap();
+    assert_eq!(net.validator("core-2").weights, old.weights);
+    net.assert_kept(&before, &["--url", &format!("http://{api}")]);
+
+    // Without core-1, every quorum of the hotel needs the new key's vote.
+    net.control().ask(Request::Kill("core-1".into())).unwrap();
+    net.bundle("after", "rail");
+}
+
 #[test]
 fn a_validator_recovers_from_an_empty_disk_and_votes_again() {
     let net = Net::up(&["--no-restart"]);
@@ -114,8 +148,7 @@ fn a_validator_recovers_from_an_empty_disk_and_votes_again() {
     let wiped = net.validator("core-2");
     run(net.home.path(), ["validator", "init", "--config", &wiped.command[3]]).fails_with("may have run before");
 
-    let _process =
-        Guard(command(net.home.path()).args(&wiped.command[1..]).stderr(std::process::Stdio::null()).spawn().unwrap());
+    let _process = Guard(command(net.home.path()).args(&wiped.command[1..]).stderr(Stdio::null()).spawn().unwrap());
     net.assert_kept(&before, &["--url", &wiped.url]);
     net.assert_kept(&meanwhile, &["--url", &wiped.url]);
     eventually("core-1 to be dispensable", || (net.run("status --stop core-1", &[]).code == 0).then_some(()));

@@ -112,11 +112,8 @@ fn the_deployment_script_gives_a_network_that_books() {
     let home = tempfile::tempdir().unwrap();
     let network = "name,region,host,hotel,rail\na,eu,localhost,1,1\nb,eu,localhost,1,0\nc,us,localhost,0,1\n";
     std::fs::write(home.path().join("network.csv"), network).unwrap();
-    // Below the ports that localnets take.
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let first =
-        (0..400).map(|n| 2_000 + (std::process::id() + n) as u16 % 400 * 20).find(|&p| (p..p + 20).all(is_free));
-    let (peer_port, api_port) = (first.unwrap(), first.unwrap() + 10);
+    let [peer_port] = free_ports();
+    let api_port = peer_port + 10;
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/generate.sh"));
     script.current_dir(home.path()).args(["network.csv", "out", "eu=localhost"]).env("CHIMERA", PROGRAM);
     finish(script.env("PEER_PORT", peer_port.to_string()).env("API_PORT", api_port.to_string())).ok();

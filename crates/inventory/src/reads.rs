@@ -203,6 +203,7 @@ impl Inventory {
         let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
         let accounts: BTreeMap<Var, &str> =
             numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
+        let start = if start == u64::MAX { committed.records } else { start };
         let end = committed.records.min(start.saturating_add(PAGE_SCAN_MAX as u64));
         let mut page = FeedPage { next: start, ..FeedPage::default() };
         while page.next < end && page.changes.len() < limit {

@@ -243,7 +243,7 @@ bodies! {
         /// For an operator: every account's changes to this ledger's items instead.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub ledger: Option<String>,
-        /// The `next` of the page before, from any replica.
+        /// The `next` of the page before, from any replica, or `now` to skip every change so far.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cursor: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]

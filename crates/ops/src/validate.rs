@@ -53,10 +53,17 @@ impl Operation {
 }
 
 impl Feed {
-    /// The position in the partition's records that `cursor` names.
+    /// The cursor that skips every change so far.
+    pub const NOW: &str = "now";
+
+    /// The position in the partition's records that `cursor` names, where `u64::MAX` is their end.
     pub fn start(&self) -> Result<u64, OpError> {
-        let cursor = self.cursor.as_deref().unwrap_or("0");
-        cursor.parse().map_err(|_| OpError::invalid("cursor", "must be the `next` of an earlier page"))
+        match self.cursor.as_deref().unwrap_or("0") {
+            Feed::NOW => Ok(u64::MAX),
+            cursor => {
+                cursor.parse().map_err(|_| OpError::invalid("cursor", "must be `now` or an earlier page's `next`"))
+            }
+        }
     }
 }
 

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use chimera_ops::{AdmitAccount, LimitAccount, Operation, RotateOperator, SuspendAccount};
 use chimera_types::Identity;
 
-use super::output::send_and_show;
-use super::target::{Key, Target};
+use super::output::show;
+use super::target::Operator;
 use crate::setup::keygen::PublicCard;
 
 #[derive(clap::Subcommand)]
@@ -45,16 +45,6 @@ pub struct Account {
     by: Operator,
 }
 
-#[derive(clap::Args)]
-pub struct Operator {
-    #[arg(long)]
-    ledger: String,
-    #[command(flatten)]
-    key: Key,
-    #[command(flatten)]
-    target: Target,
-}
-
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
     /// From now on exactly these keys may sign for the operator. Give the old and the new, and later only the new
@@ -69,7 +59,7 @@ pub enum OperatorCommand {
 pub async fn account(command: AccountCommand) -> Result<ExitCode> {
     use AccountCommand::*;
     let (Admit { of, .. } | Remove(of) | Limit { of, .. } | Suspend(of) | Resume(of)) = &command;
-    let (key, ledger, account) = (of.by.key.or_random()?, of.by.ledger.to_lowercase(), of.account.clone());
+    let ((connection, ledger, key), account) = (of.by.connect()?, of.account.clone());
     let op = match &command {
         Admit { cards, .. } => {
             let identities = identities(cards, &format!("{account}.account"))?;
@@ -81,14 +71,14 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
             Operation::SuspendAccount(SuspendAccount { key, ledger, account, suspended: matches!(command, Suspend(_)) })
         }
     };
-    send_and_show(&of.by.target, op).await
+    show(&connection.send(op).await?, of.by.target.json)
 }
 
 pub async fn operator(OperatorCommand::Rotate { cards, by }: OperatorCommand) -> Result<ExitCode> {
-    let ledger = by.ledger.to_lowercase();
+    let (connection, ledger, key) = by.connect()?;
     let identities = identities(&cards, &format!("{ledger}.operator"))?;
-    let rotate = RotateOperator { key: by.key.or_random()?, ledger, identities };
-    send_and_show(&by.target, Operation::RotateOperator(rotate)).await
+    let rotate = RotateOperator { key, ledger, identities };
+    show(&connection.send(Operation::RotateOperator(rotate)).await?, by.target.json)
 }
 
 /// A card of another holder would hand that holder this one's authority.

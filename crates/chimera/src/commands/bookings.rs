@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use chimera_ops::{Amend, Book, Leg, Operation, ReadBooking, Request, Units};
 
-use super::output::{send_and_show, show};
+use super::output::show;
 use super::target::{Key, Target};
 use crate::files;
 
@@ -57,8 +57,8 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
             None => merged.push(Leg { same_units, ..leg }),
         }
     }
-    send_and_show(&target, Operation::Book(Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces }))
-        .await
+    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces };
+    show(&target.connect()?.send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! Commands that change a ledger's items: `move`, `withdraw` and `retire`.
+//! Commands that change a ledger's items: `move` and `withdraw`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -10,11 +10,9 @@ use chimera_ops::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::output::{headline, print_json, show};
-use super::stock::{OPERATIONS_IN_FLIGHT_MAX, POOLS_PER_CHUNK_MAX};
-use super::target::{Connection, Key, Target};
+use super::output::{print_json, show};
+use super::target::{Connection, Key, Operator, POOLS_PER_CHUNK_MAX, Target};
 use crate::files::{self, PUBLIC};
-use crate::progress;
 
 const RECORD_FORMAT: u32 = 1;
 
@@ -163,25 +161,9 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
     report_moved(&route, pools, units, json)
 }
 
-/// Sends one ledger's moves side by side. A refusal only says that nothing was free, and is no failure.
-pub async fn send_moves(connection: &Connection, moves: Vec<Move>, mut done: impl FnMut(Outcome)) -> Result<()> {
-    let Some(first) = moves.first() else { return Ok(()) };
-    let (client, bar) = (connection.operator(&first.ledger), progress::bar("Moving", moves.len()));
-    let mut result = Ok(());
-    let operations = moves.into_iter().map(Operation::Move);
-    let sent = client.send_all(operations, OPERATIONS_IN_FLIGHT_MAX, |_, answer| {
-        bar.inc(1);
-        match answer {
-            Ok(outcome) if outcome.is_final() => done(outcome),
-            Ok(outcome) if outcome.status == Status::Pending => {
-                result = Err(anyhow::anyhow!("a move is still pending"))
-            }
-            Ok(outcome) => result = Err(anyhow::Error::msg(headline(&outcome))),
-            Err(error) => result = Err(error.into()),
-        }
-    });
-    sent.await;
-    result
+/// A refusal only says that nothing was free, and is no failure.
+pub async fn send_moves(connection: &Connection, moves: Vec<Move>, done: impl FnMut(Outcome)) -> Result<()> {
+    connection.write_all("Moving", moves.into_iter().map(Operation::Move).collect(), done).await
 }
 
 fn report_moved(Move { ledger, from, to, .. }: &Move, pools: usize, units: usize, json: bool) -> Result<ExitCode> {
@@ -197,39 +179,15 @@ pub struct WithdrawArgs {
     #[arg(required = true, value_name = "POOL")]
     pools: Vec<String>,
     #[arg(long)]
-    ledger: String,
-    #[arg(long)]
     partition: String,
     #[command(flatten)]
     amount: Amount,
     #[command(flatten)]
-    key: Key,
-    #[command(flatten)]
-    target: Target,
+    by: Operator,
 }
 
-pub async fn withdraw(args: WithdrawArgs) -> Result<ExitCode> {
-    let WithdrawArgs { pools, ledger, partition, amount, key, target } = args;
-    let (connection, (count, units)) = (target.connect()?, amount.split());
-    let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
-    let withdraw = Withdraw { key: key.or_random()?, ledger, pools, count, units, partition };
-    show(&connection.send(Operation::Withdraw(withdraw)).await?, target.json)
-}
-
-#[derive(clap::Args)]
-pub struct RetireArgs {
-    #[arg(required = true, value_name = "POOL")]
-    pools: Vec<String>,
-    #[arg(long)]
-    ledger: String,
-    #[command(flatten)]
-    key: Key,
-    #[command(flatten)]
-    target: Target,
-}
-
-pub async fn retire(RetireArgs { pools, ledger, key, target }: RetireArgs) -> Result<ExitCode> {
-    let connection = target.connect()?;
-    let retire = Retire { key: key.or_random()?, ledger: connection.ledger(&ledger)?.1, pools };
-    show(&connection.send(Operation::Retire(retire)).await?, target.json)
+pub async fn withdraw(WithdrawArgs { pools, partition, amount, by }: WithdrawArgs) -> Result<ExitCode> {
+    let ((connection, ledger, key), (count, units)) = (by.connect()?, amount.split());
+    let withdraw = Withdraw { key, ledger, pools, count, units, partition: connection.partition(&partition)? };
+    show(&connection.send(Operation::Withdraw(withdraw)).await?, by.target.json)
 }

@@ -2,10 +2,12 @@
 
 pub mod accounts;
 pub mod bookings;
+pub mod feed;
 pub mod items;
 pub mod output;
 pub mod pools;
 pub mod rebalance;
+pub mod retire;
 pub mod status;
 pub mod stock;
 pub mod target;

@@ -3,18 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use chimera_ops::{Hold, Operation, Outcome, Status, Units};
+use chimera_ops::{Hold, Outcome, Status, Units};
 use serde::Serialize;
-
-use super::target::Target;
 
 pub const EXIT_REFUSED: u8 = 3;
 pub const EXIT_PENDING: u8 = 4;
-
-/// Sends one operation and prints its outcome.
-pub async fn send_and_show(target: &Target, op: Operation) -> Result<ExitCode> {
-    show(&target.connect()?.send(op).await?, target.json)
-}
 
 pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     match (json, outcome.status) {
@@ -46,8 +39,7 @@ pub fn succeeded(outcome: Outcome) -> Result<Outcome> {
 pub fn describe(outcome: &Outcome) -> String {
     let mut lines = vec![headline(outcome)];
     let holds = outcome.booking.as_ref().map_or(&outcome.holds, |booking| &booking.holds);
-    let hold = |Hold { ledger, pool, units, .. }: &Hold| format!("  {ledger}: {}, {}", printable(pool), ranges(units));
-    lines.extend(holds.iter().map(hold));
+    lines.extend(holds.iter().map(hold_line));
     let expiry = outcome.booking.as_ref().map_or(outcome.expires_ms, |booking| booking.expires_ms);
     lines.extend(
         expiry.and_then(|ms| jiff::Timestamp::from_millisecond(ms as i64).ok()).map(|at| format!("  held until {at}")),
@@ -90,9 +82,9 @@ pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
 }
 
-fn ranges(units: &[u16]) -> String {
+pub fn hold_line(Hold { ledger, pool, units, .. }: &Hold) -> String {
     let noun = if units.len() == 1 { "unit" } else { "units" };
-    format!("{noun} {}", units.iter().copied().collect::<Units>())
+    format!("  {ledger}: {}, {noun} {}", printable(pool), units.iter().copied().collect::<Units>())
 }
 
 /// Prints rows under headings, in aligned columns.

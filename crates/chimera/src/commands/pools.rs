@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units};
+use futures_util::future::try_join_all;
 
 use super::output::{print_json, print_table, show, succeeded};
 use super::target::Target;
@@ -28,12 +29,12 @@ pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Res
         Some(name) => vec![connection.partition(name)?],
         None => connection.partitions_of(id),
     };
-    let mut reads = Vec::new();
-    for partition in partitions {
+    let read = async |partition: String| {
         let read = ReadPool { partition: partition.clone(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
         let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;
-        reads.push(Outcome { partition: Some(partition), ..outcome });
-    }
+        anyhow::Ok(Outcome { partition: Some(partition), ..outcome })
+    };
+    let reads = try_join_all(partitions.into_iter().map(read)).await?;
     let cell = |tally: &Option<Tally>| match units_in(tally) {
         units if units.is_empty() => "0".into(),
         units => format!("{} ({units})", units.len()),

@@ -14,13 +14,10 @@ use serde::Serialize;
 
 use super::output::{headline, print_json, succeeded};
 use super::pools::units_in;
-use super::target::{Connection, Target};
+use super::target::{Connection, OPERATIONS_IN_FLIGHT_MAX, POOLS_PER_CHUNK_MAX, Target};
 use crate::progress::{self, Progress};
 use crate::tables::{Source, StockRow, parse_inventory};
 
-/// This many of the longest names, with every byte escaped, fit in an operation.
-pub const POOLS_PER_CHUNK_MAX: usize = 256;
-pub const OPERATIONS_IN_FLIGHT_MAX: usize = 128;
 const ROWS_IN_FLIGHT_MAX: usize = 4_096;
 const FAILURES_SHOWN_MAX: usize = 100;
 

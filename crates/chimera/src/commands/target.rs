@@ -5,16 +5,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use chimera_client::{Client, Config};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Outcome, Request};
+use chimera_ops::{Operation, Outcome, Request};
 use chimera_types::{LedgerId, Network, PartitionId, Sets};
 
-use crate::files;
+use super::output::headline;
 use crate::tables::{ledger_named, partition_named};
+use crate::{files, progress};
 
+/// This many of the longest names, with every byte escaped, fit in an operation.
+pub const POOLS_PER_CHUNK_MAX: usize = 256;
+pub const OPERATIONS_IN_FLIGHT_MAX: usize = 128;
 const PATIENCE_S_DEFAULT: u64 = 30;
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -131,6 +135,28 @@ impl Connection {
         })
     }
 
+    /// Sends one operator's writes side by side, and fails unless each is committed or refused.
+    pub async fn write_all(
+        &self,
+        title: &'static str,
+        writes: Vec<Operation>,
+        mut done: impl FnMut(Outcome),
+    ) -> Result<()> {
+        let Some(ledger) = writes.first().and_then(Operation::operator) else { return Ok(()) };
+        let (client, bar, mut result) = (self.operator(ledger), progress::bar(title, writes.len()), Ok(()));
+        let sent = client.send_all(writes, OPERATIONS_IN_FLIGHT_MAX, |_, answer| {
+            bar.inc(1);
+            match answer {
+                Ok(outcome) if outcome.is_final() => done(outcome),
+                Ok(outcome) if outcome.error.is_none() => result = Err(anyhow!("a part is still pending")),
+                Ok(outcome) => result = Err(anyhow!(headline(&outcome))),
+                Err(error) => result = Err(error.into()),
+            }
+        });
+        sent.await;
+        result
+    }
+
     /// The status from whichever gateway sees the most of the network, since one may be cut off.
     pub async fn status(&self) -> Result<Status> {
         let mut asked = tokio::task::JoinSet::new();
@@ -190,6 +216,26 @@ pub struct Key {
 impl Key {
     pub fn or_random(&self) -> Result<String> {
         self.key.clone().map_or_else(random_key, Ok)
+    }
+}
+
+/// What each write of a ledger's operator takes.
+#[derive(clap::Args)]
+pub struct Operator {
+    #[arg(long)]
+    ledger: String,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    pub target: Target,
+}
+
+impl Operator {
+    /// Also returns the ledger's own spelling of its name, and the write's key.
+    pub fn connect(&self) -> Result<(Connection, String, String)> {
+        let connection = self.target.connect()?;
+        let ledger = connection.ledger(&self.ledger)?.1;
+        Ok((connection, ledger, self.key.or_random()?))
     }
 }
 

@@ -2,7 +2,6 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 use std::ffi::OsStr;
-use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -81,6 +80,14 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "still waiting for {what}");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+/// Up to 20 ports in a row, below those that localnets take.
+pub fn free_ports<const N: usize>() -> [u16; N] {
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut firsts = (0..400).map(|n| 2_000 + (std::process::id() + n) as u16 % 400 * 20);
+    let first = firsts.find(|&first| (first..first + 20).all(is_free)).unwrap();
+    std::array::from_fn(|offset| first + offset as u16)
 }
 
 pub fn signal(pid: u32, signal: Signal) {
@@ -190,16 +197,6 @@ impl Net {
     pub fn partition(&self, name: &str) -> Value {
         let status = self.run("status --json", &[]).json();
         status["partitions"].as_array().unwrap().iter().find(|partition| partition["name"] == name).unwrap().clone()
-    }
-
-    /// The body of a `GET` at the first gateway.
-    pub fn get(&self, path: &str) -> String {
-        let Manifest { gateways, token, .. } = self.manifest();
-        let mut stream = std::net::TcpStream::connect(gateways[0].url.trim_start_matches("http://")).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response.split_once("\r\n\r\n").unwrap().1.into()
     }
 }
 

@@ -1,7 +1,7 @@
 //! `chimera rebalance`: follows demand, and moves free units between a ledger's partitions.
 //!
-//! Each round reads the pools that are selling, and the next page of all the others. It then moves units, and waits
-//! until they have arrived, since a unit on its way is counted nowhere.
+//! Each round reads the pools that are selling, those that the feeds name, and the next page of all the others. It then
+//! moves units, and waits until they have arrived, since a unit on its way is counted nowhere.
 
 pub mod demand;
 
@@ -11,15 +11,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use chimera_gateway::status::{Mode, Status};
 use chimera_ops::limits::{PAGE_MAX, UNITS_PER_MOVE_MAX};
-use chimera_ops::{Consistency, Move, Operation, Outcome, Request, Search};
+use chimera_ops::{Consistency, Feed, Move, Operation, Outcome, Request, Search};
 use serde_json::json;
 use tokio::sync::watch;
 
 use self::demand::{Shelf, Transfer, transfers};
 use super::items::send_moves;
 use super::output::{printable, succeeded};
-use super::stock::POOLS_PER_CHUNK_MAX;
-use super::target::{Connection, Target, random_key};
+use super::target::{Connection, POOLS_PER_CHUNK_MAX, Target, random_key};
 use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
@@ -60,7 +59,10 @@ struct Rebalancer {
     args: Args,
     pools: BTreeMap<String, Watched>,
     selling: BTreeSet<String>,
+    /// Where the sweep of all pools stands.
     cursor: Option<String>,
+    /// Where each partition's feed stands, in the order of the partitions.
+    feeds: Vec<String>,
     /// The partitions that take no bundles now.
     solo: watch::Receiver<Vec<String>>,
 }
@@ -78,7 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
     let (modes, solo) = watch::channel(solo_partitions(&connection).await?);
     tokio::spawn(follow_modes(connection.clone(), modes));
     let (pools, selling) = Default::default();
-    let mut rebalancer = Rebalancer { connection, ledger, partitions, args, pools, selling, cursor: None, solo };
+    let feeds = vec![Feed::NOW.into(); partitions.len()];
+    let mut rebalancer = Rebalancer { connection, ledger, partitions, args, pools, selling, cursor: None, feeds, solo };
     // A failure of the first round is likely a mistake in the command. Later ones are outages.
     rebalancer.round().await?;
     eprintln!("Following demand in {}", rebalancer.partitions.join(", "));
@@ -113,6 +116,7 @@ async fn follow_modes(connection: Connection, modes: watch::Sender<Vec<String>>)
 impl Rebalancer {
     async fn round(&mut self) -> Result<()> {
         let mut names = self.next_page().await?;
+        names.extend(self.just_sold().await?);
         names.extend(std::mem::take(&mut self.selling));
         let names: Vec<String> = names.into_iter().collect();
         let solo = self.solo.borrow().clone();
@@ -138,11 +142,28 @@ impl Rebalancer {
         Ok(page.pools.into_iter().flatten().map(|counts| counts.pool).collect())
     }
 
-    /// Reads the gateway's own replica, which costs the validators nothing and waits for no dark ledger.
+    /// The sweep alone would take a minute to notice a rush among a million pools. A feed that is ahead by more than a
+    /// page is skipped to its end, since a pool in a rush will show again.
+    async fn just_sold(&mut self) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for (at, partition) in self.partitions.iter().cloned().enumerate() {
+            let (ledger, cursor) = (Some(self.ledger.clone()), Some(self.feeds[at].clone()));
+            let page = self.read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX) })).await?;
+            self.feeds[at] = page.next.filter(|_| page.more != Some(true)).unwrap_or(Feed::NOW.into());
+            let pools = page.changes.into_iter().flatten().flat_map(|change| change.holds).map(|hold| hold.pool);
+            names.extend(pools.filter(|pool| pool.starts_with(&self.args.prefix)).take(PAGE_MAX as usize));
+        }
+        Ok(names)
+    }
+
     async fn search(&self, partition: &str, search: Search) -> Result<Outcome> {
-        let search =
-            Search { partition: partition.into(), ledger: self.ledger.clone(), limit: Some(PAGE_MAX), ..search };
-        let request = Request { consistency: Some(Consistency::Local), ..Operation::Search(search).into() };
+        let (partition, ledger) = (partition.into(), self.ledger.clone());
+        self.read(Operation::Search(Search { partition, ledger, limit: Some(PAGE_MAX), ..search })).await
+    }
+
+    /// Reads the gateway's own replica, which costs the validators nothing and waits for no dark ledger.
+    async fn read(&self, read: Operation) -> Result<Outcome> {
+        let request = Request { consistency: Some(Consistency::Local), ..read.into() };
         succeeded(self.connection.operator(&self.ledger).send(request).await?)
     }
 

@@ -1,0 +1,53 @@
+//! `chimera feed`: the changes to an account's bookings, or to a ledger's items, for reconciliation.
+
+use anyhow::Result;
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{Change, Consistency, Feed, Operation, Request};
+
+use super::output::{hold_line, print_json, printable, succeeded, words};
+use super::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    partition: String,
+    /// For an operator: every account's changes to this ledger's items [default: the account's own bookings]
+    #[arg(long)]
+    ledger: Option<String>,
+    /// Continues an earlier run, or starts at `now` [default: from the beginning]
+    #[arg(long)]
+    cursor: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Prints every change up to now. As JSON each page is a line, whose `next` resumes after it.
+pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()> {
+    let connection = target.connect()?;
+    let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
+    let client = ledger.as_ref().map_or(&connection.client, |ledger| connection.operator(ledger));
+    let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, limit: Some(PAGE_MAX) };
+    // Only the first page asks a quorum: the rest follow its token.
+    let mut consistency = Consistency::Latest;
+    loop {
+        let request = Request { consistency: Some(consistency), ..Operation::Feed(feed.clone()).into() };
+        let page = succeeded(client.send(request).await?)?;
+        match target.json {
+            true => print_json(&page)?,
+            false => print!("{}", page.changes.iter().flatten().map(describe).collect::<String>()),
+        }
+        (feed.cursor, consistency) = (page.next, Consistency::Local);
+        if page.more != Some(true) {
+            break;
+        }
+    }
+    if !target.json {
+        println!("To continue from here, give --cursor {}", printable(&feed.cursor.unwrap_or_default()));
+    }
+    Ok(())
+}
+
+fn describe(Change { height, account, booking, state, holds, .. }: &Change) -> String {
+    let holds: String = holds.iter().map(|hold| hold_line(hold) + "\n").collect();
+    format!("Height {height}: {} of {} is {}\n{holds}", printable(booking), printable(account), words(state))
+}

@@ -1,0 +1,179 @@
+//! A change of one ledger's validator set: what it would lead to, and carrying it out.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use chimera_gateway::status::Status;
+use chimera_localnet::Manifest;
+use chimera_ops::limits::CARDS_MAX;
+use chimera_ops::{Operation, SetValidators, ValidatorChange};
+use chimera_types::{Identity, Validator, ValidatorSet};
+use serde_json::{Value, json};
+
+use super::How;
+use crate::commands::output::{print_json, printable, show};
+use crate::commands::target::{Connection, Operator, Target};
+use crate::margins::{self, Pair};
+
+const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(15);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Draft {
+    connection: Connection,
+    ledger: String,
+    key: String,
+    status: Status,
+    /// Each ledger's newest set, in the order of their ids. That of a ledger which the gateway doesn't see is empty.
+    pub sets: Vec<Arc<ValidatorSet>>,
+    own: usize,
+}
+
+pub fn member<'a>(set: &'a ValidatorSet, name: &str) -> Option<&'a Validator> {
+    set.validators.iter().find(|validator| validator.card.name == name)
+}
+
+impl Draft {
+    pub async fn begin(by: &Operator) -> Result<Draft> {
+        let (connection, ledger, key) = by.connect()?;
+        let (status, mut sets) = (connection.status().await?, Vec::new());
+        for first in connection.network.genesis().ledgers.iter().map(|ledger| &*ledger.set) {
+            sets.push(match connection.sets_with(first.id.ledger, &status).await? {
+                Some(known) => known.latest(first.id.ledger).clone(),
+                None => Arc::new(ValidatorSet { validators: Vec::new(), ..*first }),
+            });
+        }
+        let own = usize::from(connection.ledger(&ledger)?.0);
+        ensure!(!sets[own].validators.is_empty(), "the gateway doesn't follow {ledger}");
+        Ok(Draft { connection, ledger, key, status, sets, own })
+    }
+
+    pub fn set(&self) -> &ValidatorSet {
+        &self.sets[self.own]
+    }
+
+    pub fn no_member(&self, name: &str) -> String {
+        format!("{} is not a validator of {}", printable(name), self.ledger)
+    }
+
+    /// An operation that changes nothing yet.
+    pub fn change(&self) -> SetValidators {
+        SetValidators { key: self.key.clone(), ledger: self.ledger.clone(), ..SetValidators::default() }
+    }
+
+    /// Shows people the margins and warnings now, and returns them for the JSON at the end.
+    pub fn preview(&self, change: &SetValidators, json: bool) -> Result<Value> {
+        let mut sets = self.sets.clone();
+        sets[self.own] = Arc::new(apply(self.set(), change)?);
+        let [before, after] = [&self.sets, &sets].map(|sets| margins::pairs(&self.connection.network, sets));
+        let disconnections = before.iter().zip(&after).filter_map(|(old, new)| disconnection(old, new));
+        let warnings: Vec<String> = disconnections.chain(self.standstill(&sets[self.own])).collect();
+        let margins: Vec<Pair> = after.into_iter().filter(|pair| pair.ledgers.contains(&self.ledger)).collect();
+        if !json {
+            println!("Margins after the change:");
+            margins.iter().for_each(|pair| println!("  {pair}"));
+            warnings.iter().for_each(|warning| println!("Warning: {warning}"));
+        }
+        Ok(json!({ "ledger": self.ledger, "margins": margins, "warnings": warnings }))
+    }
+
+    /// A key that isn't in the ledger yet has to catch up before it votes.
+    fn standstill(&self, next: &ValidatorSet) -> Option<String> {
+        let seen = self.status.ledgers.iter().find(|seen| seen.name == self.ledger)?;
+        let reachable = seen.set.validators.iter().zip(&seen.validators).filter(|(_, status)| status.reachable);
+        let voting: Vec<Identity> = reachable.map(|(validator, _)| validator.card.identity).collect();
+        let (present, absent): (Vec<_>, Vec<_>) =
+            next.validators.iter().partition(|v| voting.contains(&v.card.identity));
+        let weight = |validators: &[&Validator]| validators.iter().map(|v| u64::from(v.weight)).sum::<u64>();
+        let names: Vec<_> = absent.iter().map(|validator| printable(&validator.card.name)).collect();
+        (weight(&present) < chimera_trust::quorum(weight(&present) + weight(&absent))).then(|| {
+            format!("{} will decide nothing until enough of these have caught up: {}", self.ledger, names.join(", "))
+        })
+    }
+
+    pub async fn commit(
+        &self,
+        change: SetValidators,
+        mut report: Value,
+        How { dry_run, by }: &How,
+    ) -> Result<ExitCode> {
+        report["dry_run"] = (*dry_run).into();
+        if !dry_run {
+            let mut epoch = 0;
+            for step in steps(change) {
+                let outcome = self.connection.send(Operation::SetValidators(step)).await?;
+                if outcome.status != chimera_ops::Status::Committed {
+                    return show(&outcome, by.target.json);
+                }
+                epoch = outcome.epoch.unwrap_or(0);
+            }
+            let adopted = self.await_handovers(&by.target, epoch).await;
+            (report["epoch"], report["handed_over"]) = (epoch.into(), adopted.into());
+        }
+        match (by.target.json, report["handed_over"].as_bool()) {
+            (true, _) => print_json(&report)?,
+            (_, None) => println!("Nothing was changed."),
+            (_, Some(true)) => {
+                println!("Every partition of {} now has validator set {}.", self.ledger, report["epoch"])
+            }
+            (_, Some(false)) => println!("Committed. Keep old validators up until `chimera status` shows no handover."),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Whether every partition of the ledger adopted the set in time, and a localnet's manifest shows it.
+    async fn await_handovers(&self, target: &Target, epoch: u32) -> bool {
+        let published = || {
+            let manifest = target.dir.as_deref().and_then(|dir| Manifest::read(dir).ok());
+            manifest.is_none_or(|manifest| manifest.epochs.get(&self.ledger) >= Some(&epoch))
+        };
+        let deadline = Instant::now() + HANDOVER_WAIT_MAX;
+        while Instant::now() < deadline {
+            if let Ok(status) = self.connection.status().await {
+                let mut sides = status.partitions.iter().flat_map(|partition| &partition.sides);
+                if sides.all(|side| side.ledger != self.ledger || side.epoch >= epoch) && published() {
+                    return true;
+                }
+            }
+            tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+        }
+        false
+    }
+}
+
+/// The set that the ledger will make of a change.
+fn apply(set: &ValidatorSet, change: &SetValidators) -> Result<ValidatorSet> {
+    let mut next = set.clone();
+    for ValidatorChange { name, weight, card } in &change.validators {
+        let old = next.validators.extract_if(.., |validator| validator.card.name == *name).next();
+        let card = card.clone().or(old.map(|old| old.card)).filter(|_| *weight > 0);
+        next.validators.extend(card.map(|card| Validator { card, weight: *weight }));
+    }
+    next.min_margin = change.min_margin.unwrap_or(set.min_margin);
+    next.require_overlap = change.require_overlap.unwrap_or(set.require_overlap);
+    next.check_shape().map_err(|problem| anyhow!("{}: {problem}", change.ledger))?;
+    Ok(next)
+}
+
+fn disconnection(old: &Pair, new: &Pair) -> Option<String> {
+    let [a, b] = &new.ledgers;
+    if new.bundles_refused && !old.bundles_refused {
+        return Some(format!("this leaves {a} and {b} disconnected, and their bundles will be refused"));
+    }
+    let consequence = "if one goes dark, their bundles in flight stay pending until it returns";
+    (old.connected && !new.connected).then(|| format!("this disconnects {a} and {b}: {consequence}"))
+}
+
+/// An operation carries only so many cards, so a larger change first lets newcomers in, a group at a time.
+fn steps(mut last: SetValidators) -> Vec<SetValidators> {
+    let carded: Vec<_> = last.validators.extract_if(.., |change| change.card.is_some()).collect();
+    let mut groups: Vec<_> = carded.chunks(CARDS_MAX).map(<[_]>::to_vec).collect();
+    last.validators.extend(groups.pop().unwrap_or_default());
+    let step = |(validators, number)| {
+        let (key, ledger) = (format!("{}/{number}", last.key), last.ledger.clone());
+        SetValidators { key, ledger, validators, ..SetValidators::default() }
+    };
+    let earlier: Vec<_> = groups.into_iter().zip(0..).map(step).collect();
+    earlier.into_iter().chain([last]).collect()
+}

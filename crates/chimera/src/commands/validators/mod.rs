@@ -1,0 +1,138 @@
+//! `chimera validators`: changes a ledger's validators, their keys, and its policy on overlap.
+
+mod draft;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use chimera_localnet::Localnet;
+use chimera_ops::{SetHistory, SetValidators, ValidatorChange};
+use chimera_types::{Card, Secret};
+
+use self::draft::{Draft, member};
+use super::output::print_json;
+use super::target::{Operator, Target};
+use crate::margins::parse_percent;
+use crate::setup::keygen::PublicCard;
+use crate::tables::plain_name;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Changes weights, where 0 removes, and shows the margins that result
+    Set(Args),
+    /// Gives a validator's name and weight to its new key, which must be running already
+    Rotate {
+        /// The new key's card
+        #[arg(long, value_name = "FILE")]
+        card: PathBuf,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Prints the handovers since the genesis, which `chimera verify --sets` takes
+    History(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// On a localnet a new name gets keys, an empty disk and a process. Elsewhere it needs --card
+    #[arg(value_name = "NAME=WEIGHT", value_parser = parse_weight)]
+    #[arg(required_unless_present_any = ["min_margin", "require_overlap"])]
+    weights: Vec<(String, u32)>,
+    /// The card of a validator that is new
+    #[arg(long = "card", value_name = "FILE")]
+    cards: Vec<PathBuf>,
+    /// On a localnet, where new validators run [default: the region with the fewest]
+    #[arg(long, requires = "dir")]
+    region: Option<String>,
+    /// The margin below which this ledger isn't connected to another
+    #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
+    min_margin: Option<u32>,
+    /// Whether to refuse bundles with a ledger that this one isn't connected to
+    #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
+    require_overlap: Option<bool>,
+    #[command(flatten)]
+    how: How,
+}
+
+#[derive(clap::Args)]
+pub struct How {
+    /// Only shows the margins
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    by: Operator,
+}
+
+fn parse_weight(text: &str) -> Result<(String, u32)> {
+    let (name, weight) = text.rsplit_once('=').context("write NAME=WEIGHT")?;
+    Ok((name.into(), weight.parse().context("a weight is a whole number")?))
+}
+
+pub async fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Set(args) => {
+            let draft = Draft::begin(&args.how.by).await?;
+            let (validators, newcomers) = args.changes(&draft)?;
+            let Args { min_margin, require_overlap, .. } = args;
+            let change = SetValidators { validators, min_margin, require_overlap, ..draft.change() };
+            let preview = draft.preview(&change, args.how.by.target.json)?;
+            let change = if args.how.dry_run { change } else { args.start_newcomers(change, &newcomers)? };
+            draft.commit(change, preview, &args.how).await
+        }
+        Command::Rotate { card, how } => {
+            let (card, draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
+            let weight = member(draft.set(), &card.name).with_context(|| draft.no_member(&card.name))?.weight;
+            let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
+            let change = SetValidators { validators, ..draft.change() };
+            let preview = draft.preview(&change, how.by.target.json)?;
+            draft.commit(change, preview, &how).await
+        }
+        Command::History(target) => {
+            print_json(&target.connect()?.client.get::<SetHistory>("/v1/sets").await?)?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+impl Args {
+    /// Also returns the names that a localnet has yet to make, whose cards are stand-ins until then.
+    fn changes(&self, draft: &Draft) -> Result<(Vec<ValidatorChange>, Vec<String>)> {
+        let given = self.cards.iter().map(|path| PublicCard::read_validator(path)).collect::<Result<Vec<_>>>()?;
+        if let Some(card) = given.iter().find(|card| !self.weights.iter().any(|(name, w)| *name == card.name && *w > 0))
+        {
+            bail!("a card of {} is given, but no weight; `chimera validators rotate` keeps the weight", card.name);
+        }
+        let (mut changes, mut newcomers) = (Vec::<ValidatorChange>::new(), Vec::new());
+        for (name, weight) in self.weights.iter().cloned() {
+            ensure!(changes.iter().all(|change| change.name != name), "{name} is named twice");
+            let is_member = member(draft.set(), &name).is_some();
+            ensure!(is_member || weight > 0, draft.no_member(&name));
+            let known: Vec<_> = draft.sets.iter().filter_map(|set| Some(&member(set, &name)?.card)).collect();
+            let card = match given.iter().find(|card| card.name == name) {
+                Some(card) => Some(card.clone()),
+                None if is_member => None,
+                None if !known.is_empty() => {
+                    ensure!(known.iter().all(|card| *card == known[0]), "{name} has several cards: choose with --card");
+                    Some(known[0].clone())
+                }
+                None => {
+                    ensure!(self.how.by.target.dir.is_some(), "{name} is new: give its card with --card");
+                    newcomers.push(plain_name(&name)?);
+                    let secret = Secret::from_seed(chimera_node::random()?);
+                    Some(Card::new(name.clone(), String::new(), String::new(), &secret))
+                }
+            };
+            changes.push(ValidatorChange { name, weight, card });
+        }
+        Ok((changes, newcomers))
+    }
+
+    fn start_newcomers(&self, mut change: SetValidators, newcomers: &[String]) -> Result<SetValidators> {
+        for newcomer in change.validators.iter_mut().filter(|change| newcomers.contains(&change.name)) {
+            let dir = self.how.by.target.dir.as_deref().context("only a localnet makes validators")?;
+            newcomer.card = Some(Localnet::open(dir)?.add_validator(&newcomer.name, self.region.as_deref())?);
+        }
+        Ok(change)
+    }
+}
