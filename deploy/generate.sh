@@ -7,11 +7,11 @@ set -euo pipefail
 
 usage() {
     cat >&2 <<'TEXT'
-usage: generate.sh NETWORK.csv OUT [REGION=HOST...]
+usage: generate.sh NETWORK.csv OUT [REGION=HOST[=PARTITION,...]...]
 
 NETWORK.csv  plain CSV with the columns name, region, host, and a weight for each ledger
 OUT          a new directory; copy OUT/HOST to each host and run its start.sh --first
-REGION=HOST  a gateway, which gets the account's key and every operator's
+REGION=HOST  a gateway, which gets the account's key and every operator's; it follows the partitions named, or else all
 
 CHIMERA            the program, here and on the hosts (default: chimera)
 LISTEN             the address for peers; 0.0.0.0 to be reached from other machines (default: 127.0.0.1)
@@ -80,13 +80,15 @@ done < <(tail -n +2 "$network" | tr -d '\r'; echo)
 
 for gateway in "$@"; do
     [[ $gateway == ?*=?* ]] || usage
-    region=${gateway%%=*} host=${gateway#*=}
+    IFS='=' read -r region host partitions <<<"$gateway"
     next_ports "$host"
     name=gateway-$region-$api_port
     "$chimera" keygen gateway "$name" --out "$out/$host" >/dev/null
     cp "$keys"/*.key "$out/$host"
     configure gateway "$host" "$name" "$name.gateway.key" --region "$region" \
         --account-key marketplace.account.key "${operator_keys[@]}"
+    [[ $partitions =~ ^[a-z0-9_+,-]*$ ]] || usage
+    [[ -z $partitions ]] || sed -i "/^\[node\]/a partitions = [\"${partitions//,/\", \"}\"]" "$out/$host/$name.gateway.toml"
 done
 
 "$chimera" genesis --network "$network" --cards "$keys" --out "$out/genesis.json" \

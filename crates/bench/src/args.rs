@@ -2,6 +2,8 @@ use std::path::PathBuf;
 
 use clap::ArgGroup;
 
+use crate::workload::Cast;
+
 /// Offers open-loop load through the HTTP API, verifies every certificate, and reports the waits.
 #[derive(Debug, Clone, clap::Args)]
 #[command(group(ArgGroup::new("load").required(true).args(["workload", "trace", "merge"])))]
@@ -79,6 +81,9 @@ pub struct Shape {
     /// The same seed gives the same traffic, on fresh pools and with fresh keys
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The ledgers that play air, hotel and rail, on a network that has others
+    #[arg(long, value_name = "A,B,C", default_value = "air,hotel,rail", conflicts_with_all = ["trace", "dir"])]
+    pub ledgers: Cast,
     /// Availability reads for each booking
     #[arg(long, value_name = "N", default_value_t = 3.0, value_parser = between(0.0, 1_000.0))]
     pub reads_per_booking: f64,

@@ -38,12 +38,12 @@ impl<'a> Load<'a> {
             let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, target)?;
             return Ok(Load { args, lanes, length, pools: None });
         };
-        for name in PARTITIONS {
-            ensure!(target.network().partition_named(name).is_some(), "workloads need a network with {name}");
+        for name in PARTITIONS.map(|part| args.shape.ledgers.name(part)) {
+            ensure!(target.network().partition_named(&name).is_some(), "workloads need a network with {name}");
         }
         ensure!(workload != Workload::Churn || target.localnet.is_some(), "churn starts validators, so it needs --dir");
         let Plan { lanes, pools } = Plan::new(workload, &args.shape, target.regions.len(), fastrand::u32(..));
-        let operators = LEDGERS.map(|ledger| Route::Operator(ledger.into()));
+        let operators = LEDGERS.map(|ledger| Route::Operator(args.shape.ledgers.name(ledger)));
         for route in lanes.iter().map(|lane| &lane.route).chain(&operators) {
             target.config(0, route)?;
         }
@@ -98,7 +98,7 @@ fn progress(announcement: String, steps: u64) -> ProgressBar {
 }
 
 fn stock(session: &Session, pools: &Pools) -> Result<()> {
-    let stockings = LEDGERS.map(|ledger| (ledger, pools.stocking(ledger)));
+    let stockings = LEDGERS.map(|ledger| (pools.cast.name(ledger), pools.stocking(ledger)));
     let steps = stockings.iter().map(|(_, requests)| requests.len() as u64).sum();
     let bar = progress(format!("Stocking pools whose names start with {}/", pools.run()), steps);
     let stock_ledger = |ledger: &str, requests: Vec<_>| {
@@ -112,7 +112,7 @@ fn stock(session: &Session, pools: &Pools) -> Result<()> {
         stocked.with_context(|| format!("cannot stock {ledger}"))
     };
     std::thread::scope(|scope| {
-        let threads = stockings.map(|(ledger, requests)| scope.spawn(move || stock_ledger(ledger, requests)));
+        let threads = stockings.map(|(ledger, requests)| scope.spawn(move || stock_ledger(&ledger, requests)));
         threads.into_iter().try_for_each(joined)
     })
 }

@@ -18,7 +18,8 @@ struct Command {
 }
 
 fn plan(flags: &str, run: u32) -> Plan {
-    let args = Command::parse_from(format!("bench --dir none --workload {flags}").split(' ')).args;
+    let target = "--gateway here=none --genesis none --token none";
+    let args = Command::parse_from(format!("bench {target} --workload {flags}").split(' ')).args;
     Plan::new(args.workload.unwrap(), &args.shape, REGIONS, run)
 }
 
@@ -188,4 +189,19 @@ fn generators_share_the_rate_and_differ() {
     let dues = |nth| Vec::from_iter(traffic(&flags(nth), 1).into_iter().map(|(_, due, ..)| due));
     assert_eq!((dues(1).len(), dues(4).len()), (50, 50));
     assert_ne!(dues(1), dues(4));
+}
+
+#[test]
+fn other_ledgers_can_play_air_hotel_and_rail() {
+    let flags = "moves --rate 2000 --seconds 3 --ledgers zoo,bus,inn";
+    let Plan { pools, .. } = plan(flags, 1);
+    let errands = LEDGERS.into_iter().flat_map(|ledger| pools.stocking(ledger)).chain(pools.audit());
+    let mut names = HashSet::new();
+    for request in errands.chain(traffic(flags, 1).into_iter().map(|(_, _, request, _)| request)) {
+        let json = serde_json::to_value(&request).unwrap();
+        let legs = json["legs"].as_array().into_iter().flatten().map(|leg| &leg["ledger"]);
+        let fields = ["ledger", "partition", "from", "to"].map(|field| &json[field]);
+        names.extend(legs.chain(fields).filter_map(|name| name.as_str().map(String::from)));
+    }
+    assert_eq!(names, ["zoo", "bus", "inn", "bus+zoo", "bus+inn"].map(String::from).into());
 }

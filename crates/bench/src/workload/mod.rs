@@ -1,6 +1,7 @@
 //! Turns a workload's name, rate and seed into the stock that it needs and the lanes that send it.
 
 mod arrivals;
+mod cast;
 mod catalogue;
 pub mod churn;
 mod holiday;
@@ -19,6 +20,7 @@ use crate::args::{Shape, Workload};
 use crate::lane::{Lane, Source};
 use crate::target::Route;
 use arrivals::{Arrivals, portion};
+pub use cast::Cast;
 use catalogue::{Ledger, POOL_COUNT, Pool, Travelers};
 use holiday::{Bookings, Reads};
 use hot::{HotCity, Rush};
@@ -41,6 +43,7 @@ pub struct Plan {
 /// What a run stocks, and reads again when it is over.
 pub struct Pools {
     run: String,
+    pub cast: Cast,
     ample: Vec<Shelf>,
     scarce: Vec<Shelf>,
 }
@@ -85,7 +88,8 @@ impl Plan {
         let read_rate = shape.rate * shape.reads_per_booking;
         planner.add_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
         planner.add_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
-        Plan { lanes: planner.lanes, pools: Pools { run, ample: stock.shelves(), scarce } }
+        let lanes = planner.lanes.into_iter().map(|lane| shape.ledgers.lane(lane)).collect();
+        Plan { lanes, pools: Pools { run, cast: shape.ledgers.clone(), ample: stock.shelves(), scarce } }
     }
 }
 
@@ -179,17 +183,17 @@ impl Pools {
             units: format!("{}-{}", shelf.first, shelf.first + shelf.size - 1),
             partition: shelf.partition.into(),
         };
-        parts.enumerate().map(stock).map(|stock| Operation::Stock(stock).into()).collect()
+        parts.enumerate().map(stock).map(|stock| self.cast.request(Operation::Stock(stock).into())).collect()
     }
 
     /// A read of each pool in each of its partitions. Scarce pools list their units.
     pub fn audit(&self) -> impl Iterator<Item = Request> {
         let shelves =
             self.ample.iter().map(|shelf| (shelf, true)).chain(self.scarce.iter().map(|shelf| (shelf, false)));
-        shelves.flat_map(|(shelf, counts)| {
+        shelves.flat_map(move |(shelf, counts)| {
             shelf.pools.iter().cloned().map(move |pool| {
                 let read = ReadPool { partition: shelf.partition.into(), ledger: shelf.ledger.into(), pool, counts };
-                Operation::ReadPool(read).into()
+                self.cast.request(Operation::ReadPool(read).into())
             })
         })
     }
