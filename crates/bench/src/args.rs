@@ -99,6 +99,9 @@ pub struct Shape {
     /// In hot-city: the bookings a second that want the last rooms [default: 4,000, or half the rate if that is less]
     #[arg(long, value_name = "RATE", value_parser = between(0.0, 1e7))]
     pub hot_rate: Option<f64>,
+    /// In flood and giants: the bookings a second that flood air+hotel [default: four times the rate, and 200]
+    #[arg(long, value_name = "RATE", value_parser = between(0.0, 1e7))]
+    pub flood_rate: Option<f64>,
     /// Runs as generator I of N, with an Nth of the rates and pools of its own
     #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = fraction, conflicts_with = "trace")]
     pub generator: (u32, u32),
@@ -114,6 +117,10 @@ pub enum Workload {
     Moves,
     /// Holiday, while a localnet's validators change until the margin is gone and back
     Churn,
+    /// Holiday, while other clients flood air+hotel with small bundles
+    Flood,
+    /// Holiday, while other clients flood air+hotel with the largest bundles allowed
+    Giants,
 }
 
 fn pair(text: &str) -> Result<(String, String), &'static str> {

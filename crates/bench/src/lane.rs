@@ -1,7 +1,7 @@
 //! One thread of load: it sends each operation when it is due, whatever has become of the earlier ones.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -9,7 +9,7 @@ use chimera_client::{Attempt, Client, Error, Stream};
 use chimera_ops::{Consistency, Operation, Outcome, Request, Status};
 use chimera_types::PartitionId;
 
-use crate::report::{Class, Tally, Waits, bump};
+use crate::report::{Class, Minute, Tally, Waits, bump};
 use crate::session::{Recorder, STOP_CHECK_EVERY, Session, runtime};
 use crate::target::Route;
 
@@ -47,6 +47,8 @@ pub struct Group {
 pub struct Findings {
     pub groups: Vec<Group>,
     pub lag: Waits,
+    /// Of bookings.
+    pub by_minute: Vec<Minute>,
     pub last_answer: Duration,
     pub unverified: u64,
     pub starved_s: Option<f64>,
@@ -63,10 +65,11 @@ struct Ticket {
 struct Running<'a> {
     session: &'a Session,
     start: Instant,
+    floods: bool,
     sources: Vec<Box<dyn Source>>,
     stream: Stream<Ticket>,
     recorder: Recorder<'a>,
-    groups: HashMap<(Class, Tag), usize>,
+    groups: BTreeMap<(Class, Tag), usize>,
     findings: Findings,
 }
 
@@ -76,10 +79,11 @@ impl Lane {
             let running = Running {
                 session,
                 start,
+                floods: self.route == Route::Flood,
                 sources: self.sources,
                 stream: Client::new(session.target.config(self.region, &self.route)?)?.stream(),
                 recorder: session.recorder(self.region),
-                groups: HashMap::new(),
+                groups: BTreeMap::new(),
                 findings: Findings::default(),
             };
             let findings = running.run().await;
@@ -124,9 +128,11 @@ impl Running<'_> {
             }
             let (request, tag) = self.sources[source].take();
             let partition = request.op.partition(self.session.target.network()).ok();
-            let ticket = Ticket { due, source, group: self.group(class_of(&request), tag), partition };
+            let class = if self.floods { Class::Other } else { class_of(&request) };
+            let ticket = Ticket { due, source, group: self.group(class, tag), partition };
             if self.stream.submit(request, ticket).is_err() {
                 bump(&mut self.findings.groups[ticket.group].tally.missed, "too_many_in_flight", 1);
+                self.note_minute(ticket, None);
             }
         }
         Some(now)
@@ -137,6 +143,17 @@ impl Running<'_> {
             self.findings.groups.push(Group { class, tag: tag.clone(), tally: Tally::default() });
             self.findings.groups.len() - 1
         })
+    }
+
+    /// `None` is a miss.
+    fn note_minute(&mut self, Ticket { due, group, .. }: Ticket, wait: Option<Duration>) {
+        if self.findings.groups[group].class == Class::Booking {
+            let minute = Minute::nth(&mut self.findings.by_minute, (due - self.start).as_secs() as usize / 60);
+            match wait {
+                Some(wait) => minute.answered.record(wait),
+                None => minute.missed += 1,
+            }
+        }
     }
 
     fn record(&mut self, mut attempt: Attempt<Ticket>) {
@@ -156,6 +173,7 @@ impl Running<'_> {
             let [due_ms, done_ms] = [due - self.start, done].map(|time| time.as_millis() as u32);
             tally.timelines.entry(partition).or_default().record(due_ms, done_ms, answered);
         }
+        self.note_minute(attempt.call.context, answered.then(|| attempt.done - due));
         if answered {
             self.findings.last_answer = done;
         }

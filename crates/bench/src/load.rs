@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::args::{Args, Workload};
 use crate::cpu::{self, Meter};
 use crate::lane::{Findings, Lane};
-use crate::report::{Effort, Measurements};
+use crate::report::{Effort, Measurements, Minute};
 use crate::session::{STOP_CHECK_EVERY, Session};
 use crate::target::{Route, Target};
 use crate::trace;
@@ -169,10 +169,11 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
         gateway_cpu_s: meter.gateways(),
         ..Measurements::default()
     };
-    for (region, Findings { groups, lag, last_answer, unverified, starved_s }) in findings {
+    for (region, Findings { groups, lag, by_minute, last_answer, unverified, starved_s }) in findings {
         groups
             .iter()
             .for_each(|group| run.record(group.class, &group.tag, &session.target.regions[region], &group.tally));
+        Minute::add_each(&mut run.by_minute, &by_minute);
         effort.lag.add(&lag);
         effort.starved_s = effort.starved_s.into_iter().chain(starved_s).reduce(f64::max);
         run.last_answer_s = run.last_answer_s.max(last_answer.as_secs_f64());

@@ -16,6 +16,8 @@ use crate::args::TargetArgs;
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Route {
     Gateways,
+    /// To the gateways, with one attempt for each operation, and apart from the report's bookings.
+    Flood,
     /// The hotel's validators, which have every partition with hotel rooms.
     HotelValidators,
     Operator(String),
@@ -80,6 +82,7 @@ impl Target {
         let mut config = self.configs[region].clone();
         match route {
             Route::Gateways => {}
+            Route::Flood => config.patience = Duration::ZERO,
             Route::HotelValidators => {
                 ensure!(!self.hotel_validators.is_empty(), "--validator-reads needs --dir");
                 config.gateways = nearest_first(self.network(), &self.regions[region], &self.hotel_validators);

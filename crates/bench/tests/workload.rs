@@ -205,3 +205,14 @@ fn other_ledgers_can_play_air_hotel_and_rail() {
     }
     assert_eq!(names, ["zoo", "bus", "inn", "bus+zoo", "bus+inn"].map(String::from).into());
 }
+
+#[test]
+fn a_giant_is_valid_and_reaches_every_limit_of_a_bundle() {
+    let all = traffic("giants --rate 10 --seconds 1 --flood-rate 5", 1);
+    let giants: Vec<_> = all.iter().filter(|(.., tag)| tag == "flood").map(|(_, _, request, _)| request).collect();
+    assert_eq!(giants.len(), 5);
+    let Operation::Book(book) = Request::parse(&serde_json::to_vec(giants[0]).unwrap()).unwrap().op else { panic!() };
+    let units =
+        book.legs.iter().flat_map(|leg| leg.options()).map(|option| option.pools.len() as u32 * option.count.unwrap());
+    assert_eq!(units.sum::<u32>(), 8 * 32 * 31 * 16);
+}

@@ -1,6 +1,6 @@
 //! Many operations in flight over `/v1/stream`, each retried and verified like a single one.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -66,7 +66,7 @@ struct Gateway<T> {
     /// Its last connection failed, and no new one has opened.
     lost: bool,
     /// By line.
-    flights: HashMap<u64, Flight<T>>,
+    flights: BTreeMap<u64, Flight<T>>,
     /// Answers that wait for handovers, in order, since a proof comes only with the first of its block.
     parked: VecDeque<(Flight<T>, Outcome)>,
 }
@@ -88,7 +88,7 @@ pub struct Stream<T> {
 
 impl<T> Stream<T> {
     pub(crate) fn new(client: Client) -> Stream<T> {
-        let gateway = |_| Gateway { link: None, lost: false, flights: HashMap::new(), parked: VecDeque::new() };
+        let gateway = |_| Gateway { link: None, lost: false, flights: BTreeMap::new(), parked: VecDeque::new() };
         let mut tick = tokio::time::interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stream = Stream {
@@ -265,10 +265,9 @@ impl<T> Stream<T> {
         });
         let Gateway { link, lost, flights, parked } = &mut self.gateways[gateway];
         (*link, *lost) = (None, true);
-        let mut flights: Vec<_> = flights.drain().collect();
-        flights.sort_unstable_by_key(|&(line, _)| line);
+        let flights = std::mem::take(flights).into_values();
         let parked = std::mem::take(parked).into_iter().map(|(flight, _)| flight);
-        for flight in parked.chain(flights.into_iter().map(|(_, flight)| flight)) {
+        for flight in parked.chain(flights) {
             self.end(gateway, flight, end.clone());
         }
     }

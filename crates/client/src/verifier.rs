@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use chimera_ops::{Operation, Outcome, ProvenBlock, SetHistory, VerifyError};
 use chimera_types::{Hash, Network, PartitionId, Proof, ProofError, Sets};
+use smallvec::SmallVec;
 
 use crate::lock;
 
@@ -18,7 +19,7 @@ struct Verified {
 /// A block can have several proofs: one for each ledger that decided it alone, and one with overlap assurance.
 #[derive(Default)]
 struct Remembered {
-    by_block: HashMap<Hash, Vec<Arc<Verified>>>,
+    by_block: HashMap<Hash, SmallVec<[Arc<Verified>; 2]>>,
     oldest_first: VecDeque<Hash>,
 }
 

@@ -1,7 +1,9 @@
 //! What the HTTP side, or another desk, hands to a partition's desk.
 
-use chimera_ops::wire::Command;
-use chimera_ops::{Assurance, ErrorCode, OpError, Operation, Outcome, Salt};
+use std::time::Instant;
+
+use chimera_ops::wire::{Command, Key};
+use chimera_ops::{Assurance, ErrorCode, OpError, Outcome, PoolNames, Salt};
 use chimera_types::{LedgerId, Network, PartitionId};
 use tokio::sync::oneshot;
 
@@ -11,7 +13,7 @@ use crate::reply::{Answer, Reply};
 
 pub enum Job {
     Write(Box<Write>),
-    Query(Box<Query>),
+    Query(Query),
     /// A roll call asks every validator, to see who is reachable.
     Report {
         sender: oneshot::Sender<Report>,
@@ -20,13 +22,15 @@ pub enum Job {
 }
 
 pub struct Write {
-    pub op: Operation,
     pub command: Command,
+    pub names: PoolNames,
     pub salt: Option<Salt>,
     /// Whose own business this is. `None` is the account's.
     pub operator: Option<LedgerId>,
     pub assurance: Assurance,
     pub wait_ms: u64,
+    /// When its batch left for the leader.
+    pub sealed: Option<Instant>,
     /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
     pub reply: Option<Reply>,
     pub permit: Permit,
@@ -44,14 +48,29 @@ pub struct Query {
 pub enum Task {
     Read(Read),
     Survey(Box<Survey>),
-    Arrival(Arrival),
+    Arrival(Box<Arrival>),
+}
+
+impl Write {
+    pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
+        Some((self.reply?, Answer::error(Some(&self.command.key.to_string()), error)))
+    }
 }
 
 impl Job {
+    /// Whether it could be done at once. The others wait for the next batch or read barrier anyway.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Job::Write(write) => write.operator.is_some(),
+            Job::Query(Query { task: Task::Read(read), .. }) => !read.needs_barrier(),
+            _ => true,
+        }
+    }
+
     /// The answer for a job that `partition` did not take.
     pub fn turn_away(self, network: &Network, error: OpError) -> Option<(Reply, Answer)> {
         match self {
-            Job::Write(write) => Some((write.reply?, Answer::error(write.op.key(), error))),
+            Job::Write(write) => write.fail(error),
             Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
             Job::Report { .. } => None,
         }
@@ -64,13 +83,13 @@ impl Task {
         match self {
             Task::Read(_) => Answer::error(None, error),
             Task::Survey(survey) => survey.give_up().into(),
-            Task::Arrival(arrival) => pending(network, arrival.source, &arrival.certified.op),
+            Task::Arrival(arrival) => pending(network, arrival.source, &arrival.key),
         }
     }
 }
 
-pub fn pending(network: &Network, partition: PartitionId, op: &Operation) -> Answer {
-    Outcome::pending(op.key().unwrap_or_default(), network.partition_name(partition)).into()
+pub fn pending(network: &Network, partition: PartitionId, key: &Key) -> Answer {
+    Outcome::pending(&key.to_string(), network.partition_name(partition)).into()
 }
 
 pub fn overloaded() -> OpError {

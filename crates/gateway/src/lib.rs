@@ -10,6 +10,7 @@ mod config;
 mod console;
 mod desk;
 mod http;
+mod inbox;
 mod job;
 mod metrics;
 mod office;

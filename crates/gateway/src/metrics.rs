@@ -1,7 +1,7 @@
 //! The API's Prometheus metrics.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_ops::{ErrorCode, Operation, Outcome, Status};
 use prometheus_client::encoding::text::{encode, encode_registry};
@@ -11,9 +11,11 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use crate::reply::Certified;
 use crate::status::{self, Mode};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
+const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
 
 /// The kinds of operation that are counted apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +46,8 @@ impl Class {
 pub struct Metrics {
     outcomes: [[Counter; RESULT_NAMES.len()]; CLASS_NAMES.len()],
     waits: [Histogram; CLASS_NAMES.len()],
+    to_batch: Histogram,
+    to_answer: Histogram,
 }
 
 impl Metrics {
@@ -54,10 +58,23 @@ impl Metrics {
         let metrics = Metrics {
             outcomes: CLASS_NAMES.map(|class| RESULT_NAMES.map(|result| counter(class, result))),
             waits: CLASS_NAMES.map(|class| waits.get_or_create_owned(&[("class", class)])),
+            to_batch: Histogram::new(STAGE_BUCKETS_S),
+            to_answer: Histogram::new(STAGE_BUCKETS_S),
         };
+        let (to_batch, to_answer) = (metrics.to_batch.clone(), metrics.to_answer.clone());
+        registry.register("chimera_api_to_batch_seconds", "Time from a write's request to its batch", to_batch);
+        registry.register("chimera_api_to_answer_seconds", "Time from a write's decision to its answer", to_answer);
         registry.register("chimera_api_outcomes", "Answers given", outcomes);
         registry.register("chimera_api_wait_seconds", "Time from a request to its answer, errors apart", waits);
         metrics
+    }
+
+    /// Notes the time that a write spent in this process. Waiting for other partitions is not that.
+    pub fn time_stages(&self, received: Instant, certified: &Certified, answered: Instant) {
+        if let Some(sealed) = certified.sealed.filter(|_| certified.arrivals.is_empty()) {
+            self.to_batch.observe((sealed - received).as_secs_f64());
+            self.to_answer.observe((answered - certified.proof.known).as_secs_f64());
+        }
     }
 
     pub fn count(&self, class: Class, outcome: &Outcome, wait: Duration) {

@@ -5,20 +5,23 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use chimera_node::{Handle, Refused};
+use chimera_node::{Handle, Refused, SharedReplica};
 use chimera_ops::OpError;
 use chimera_types::{LedgerId, Network, PartitionId};
+use parking_lot::RwLock;
 
 use crate::admission::Gate;
 use crate::authority::Authority;
-use crate::job::{self, Job};
+use crate::desk::{Step, Vantage};
+use crate::inbox::Inbox;
+use crate::job::{self, Job, Query};
 use crate::reply::Outbox;
 
 pub struct Office {
     pub network: Arc<Network>,
     pub authority: Authority,
     doors: Vec<Door>,
-    node: OnceLock<Handle<Vec<Job>>>,
+    node: OnceLock<Handle<()>>,
 }
 
 /// The way into one partition. Its desk keeps the signs up to date.
@@ -28,6 +31,10 @@ pub struct Door {
     /// and a dark ledger's readers can't starve another's.
     pub counters: BTreeMap<Option<LedgerId>, Counter>,
     pub solo: AtomicBool,
+    /// The replica is catching up, and gives no local reads.
+    pub lagging: AtomicBool,
+    pub inbox: Inbox,
+    pub replica: RwLock<Option<SharedReplica>>,
 }
 
 #[derive(Default)]
@@ -47,7 +54,7 @@ impl Office {
         Office { doors: network.partitions().map(door).collect(), network, authority, node: OnceLock::new() }
     }
 
-    pub fn connect(&self, node: Handle<Vec<Job>>) {
+    pub fn connect(&self, node: Handle<()>) {
         self.node.get_or_init(|| node);
     }
 
@@ -66,18 +73,34 @@ impl Office {
     }
 
     /// Hands jobs to a partition's desk, or else answers them.
-    pub fn send(&self, partition: PartitionId, jobs: Vec<Job>, outbox: &mut Outbox) {
-        let sent = match self.node.get() {
-            Some(node) => node.send(partition, jobs),
-            None => Err(Refused::NotRunning(jobs)),
-        };
-        let (jobs, error) = match sent {
-            Ok(()) => return,
-            Err(Refused::Full(jobs)) => (jobs, job::overloaded()),
-            Err(Refused::NotRunning(jobs)) => (jobs, self.not_ready(partition)),
-        };
-        for (reply, answer) in jobs.into_iter().filter_map(|job| job.turn_away(&self.network, error.clone())) {
+    pub fn send(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
+        let inbox = &self.door(partition).inbox;
+        let must_wake = inbox.put(jobs);
+        self.turn_away(jobs, job::overloaded, outbox);
+        if must_wake && self.node.get().is_none_or(|node| node.send(partition, ()) == Err(Refused::NotRunning(()))) {
+            inbox.take(jobs);
+            self.turn_away(jobs, || self.not_ready(partition), outbox);
+        }
+    }
+
+    fn turn_away(&self, jobs: &mut Vec<Job>, error: impl Fn() -> OpError, outbox: &mut Outbox) {
+        for (reply, answer) in jobs.drain(..).filter_map(|job| job.turn_away(&self.network, error())) {
             outbox.post(reply, answer);
+        }
+    }
+
+    /// Answers local reads of pools on this thread, if the partition's is asleep. Those that are left become `jobs`.
+    pub fn glance(&self, partition: PartitionId, reads: &mut Vec<Query>, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
+        let shared = self.door(partition).replica.read();
+        let Some(replica) = shared.as_ref().and_then(|replica| replica.try_lock()) else {
+            return jobs.extend(reads.drain(..).map(Job::Query));
+        };
+        let vantage = Vantage { office: self, partition, replica: &replica };
+        for query in reads.drain(..) {
+            match vantage.advance(query.task, &query.reply, true) {
+                Step::Answer(answer) => outbox.post(query.reply, answer),
+                Step::Wait(task) | Step::Forward(_, task) => jobs.push(Job::Query(Query { task, ..query })),
+            }
         }
     }
 

@@ -14,7 +14,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::authority::Authority;
 use crate::desk::Desk;
 use crate::http::{Api, listen, routes};
-use crate::job::Job;
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::tokens::Keyring;
@@ -38,7 +37,7 @@ pub fn run_validator(config: &Path) -> Result<()> {
 pub struct Server {
     /// One thread each.
     workers: Vec<Runtime>,
-    node: Node<Vec<Job>>,
+    node: Node<()>,
     address: SocketAddr,
 }
 

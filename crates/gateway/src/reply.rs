@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use chimera_inventory::Receipts;
-use chimera_ops::{Assurance, OpError, Operation, Outcome, Place, Salt, Tally};
+use chimera_ops::{Assurance, OpError, Outcome, Place, PoolNames, Salt, Tally};
 use chimera_types::Proof;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::desk::Source;
+use crate::job::Write;
 use crate::metrics::Class;
 
 /// A client with this many bytes of answers waiting gets no more reads, whose answers can be far larger than they are.
@@ -19,25 +21,31 @@ const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// A block's proof, which is serialized once for all its outcomes.
 pub struct SharedProof {
     proof: Proof,
+    /// When this process had it.
+    pub known: Instant,
     json: OnceLock<Vec<u8>>,
 }
 
 /// A write whose block is proven.
 pub struct Certified {
-    pub op: Operation,
+    pub names: PoolNames,
     pub salt: Option<Salt>,
     pub assurance: Assurance,
     pub receipts: Arc<Receipts>,
     pub entry: usize,
     pub command: usize,
     pub proof: Arc<SharedProof>,
+    pub sealed: Option<Instant>,
     /// Where what it sent to other partitions has arrived.
     pub arrivals: Vec<Place>,
 }
 
+/// The common ones are kept small and unboxed, since memory that crosses threads is slow to use again.
 pub enum Answer {
     Ready(Box<Outcome>),
-    Certified(Box<Certified>),
+    Certified(Certified),
+    /// A pool's free, booked and pending units.
+    Counts([u32; 3], Source),
 }
 
 /// Which request an answer is for.
@@ -78,7 +86,7 @@ pub struct Outbox {
 
 impl SharedProof {
     pub fn new(proof: Proof) -> Arc<SharedProof> {
-        Arc::new(SharedProof { proof, json: OnceLock::new() })
+        Arc::new(SharedProof { proof, known: Instant::now(), json: OnceLock::new() })
     }
 
     pub fn json(&self) -> &[u8] {
@@ -89,14 +97,14 @@ impl SharedProof {
 impl Certified {
     /// For the command at this position of the batch at that position in the block.
     pub fn new(
-        op: Operation,
-        salt: Option<Salt>,
+        write: &mut Write,
         assurance: Assurance,
         (receipts, entry, command): (&Arc<Receipts>, usize, usize),
         proof: &Arc<SharedProof>,
-    ) -> Box<Certified> {
+    ) -> Certified {
+        let (names, salt, sealed) = (std::mem::take(&mut write.names), write.salt, write.sealed);
         let (receipts, proof) = (receipts.clone(), proof.clone());
-        Box::new(Certified { op, salt, assurance, receipts, entry, command, proof, arrivals: Vec::new() })
+        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new() }
     }
 }
 

@@ -130,9 +130,13 @@ impl Inventory {
 
     /// An unknown pool has no units. The name must be in NFC.
     pub fn read_pool(&self, view: View, ledger: LedgerId, name: &str) -> PoolView {
+        self.read_pool_by_digest(view, ledger, &PoolDigest::of(name))
+    }
+
+    pub fn read_pool_by_digest(&self, view: View, ledger: LedgerId, digest: &PoolDigest) -> PoolView {
         let Some(side) = self.side(ledger) else { return PoolView::default() };
         let mark = self.mark(view, side);
-        let number = side.state.pools.find(&PoolDigest::of(name)).filter(|&number| number < mark.pools.count);
+        let number = side.state.pools.find(digest).filter(|&number| number < mark.pools.count);
         number.map_or_else(PoolView::default, |number| side.state.pools.view(number, self.pending(mark)))
     }
 

@@ -5,6 +5,8 @@ use chimera_inventory::Inventory;
 use chimera_store::Store;
 
 pub type Replica = chimera_consensus::Replica<Inventory, Store>;
+/// Its partition's thread holds the lock except while it sleeps, and waits for it when it wakes.
+pub type SharedReplica = std::sync::Arc<parking_lot::Mutex<Replica>>;
 
 /// What serves clients on one partition's thread. Consensus waits while it runs, so it must not block.
 pub trait Hook: 'static {
@@ -12,6 +14,12 @@ pub trait Hook: 'static {
     type Request: Send + 'static;
 
     fn request(&mut self, replica: &mut Replica, request: Self::Request, now: Now);
+
+    /// Runs once, before the first turn. The hook must have let go of the replica when it is dropped.
+    fn share(&mut self, _replica: &SharedReplica) {}
+
+    /// Runs just before the replica does what is due, such as asking for a read barrier.
+    fn collect(&mut self, _replica: &mut Replica, _now: Now) {}
 
     /// Sees every output, in order, except messages and snapshot jobs.
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now);

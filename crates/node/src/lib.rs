@@ -25,5 +25,5 @@ pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
 pub use files::{Existing, PRIVATE, PUBLIC, random, read_genesis, read_key, read_toml, write_file, write_key};
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
-pub use hook::{Hook, Replica};
+pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize};

@@ -11,13 +11,14 @@ use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WOR
 use chimera_net::{Endpoint, Event};
 use chimera_store::{Durability, Store};
 use chimera_types::{Hash, Identity, PartitionId, encode};
+use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::launcher::Launcher;
 use crate::peers::Peers;
 use crate::rations::Rations;
 use crate::report::Report;
 use crate::storage::{Letter, Storage};
-use crate::{Courier, Hook, Replica, random};
+use crate::{Courier, Hook, Replica, SharedReplica, random};
 
 const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
@@ -29,7 +30,7 @@ pub(crate) struct Partition<H: Hook> {
     launcher: Arc<Launcher<H>>,
     identity: Identity,
     started: Instant,
-    replica: Replica,
+    replica: ArcMutexGuard<RawMutex, Replica>,
     endpoint: Endpoint,
     peers: Peers,
     rations: Rations,
@@ -86,7 +87,7 @@ impl<H: Hook> Partition<H> {
         requests: Receiver<H::Request>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
-        let mut replica = open_replica(&launcher, id, started)?;
+        let mut replica = SharedReplica::new(open_replica(&launcher, id, started)?.into()).lock_arc();
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
         let meters = shared.metrics.of(shared.network.partition_name(id));
         Ok(Partition {
@@ -109,11 +110,14 @@ impl<H: Hook> Partition<H> {
 
     /// Runs until the node ends, or until it turns out that this validator has no business here.
     pub fn run(mut self) -> Result<()> {
+        self.hook.share(ArcMutexGuard::mutex(&self.replica));
         let outcome = self.repeat_turns();
+        drop(self.hook);
+        let replica = ArcMutexGuard::into_arc(self.replica);
         self.storage.finish();
         outcome?;
         // After a failed write the store hands out no more jobs, so this then writes nothing.
-        Ok(self.replica.into_disk().close()?)
+        Ok(Arc::into_inner(replica).expect("the hook has let go").into_inner().into_disk().close()?)
     }
 
     fn repeat_turns(&mut self) -> Result<()> {
@@ -126,7 +130,7 @@ impl<H: Hook> Partition<H> {
                 break;
             }
             let timeout = if unfinished { Duration::ZERO } else { self.deadline().saturating_sub(now) };
-            self.endpoint.poll(Some(timeout), &mut events)?;
+            ArcMutexGuard::unlocked(&mut self.replica, || self.endpoint.poll(Some(timeout), &mut events))?;
         }
         Ok(())
     }
@@ -151,7 +155,9 @@ impl<H: Hook> Partition<H> {
         self.take_inputs(events);
         self.handle_outputs()?;
 
-        self.replica.tick(self.now());
+        let now = self.now();
+        self.hook.collect(&mut self.replica, now);
+        self.replica.tick(now);
         self.handle_outputs()?;
 
         let now = self.now();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use chimera_types::{Handover, Hash, Network, PartitionId, Proof};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::wire::PoolDigest;
 use crate::*;
@@ -19,6 +20,7 @@ pub struct Certificate {
     pub format: u32,
     /// The hash of the header.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    #[serde(with = "crate::hash_text")]
     pub block: Hash,
     /// Left out in a stream, if the last proof that the stream carried for `block` serves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -27,6 +29,7 @@ pub struct Certificate {
     pub author: Author,
     /// The operation's digest.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    #[serde(with = "crate::hash_text")]
     pub operation: Hash,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
@@ -36,6 +39,7 @@ pub struct Certificate {
     /// The leaf's position in this block. For a repeated key it differs from the outcome's `index`.
     pub position: u32,
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    #[serde(with = "crate::hash_text::list")]
     pub path: Vec<Hash>,
 }
 
@@ -58,6 +62,35 @@ pub struct Receipt {
     pub path: Vec<Hash>,
 }
 
+/// All that an outcome needs of its operation: the names of the pools that it may hold, each after its length.
+#[derive(Debug, Clone, Default)]
+pub struct PoolNames(String);
+
+impl PoolNames {
+    /// For an operation as [`Request::parse`] returned it.
+    pub fn of(op: &Operation) -> PoolNames {
+        let mut joined = String::with_capacity(op.holdable_pools().map(|name| 1 + name.len()).sum());
+        for name in op.holdable_pools() {
+            if let Ok(length) = u8::try_from(name.len()) {
+                joined.push(length.into());
+                joined.push_str(name);
+            }
+        }
+        PoolNames(joined)
+    }
+
+    fn by_digest(&self) -> SmallVec<[(PoolDigest, &str); 16]> {
+        let (mut names, mut rest) = (SmallVec::new(), self.0.chars());
+        while let Some(length) = rest.next() {
+            let (name, after) = rest.as_str().split_at(length as usize);
+            names.push((PoolDigest::of(name), name));
+            rest = after.chars();
+        }
+        names.sort_unstable_by_key(|&(digest, _)| digest);
+        names
+    }
+}
+
 impl Receipt {
     /// The answer to `op`, the operation that gave this leaf, as [`Request::parse`] returned it.
     pub fn outcome(
@@ -68,20 +101,33 @@ impl Receipt {
         assurance: Assurance,
         proof: Option<Arc<Proof>>,
     ) -> Outcome {
+        self.outcome_with(network, &PoolNames::of(op), salt, assurance, proof)
+    }
+
+    /// Like [`Receipt::outcome`], for one who kept only the operation's pool names.
+    pub fn outcome_with(
+        self,
+        network: &Network,
+        names: &PoolNames,
+        salt: Option<Salt>,
+        assurance: Assurance,
+        proof: Option<Arc<Proof>>,
+    ) -> Outcome {
         let Receipt { partition, block, leaf, position, path } = self;
         let Leaf { author, key, operation, height, index, verdict, holds } = leaf;
         if verdict.reason == Some(Reason::KeyReused) {
             let error = OpError::new(ErrorCode::KeyReused, "this key was first used for another operation");
-            return Outcome::error(op.key(), error);
+            return Outcome::error(Some(&key.to_string()), error);
         }
-        let names: BTreeMap<_, _> = match holds.is_empty() {
-            true => BTreeMap::new(),
-            false => op.holdable_pools().into_iter().map(|name| (PoolDigest::of(name), name)).collect(),
+        let names = if holds.is_empty() { SmallVec::new() } else { names.by_digest() };
+        let name = |pool: &PoolDigest| match names.binary_search_by_key(pool, |&(digest, _)| digest) {
+            Ok(index) => names[index].1.to_owned(),
+            Err(_) => pool.to_string(),
         };
         let hold = |held: &Held<PoolDigest>| Hold {
             leg: held.leg,
             ledger: network.ledger(held.ledger).name.clone(),
-            pool: names.get(&held.pool).map_or_else(|| held.pool.to_string(), |name| name.to_string()),
+            pool: name(&held.pool),
             units: held.units.iter().collect(),
         };
         let Business { moved, pages, epoch, sent } = verdict.business.map(|business| *business).unwrap_or_default();

@@ -1,8 +1,10 @@
 //! From an operation to its partition and its wire form.
 
 use chimera_types::{LedgerId, Network, PartitionId, byte_string};
+use smallvec::SmallVec;
 
 use crate::codec::{List, Var};
+use crate::limits::LEGS_MAX;
 use crate::validate::{amount, parse_ranges};
 use crate::wire::{Body, Bundle, Choice, Command, Key, PoolDigest, PoolRef, Want, short_digest};
 use crate::{Book, OpError, Operation, nfc};
@@ -118,7 +120,7 @@ fn key(text: &str) -> Result<Key, OpError> {
     Key::new(text).ok_or_else(|| OpError::invalid("key", "is empty or too long"))
 }
 
-fn leg_ledgers(book: &Book, network: &Network) -> Result<Vec<LedgerId>, OpError> {
+fn leg_ledgers(book: &Book, network: &Network) -> Result<SmallVec<[LedgerId; LEGS_MAX]>, OpError> {
     let ledger = |(index, leg): (usize, &crate::Leg)| {
         ledger_named(network, "ledger", &leg.ledger).map_err(|error| error.within(format_args!("legs[{index}]")))
     };

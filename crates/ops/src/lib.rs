@@ -9,11 +9,13 @@ mod certificate;
 pub mod codec;
 mod compile;
 mod error;
+mod hash_text;
 mod leaf;
 pub mod limits;
 mod operation;
 mod outcome;
 mod request;
+mod scan;
 #[cfg(feature = "openapi")]
 mod schema;
 mod token;

@@ -309,30 +309,31 @@ impl Operation {
         }
     }
 
-    /// Every pool name in the operation, and a search's prefix.
-    pub(crate) fn pool_names_mut(&mut self) -> Vec<&mut String> {
+    /// Visits every pool name in the operation, and a search's prefix.
+    pub(crate) fn for_each_pool_name(&mut self, mut visit: impl FnMut(&mut String)) {
         fn of_leg(leg: &mut Leg) -> impl Iterator<Item = &mut String> {
             leg.pools.iter_mut().chain(leg.any_of.iter_mut().flat_map(|option| &mut option.pools))
         }
         match self {
-            Operation::Book(book) => book.legs.iter_mut().flat_map(of_leg).collect(),
+            Operation::Book(book) => book.legs.iter_mut().flat_map(of_leg).for_each(visit),
             Operation::Stock(Stock { pool: one, pools, .. }) | Operation::Search(Search { prefix: one, pools, .. }) => {
-                one.iter_mut().chain(pools).collect()
+                one.iter_mut().chain(pools).for_each(visit)
             }
             Operation::Move(Move { pools, .. })
             | Operation::Withdraw(Withdraw { pools, .. })
-            | Operation::Retire(Retire { pools, .. }) => pools.iter_mut().collect(),
-            Operation::ReadPool(read) => vec![&mut read.pool],
-            _ => Vec::new(),
+            | Operation::Retire(Retire { pools, .. }) => pools.iter_mut().for_each(visit),
+            Operation::ReadPool(read) => visit(&mut read.pool),
+            _ => {}
         }
     }
 
     /// The pools that an outcome's `holds` can name.
-    pub(crate) fn holdable_pools(&self) -> Vec<&String> {
-        match self {
-            Operation::Book(book) => book.legs.iter().flat_map(Leg::options).flat_map(|option| option.pools).collect(),
-            Operation::Move(Move { pools, .. }) | Operation::Withdraw(Withdraw { pools, .. }) => pools.iter().collect(),
-            _ => Vec::new(),
-        }
+    pub(crate) fn holdable_pools(&self) -> impl Iterator<Item = &String> {
+        let (legs, pools): (&[Leg], &[String]) = match self {
+            Operation::Book(book) => (&book.legs, &[]),
+            Operation::Move(Move { pools, .. }) | Operation::Withdraw(Withdraw { pools, .. }) => (&[], pools),
+            _ => (&[], &[]),
+        };
+        legs.iter().flat_map(Leg::options).flat_map(|option| option.pools).chain(pools)
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Assurance, Certificate, OpError, Token, Units};
 
@@ -109,13 +111,6 @@ parts! {
         pub units: Units,
     }
 
-    /// Which units, or only how many.
-    #[serde(untagged)]
-    pub enum Tally {
-        Units(Vec<u16>),
-        Count(u32),
-    }
-
     pub struct Booking {
         pub state: BookingState,
         /// What the booking holds now, so empty unless it is booked or held.
@@ -143,6 +138,15 @@ parts! {
         pub state: BookingState,
         pub holds: Vec<Hold>,
     }
+}
+
+/// Which units, or only how many.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(untagged)]
+pub enum Tally {
+    Units(Vec<u16>),
+    Count(u32),
 }
 
 /// The answer to any operation. Which fields it has depends on the operation and on `status`.
@@ -233,6 +237,30 @@ impl Outcome {
             Status::Refused => 409,
             Status::Error => self.error.as_ref().map_or(500, |error| error.code.http_status()),
         }
+    }
+}
+
+/// A derived one would write an error message on the way to every count.
+impl<'de> Deserialize<'de> for Tally {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Tally, D::Error> {
+        struct Either;
+
+        impl<'de> Visitor<'de> for Either {
+            type Value = Tally;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("a list of units, or a count")
+            }
+
+            fn visit_u64<E: Error>(self, count: u64) -> Result<Tally, E> {
+                count.try_into().map(Tally::Count).map_err(E::custom)
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, units: A) -> Result<Tally, A::Error> {
+                Deserialize::deserialize(SeqAccessDeserializer::new(units)).map(Tally::Units)
+            }
+        }
+        deserializer.deserialize_any(Either)
     }
 }
 

@@ -9,7 +9,8 @@ use serde_json::{Map, Value};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::limits::*;
-use crate::{Certificate, ErrorCode, OpError, Operation, Place, Token};
+use crate::scan::{operation, scan};
+use crate::{Certificate, ErrorCode, OpError, Operation, Places, Token};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -59,6 +60,19 @@ pub struct Request {
     pub after: Vec<After>,
 }
 
+/// A request's fields besides its operation, as they were given.
+#[derive(Default)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub(crate) struct Options {
+    /// How long to wait for the answer, before it is `pending` or `behind`.
+    pub wait_ms: Option<u64>,
+    pub assurance: Option<Assurance>,
+    /// For reads only.
+    pub consistency: Option<Consistency>,
+    /// For reads only.
+    pub after: Option<Vec<After>>,
+}
+
 impl From<Operation> for Request {
     fn from(op: Operation) -> Request {
         Request { op, wait_ms: None, assurance: None, consistency: None, after: Vec::new() }
@@ -78,6 +92,9 @@ impl Request {
             let message = format!("an operation takes at most {OPERATION_BYTES_MAX} bytes");
             return Err(OpError::new(ErrorCode::TooLarge, message));
         }
+        if let Some((op, options)) = scan(json) {
+            return Request::checked(op, options);
+        }
         let not_json = |error| OpError::new(ErrorCode::Invalid, format!("the operation is not JSON: {error}"));
         Request::from_value(serde_json::from_slice(json).map_err(not_json)?)
     }
@@ -89,13 +106,19 @@ impl Request {
         };
         let name: String = take(&mut fields, "op")?.ok_or_else(|| OpError::invalid("op", "is missing"))?;
         let (wait_ms, assurance) = (take(&mut fields, "wait_ms")?, take(&mut fields, "assurance")?);
-        let (consistency, after) = (take(&mut fields, "consistency")?, take::<Vec<After>>(&mut fields, "after")?);
-        let mut op = operation(&name, Value::Object(fields))?;
-        for name in op.pool_names_mut() {
+        let (consistency, after) = (take(&mut fields, "consistency")?, take(&mut fields, "after")?);
+        Request::checked(body(&name, &Value::Object(fields))?, Options { wait_ms, assurance, consistency, after })
+    }
+
+    fn checked(
+        mut op: Operation,
+        Options { wait_ms, assurance, consistency, after }: Options,
+    ) -> Result<Request, OpError> {
+        op.for_each_pool_name(|name| {
             if let Cow::Owned(normal) = nfc(name) {
                 *name = normal;
             }
-        }
+        });
         op.validate()?;
 
         if !op.is_read() && (consistency.is_some() || after.is_some()) {
@@ -116,14 +139,14 @@ impl Request {
     }
 
     /// The places, in any partition, that `after` names.
-    pub fn places(&self, network: &Network) -> Result<Vec<Place>, OpError> {
-        let mut places = Vec::new();
+    pub fn places(&self, network: &Network) -> Result<Places, OpError> {
+        let mut places = Places::new();
         for (index, after) in self.after.iter().enumerate() {
-            let named = match after {
-                After::Token(token) => token.places(network),
-                After::Certificate(certificate) => certificate.place(network).map(|place| vec![place]),
-            };
-            places.extend(named.map_err(|problem| OpError::invalid(format_args!("after[{index}]"), problem))?);
+            let invalid = |problem| OpError::invalid(format_args!("after[{index}]"), problem);
+            match after {
+                After::Token(token) => places.extend(token.places(network).map_err(invalid)?),
+                After::Certificate(certificate) => places.push(certificate.place(network).map_err(invalid)?),
+            }
         }
         Ok(places)
     }
@@ -131,7 +154,13 @@ impl Request {
 
 /// A pool name in Unicode's composed form.
 pub fn nfc(name: &str) -> Cow<'_, str> {
-    if name.is_ascii() || is_nfc(name) { Cow::Borrowed(name) } else { Cow::Owned(name.nfc().collect()) }
+    // Nothing composes or decomposes below U+0300, whose first byte this is.
+    const FIRST_COMBINING: u8 = 0xcc;
+    if name.bytes().fold(0, u8::max) < FIRST_COMBINING || is_nfc(name) {
+        Cow::Borrowed(name)
+    } else {
+        Cow::Owned(name.nfc().collect())
+    }
 }
 
 fn take<T: DeserializeOwned>(fields: &mut Map<String, Value>, name: &str) -> Result<Option<T>, OpError> {
@@ -139,37 +168,21 @@ fn take<T: DeserializeOwned>(fields: &mut Map<String, Value>, name: &str) -> Res
     serde_json::from_value(value).map_err(|error| OpError::invalid(name, error))
 }
 
-// Serde's own handling of the tag would buffer the body and lose the path of an error.
-fn operation(name: &str, fields: Value) -> Result<Operation, OpError> {
-    Ok(match name {
-        "book" => Operation::Book(body(&fields)?),
-        "cancel" => Operation::Cancel(body(&fields)?),
-        "confirm" => Operation::Confirm(body(&fields)?),
-        "stock" => Operation::Stock(body(&fields)?),
-        "move" => Operation::Move(body(&fields)?),
-        "withdraw" => Operation::Withdraw(body(&fields)?),
-        "retire" => Operation::Retire(body(&fields)?),
-        "admit_account" => Operation::AdmitAccount(body(&fields)?),
-        "limit_account" => Operation::LimitAccount(body(&fields)?),
-        "suspend_account" => Operation::SuspendAccount(body(&fields)?),
-        "rotate_operator" => Operation::RotateOperator(body(&fields)?),
-        "set_validators" => Operation::SetValidators(body(&fields)?),
-        "read_pool" => Operation::ReadPool(body(&fields)?),
-        "read_booking" => Operation::ReadBooking(body(&fields)?),
-        "search" => Operation::Search(body(&fields)?),
-        "feed" => Operation::Feed(body(&fields)?),
-        _ => return Err(OpError::invalid("op", format_args!("{name:.64} is no operation"))),
-    })
+fn body(name: &str, fields: &Value) -> Result<Operation, OpError> {
+    let explain = |_| {
+        // Tracking the path allocates for every field, so only a failed parse pays for it.
+        let mut track = serde_path_to_error::Track::new();
+        let tracked = operation(name, serde_path_to_error::Deserializer::new(fields, &mut track));
+        tracked.map_err(|error| fault(&track.path().to_string(), &error.to_string()))
+    };
+    let op = operation(name, fields).or_else(explain)?;
+    op.ok_or_else(|| OpError::invalid("op", format_args!("{name:.64} is no operation")))
 }
 
-fn body<T: DeserializeOwned>(fields: &Value) -> Result<T, OpError> {
-    // Tracking the path allocates for every field, so only a failed parse pays for it.
-    T::deserialize(fields).or_else(|_| serde_path_to_error::deserialize(fields)).map_err(|error| {
-        let (path, problem) = (error.path().to_string(), error.inner().to_string());
-        match problem.strip_prefix("missing field `").and_then(|rest| rest.strip_suffix('`')) {
-            Some(field) if path == "." => OpError::invalid(field, "is missing"),
-            Some(field) => OpError::invalid(field, "is missing").within(path),
-            None => OpError::invalid(format_args!("{path:.200}"), format_args!("{problem:.300}")),
-        }
-    })
+fn fault(path: &str, problem: &str) -> OpError {
+    match problem.strip_prefix("missing field `").and_then(|rest| rest.strip_suffix('`')) {
+        Some(field) if path == "." => OpError::invalid(field, "is missing"),
+        Some(field) => OpError::invalid(field, "is missing").within(path),
+        None => OpError::invalid(format_args!("{path:.200}"), format_args!("{problem:.300}")),
+    }
 }

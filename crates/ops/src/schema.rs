@@ -7,21 +7,10 @@ use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{Object, OneOfBuilder, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
-use crate::{After, Assurance, Consistency, Operation, Request};
+use crate::request::Options;
+use crate::{Operation, Request};
 
 type Components = Vec<(String, RefOr<Schema>)>;
-
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "only its schema is used")]
-struct Options {
-    /// How long to wait for the answer, before it is `pending` or `behind`.
-    wait_ms: Option<u64>,
-    assurance: Option<Assurance>,
-    /// For reads only.
-    consistency: Option<Consistency>,
-    /// For reads only.
-    after: Option<Vec<After>>,
-}
 
 /// Joins the objects that `schema` is made of. The first gives the description.
 fn flatten(schema: &RefOr<Schema>, components: &Components) -> Option<Object> {

@@ -1,11 +1,16 @@
 //! Read tokens. A chain doesn't fork, so a height on it names a block.
 
-use std::fmt::Write;
-
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+const FORMAT: &str = "1.";
 const PLACES_MAX: usize = 64;
+/// The text of a token with two places.
+const USUAL_BYTES: usize = 48;
+
+/// A read usually names one place or two, which need no allocation.
+pub type Places = SmallVec<[Place; 2]>;
 
 /// A decided block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,34 +28,35 @@ pub struct Token(pub String);
 
 impl Token {
     pub fn new(network: &Network, places: impl IntoIterator<Item = Place>) -> Token {
-        places.into_iter().fold(Token(prefix(network)), Token::and)
+        let mut text = String::with_capacity(USUAL_BYTES);
+        text.extend([FORMAT, network_tag(network).as_str()]);
+        places.into_iter().fold(Token(text), Token::and)
     }
 
     /// Adds a place, such as that where a move arrived.
     pub fn and(mut self, Place { partition, ledger, height }: Place) -> Token {
-        // Writing to a string can't fail.
-        let _ = match ledger {
-            Some(ledger) => write!(self.0, ".{partition}-{ledger}-{height}"),
-            None => write!(self.0, ".{partition}-all-{height}"),
-        };
+        let [a, b, c] = &mut [itoa::Buffer::new(); 3];
+        let ledger = ledger.map_or("all", |ledger| b.format(ledger));
+        self.0.extend([".", a.format(partition), "-", ledger, "-", c.format(height)]);
         self
     }
 
-    pub fn places(&self, network: &Network) -> Result<Vec<Place>, &'static str> {
-        let places = self.0.strip_prefix(&prefix(network)).and_then(|rest| rest.strip_prefix('.'));
-        let places = places.ok_or("is not a token of this network")?.splitn(PLACES_MAX, '.');
+    pub fn places(&self, network: &Network) -> Result<Places, &'static str> {
+        let tag = network_tag(network);
+        let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix);
+        let places = places.ok_or("is not a token of this network")?.splitn(PLACES_MAX, ['.']);
         places.map(|text| Place::parse(text).filter(|place| place.fits(network)).ok_or("is a damaged token")).collect()
     }
 }
 
-fn prefix(network: &Network) -> String {
-    format!("1.{}", hex::encode(&network.id().0[..4]))
+fn network_tag(network: &Network) -> const_hex::Buffer<4> {
+    const_hex::Buffer::new().const_format(&std::array::from_fn(|index| network.id().0[index]))
 }
 
 impl Place {
     fn parse(text: &str) -> Option<Place> {
-        let (partition, rest) = text.split_once('-')?;
-        let (ledger, height) = rest.split_once('-')?;
+        let (partition, rest) = text.split_once(['-'])?;
+        let (ledger, height) = rest.split_once(['-'])?;
         let ledger = if ledger == "all" { None } else { Some(ledger.parse().ok()?) };
         Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()? })
     }

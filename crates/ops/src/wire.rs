@@ -6,6 +6,8 @@ use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, byte_string};
 use sha2::{Digest, Sha256};
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use crate::codec::{List, Var, append, malformed};
 use crate::limits::*;
@@ -35,18 +37,19 @@ impl PoolDigest {
 pub struct Key([u8; 1 + KEY_BYTES_MAX]);
 
 const UUID_BYTES: usize = 16;
-const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
+
+/// Only the one spelling that is written back.
+fn parse_uuid(text: &str) -> Option<[u8; UUID_BYTES]> {
+    let uuid = (text.len() == Hyphenated::LENGTH).then(|| Uuid::try_parse(text).ok())??;
+    (uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer()) == text).then(|| uuid.into_bytes())
+}
 
 impl Key {
     /// Fails if the text is empty or too long.
     pub fn new(text: &str) -> Option<Key> {
         let mut bytes = [0; 1 + KEY_BYTES_MAX];
-        let fits = |(index, byte): (usize, u8)| match UUID_DASHES.contains(&index) {
-            true => byte == b'-',
-            false => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
-        };
-        if text.len() == 36 && text.bytes().enumerate().all(fits) {
-            hex::decode_to_slice(text.replace('-', ""), &mut bytes[1..=UUID_BYTES]).ok()?;
+        if let Some(uuid) = parse_uuid(text) {
+            bytes[1..=UUID_BYTES].copy_from_slice(&uuid);
         } else {
             bytes[0] = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
             bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
@@ -69,12 +72,10 @@ impl Key {
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let payload = &self.encoded()[1..];
-        if self.0[0] != 0 {
-            return f.write_str(&String::from_utf8_lossy(payload));
+        match Uuid::from_slice(payload).ok().filter(|_| self.0[0] == 0) {
+            Some(uuid) => f.write_str(uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer())),
+            None => f.write_str(&String::from_utf8_lossy(payload)),
         }
-        let mut text = hex::encode(payload);
-        UUID_DASHES.iter().for_each(|&index| text.insert(index, '-'));
-        f.write_str(&text)
     }
 }
 

@@ -49,7 +49,7 @@ fn a_token_names_places_of_its_own_network_only() {
         [Place { partition: 2, ledger: None, height: 412 }, Place { partition: 0, ledger: Some(0), height: 7 }];
     let token = Token::new(&network, places);
     assert_eq!(token.0, format!("1.{:?}.2-all-412.0-0-7", network.id()));
-    assert_eq!(token.places(&network).unwrap(), places);
+    assert_eq!(*token.places(&network).unwrap(), places);
     for (from, to) in [("1.", "1.0"), (".2-all", ".3-all"), (".0-0", ".0-1"), ("412", "x"), ("-7", "")] {
         assert!(Token(token.0.replacen(from, to, 1)).places(&network).is_err(), "{to}");
     }

@@ -2,7 +2,13 @@ use chimera_ops::*;
 use serde_json::{Value, json};
 
 fn parse(json: &Value) -> Result<Request, OpError> {
-    Request::parse(json.to_string().as_bytes())
+    // With `op` first the text is read in one pass. Anywhere else it takes a tree. Both must agree.
+    let mut fields: Vec<_> = json.as_object().unwrap().iter().collect();
+    fields.sort_by_key(|(name, _)| *name != "op");
+    let fields: Vec<_> = fields.iter().map(|(name, value)| format!("{name:?}:{value}")).collect();
+    let parsed = Request::parse(format!("{{{}}}", fields.join(",")).as_bytes());
+    assert_eq!(parsed, Request::from_value(json.clone()));
+    parsed
 }
 
 fn book(leg: Value) -> Value {
@@ -96,4 +102,21 @@ fn what_is_no_object_or_too_large_is_turned_away() {
 fn pool_names_are_normalized_before_they_are_measured() {
     let named = |name: &str| parse(&book(json!({"ledger": "hotel", "pools": [name.repeat(64)], "count": 1}))).unwrap();
     assert_eq!(named("e\u{301}"), named("é"));
+    let below_combining: String = ('\0'..'\u{300}').collect();
+    assert!(unicode_normalization::is_nfc(&below_combining), "such names are taken as they are");
+    assert_eq!(nfc("A\u{300}"), "À");
+}
+
+#[test]
+fn escapes_repeats_and_trailing_text_mean_the_same_wherever_op_is() {
+    let read = r#""op":"read_booking","partition":"x""#;
+    let plain = Request::parse(format!(r#"{{{read},"booking":"k","wait_ms":2}}"#).as_bytes()).unwrap();
+    for rest in [
+        r#""\u0062ooking":"\u006b","wait_ms":2"#,
+        r#""booking":"j","booking":"k","wait_ms":1,"wait_ms":2"#,
+        r#""wait_ms":2,"booking":"k","after":null"#,
+    ] {
+        assert_eq!(Request::parse(format!("{{{read},{rest}}}").as_bytes()).unwrap(), plain, "{rest}");
+    }
+    assert!(Request::parse(format!(r#"{{{read},"booking":"k"}} 1"#).as_bytes()).is_err());
 }

@@ -102,6 +102,19 @@ impl RegionalFigures {
 }
 
 #[derive(Debug, Serialize)]
+pub struct MinuteFigures {
+    #[serde(flatten)]
+    pub waits: Quantiles,
+    pub missed: u64,
+}
+
+impl MinuteFigures {
+    fn of(Minute { answered, missed }: &Minute) -> MinuteFigures {
+        MinuteFigures { waits: Quantiles::of(answered, *missed), missed: *missed }
+    }
+}
+
+#[derive(Debug, Serialize)]
 pub struct Generator {
     pub hardware: String,
     pub threads: usize,
@@ -119,6 +132,7 @@ pub struct Report {
     #[serde(flatten)]
     pub bookings: RegionalFigures,
     pub by_tag: BTreeMap<String, Figures>,
+    pub by_minute: Vec<MinuteFigures>,
     pub linearizable_reads: RegionalFigures,
     pub local_reads: RegionalFigures,
     pub unverified: u64,
@@ -144,6 +158,7 @@ impl Report {
             seconds: run.seconds,
             bookings: RegionalFigures::of(&run.bookings, &run),
             by_tag: run.by_tag.iter().map(|(tag, tally)| (tag.clone(), Figures::of(tally, &run, None))).collect(),
+            by_minute: run.by_minute.iter().map(MinuteFigures::of).collect(),
             linearizable_reads: RegionalFigures::of(&run.linearizable_reads, &run),
             local_reads: RegionalFigures::of(&run.local_reads, &run),
             unverified: run.unverified,

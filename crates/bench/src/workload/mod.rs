@@ -4,6 +4,7 @@ mod arrivals;
 mod cast;
 mod catalogue;
 pub mod churn;
+mod floods;
 mod holiday;
 mod hot;
 mod moves;
@@ -22,6 +23,7 @@ use crate::target::Route;
 use arrivals::{Arrivals, portion};
 pub use cast::Cast;
 use catalogue::{Ledger, POOL_COUNT, Pool, Travelers};
+use floods::{Flood, FloodPools};
 use holiday::{Bookings, Reads};
 use hot::{HotCity, Rush};
 use moves::{MOVED_POOLS, Moves};
@@ -30,9 +32,13 @@ use stock::{Demand, Shelf, Stock};
 pub const LEDGERS: [&str; 3] = ["air", "hotel", "rail"];
 pub const PARTITIONS: [&str; 2] = ["air+hotel", "hotel+rail"];
 const HOT_RATE_DEFAULT: f64 = 4_000.0;
+const FLOOD_PER_BOOKING_DEFAULT: f64 = 4.0;
+const GIANTS_RATE_DEFAULT: f64 = 200.0;
 /// Each keeps a lane, and the gateway's task that serves its stream, below half of a core.
 const BOOKINGS_PER_LANE_MAX: f64 = 10_000.0;
 const READS_PER_LANE_MAX: f64 = 30_000.0;
+const FLOOD_PER_LANE_MAX: f64 = 30_000.0;
+const GIANTS_PER_LANE_MAX: f64 = 200.0;
 const POOLS_PER_STOCKING: usize = 256;
 
 pub struct Plan {
@@ -88,8 +94,14 @@ impl Plan {
         let read_rate = shape.rate * shape.reads_per_booking;
         planner.add_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
         planner.add_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
+        let mut ample = stock.shelves();
+        if matches!(workload, Workload::Flood | Workload::Giants) {
+            let pools = FloodPools::new(&run);
+            ample.extend(pools.shelves());
+            planner.add_flood(&pools, workload == Workload::Giants);
+        }
         let lanes = planner.lanes.into_iter().map(|lane| shape.ledgers.lane(lane)).collect();
-        Plan { lanes, pools: Pools { run, cast: shape.ledgers.clone(), ample: stock.shelves(), scarce } }
+        Plan { lanes, pools: Pools { run, cast: shape.ledgers.clone(), ample, scarce } }
     }
 }
 
@@ -140,6 +152,18 @@ impl Planner<'_> {
             let (arrivals, rng, keys) = (self.arrivals(count), self.rng.fork(), self.keys.fork());
             let rush = Rush { city: city.clone(), arrivals, length: self.length, rng, keys, winners: VecDeque::new() };
             self.lanes[nth].sources.push(Box::new(rush));
+        }
+    }
+
+    fn add_flood(&mut self, pools: &FloodPools, largest: bool) {
+        let (usual, lane_rate_max) = match largest {
+            true => (GIANTS_RATE_DEFAULT, GIANTS_PER_LANE_MAX),
+            false => (FLOOD_PER_BOOKING_DEFAULT * self.shape.rate, FLOOD_PER_LANE_MAX),
+        };
+        let rate = self.shape.flood_rate.unwrap_or(usual);
+        for (nth, count) in self.portions(rate, self.lanes_for(rate, lane_rate_max)).into_iter().enumerate() {
+            let (arrivals, rng, keys) = (self.arrivals(count), self.rng.fork(), self.keys.fork());
+            self.add_lane(nth, Route::Flood, Flood { pools: pools.clone(), largest, arrivals, rng, keys });
         }
     }
 

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
-use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError, Operation};
+use chimera_ops::wire::Body;
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError};
 use chimera_types::{Block, Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use super::{Arrival, Context};
@@ -35,6 +37,8 @@ pub(super) struct Lane {
     placements: BTreeMap<Hash, Placement>,
     sealed: u64,
     next_seal_ms: u64,
+    /// The last batch had company, so more is likely to come before the next may leave.
+    busy: bool,
     next_review_ms: u64,
 }
 
@@ -77,6 +81,7 @@ impl Lane {
             placements: BTreeMap::new(),
             sealed: 0,
             next_seal_ms: 0,
+            busy: false,
             next_review_ms: 0,
         }
     }
@@ -89,27 +94,34 @@ impl Lane {
         let app = context.replica.app();
         // A refusal would use up the key. A repeated key goes through, to get its first outcome.
         if context.common.lacks_overlap
-            && let (Operation::Book(book), Author::Account(account)) = (&write.op, &self.author)
-            && app.read_booking(account, &book.key).state == BookingState::Unknown
+            && let (Body::Book(_), Author::Account(account)) = (&write.command.body, &self.author)
+            && app.read_booking(account, &write.command.key.to_string()).state == BookingState::Unknown
         {
             return fail(vec![write], &job::lacks_overlap(), context);
         }
-        write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
         write.wait_ms += context.now_ms;
         self.queued.push(write);
     }
 
     pub fn turn(&mut self, context: &mut Context) {
-        if !self.queued.is_empty() && context.now_ms >= self.next_seal_ms {
-            self.seal(context);
+        if context.now_ms >= self.next_seal_ms {
+            self.busy = self.queued.len() > 1;
+            if !self.queued.is_empty() {
+                self.seal(context);
+            }
         }
         if !self.batches.is_empty() && context.now_ms >= self.next_review_ms {
             self.review(context);
         }
     }
 
+    /// Whether it will have a turn as soon as the next batch may leave.
+    pub fn awaits_seal(&self) -> bool {
+        self.busy || !self.queued.is_empty()
+    }
+
     pub fn deadline_ms(&self) -> Option<u64> {
-        let seal = (!self.queued.is_empty()).then_some(self.next_seal_ms);
+        let seal = self.awaits_seal().then_some(self.next_seal_ms);
         seal.into_iter().chain((!self.batches.is_empty()).then_some(self.next_review_ms)).min()
     }
 
@@ -126,7 +138,12 @@ impl Lane {
             return fail(rest, &job::solo(), context);
         }
         self.next_seal_ms = sealed_ms + SEAL_INTERVAL_MS;
-        let era = context.replica.app().era();
+        let (app, sealed) = (context.replica.app(), Some(Instant::now()));
+        for write in &mut rest {
+            write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
+            write.sealed = sealed;
+        }
+        let era = app.era();
         while !rest.is_empty() {
             let (entry, count) = self.signer.seal(era, rest.iter().map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
@@ -248,18 +265,17 @@ impl Lane {
                 continue;
             };
             let writes = self.batches.remove(&bytes).map(|batch| batch.writes).unwrap_or_default();
-            for (command, write) in writes.into_iter().enumerate() {
-                let Write { op, salt, wait_ms, reply, permit, operator, .. } = *write;
-                self.throttle.finish(permit.work());
-                let Some(reply) = reply else { continue };
-                let certified = Certified::new(op, salt, Assurance::Full, (&receipts, entry, command), proof);
-                let Some(ledger) = operator else {
+            for (command, mut write) in writes.into_iter().enumerate() {
+                self.throttle.finish(write.permit.work());
+                let Some(reply) = write.reply.take() else { continue };
+                let certified = Certified::new(&mut write, Assurance::Full, (&receipts, entry, command), proof);
+                let Some(ledger) = write.operator else {
                     context.answer(reply, Answer::Certified(certified));
                     continue;
                 };
-                let task = Task::Arrival(Arrival::new(context.partition, ledger, certified));
-                let wait_ms = wait_ms.saturating_sub(context.now_ms);
-                context.forward(context.partition, Box::new(Query { task, wait_ms, reply, _permit: permit }));
+                let task = Task::Arrival(Arrival::new(context.partition, ledger, write.command.key, certified));
+                let wait_ms = write.wait_ms.saturating_sub(context.now_ms);
+                context.forward(context.partition, Query { task, wait_ms, reply, _permit: write.permit });
             }
         }
     }
@@ -275,9 +291,8 @@ impl Lane {
                 if let Some(proof) = proof
                     && let Some(reply) = write.reply.take()
                 {
-                    let (op, leaf) = (write.op.clone(), (receipts, *entry, command));
-                    context
-                        .answer(reply, Answer::Certified(Certified::new(op, write.salt, write.assurance, leaf, proof)));
+                    let certified = Certified::new(write, Assurance::Overlap, (receipts, *entry, command), proof);
+                    context.answer(reply, Answer::Certified(certified));
                 }
             }
         }
@@ -290,7 +305,7 @@ impl Batch {
         self.expires_ms = u64::MAX;
         for write in &mut self.writes {
             if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= now_ms) {
-                context.answer(reply, job::pending(&context.office.network, context.partition, &write.op));
+                context.answer(reply, job::pending(&context.office.network, context.partition, &write.command.key));
             } else if write.reply.is_some() {
                 self.expires_ms = self.expires_ms.min(write.wait_ms);
             }
@@ -303,9 +318,7 @@ fn key_not_accepted() -> OpError {
 }
 
 fn fail(writes: Writes, error: &OpError, context: &mut Context) {
-    for write in writes {
-        if let Some(reply) = write.reply {
-            context.answer(reply, Answer::error(write.op.key(), error.clone()));
-        }
+    for (reply, answer) in writes.into_iter().filter_map(|write| write.fail(error.clone())) {
+        context.answer(reply, answer);
     }
 }

@@ -6,22 +6,24 @@ mod queries;
 mod read;
 mod report;
 mod survey;
+mod vantage;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chimera_consensus::{Now, Output};
-use chimera_node::{Hook, Replica};
+use chimera_node::{Hook, Replica, SharedReplica};
 use chimera_types::{Height, LedgerId, PartitionId};
 
 pub use self::arrival::Arrival;
 use self::lane::Lane;
 use self::queries::Queries;
-pub use self::read::Read;
+pub use self::read::{Read, Source};
 pub use self::report::Report;
 use self::report::Reporter;
 pub use self::survey::Survey;
+pub use self::vantage::{Step, Vantage};
 use crate::job::{Job, Query};
 use crate::office::Office;
 use crate::reply::{Answer, Outbox, Reply};
@@ -30,6 +32,7 @@ use crate::reply::{Answer, Outbox, Reply};
 const SIGNS_INTERVAL_MS: u64 = 100;
 /// A replica that has been fetching blocks for this long is catching up, and gives no local reads.
 const LAG_MAX_MS: u64 = 1_000;
+const JOBS_ROOM_KEPT_MAX: usize = 1_024;
 
 pub struct Desk {
     office: Arc<Office>,
@@ -40,13 +43,17 @@ pub struct Desk {
     common: Common,
     era: Height,
     signs_due_ms: u64,
+    /// Empty between calls.
+    jobs: Vec<Job>,
+    /// Jobs came that will not wake the desk.
+    overlooked: bool,
 }
 
 /// What the desk's parts have in common: what leaves at the end of the turn, and what the signs last showed.
 #[derive(Default)]
 struct Common {
     outbox: Outbox,
-    forwarded: Vec<(PartitionId, Box<Query>)>,
+    forwarded: Vec<(PartitionId, Query)>,
     behind_since_ms: Option<u64>,
     lacks_overlap: bool,
 }
@@ -75,26 +82,15 @@ impl<'a> Context<'a> {
         self.office.network.ledgers_of(self.partition)
     }
 
-    /// The ledger's other partitions.
-    fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        let network = &self.office.network;
-        network.partitions().filter(move |&peer| peer != self.partition && network.ledgers_of(peer).contains(&ledger))
-    }
-
-    /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
-    fn is_ready(&self, side: Option<LedgerId>) -> bool {
-        side.as_ref().map_or(self.ledgers(), std::slice::from_ref).iter().all(|&ledger| self.replica.is_ready(ledger))
-    }
-
-    fn is_lagging(&self) -> bool {
-        self.common.behind_since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAG_MAX_MS)
+    fn vantage(&self) -> Vantage<'_> {
+        Vantage { office: self.office, partition: self.partition, replica: self.replica }
     }
 
     fn answer(&mut self, reply: Reply, answer: Answer) {
         self.common.outbox.post(reply, answer);
     }
 
-    fn forward(&mut self, partition: PartitionId, query: Box<Query>) {
+    fn forward(&mut self, partition: PartitionId, query: Query) {
         self.common.forwarded.push((partition, query));
     }
 
@@ -112,11 +108,12 @@ impl<'a> Context<'a> {
         });
         for (&side, counter) in &door.counters {
             let opened = counter.ready.load(Relaxed) || has_state;
-            counter.ready.store(opened && (validating || self.is_ready(side)), Relaxed);
+            counter.ready.store(opened && (validating || self.vantage().is_ready(side)), Relaxed);
         }
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.common.behind_since_ms.unwrap_or(self.now_ms);
         self.common.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
+        door.lagging.store(self.common.behind_since_ms.is_some() && self.now_ms >= since_ms + LAG_MAX_MS, Relaxed);
     }
 }
 
@@ -127,27 +124,55 @@ impl Desk {
             let gate = office.door(partition).counters.get(operator)?.writes.clone();
             Some(Lane::new(&office.network, partition, author.clone(), secret.clone(), gate))
         });
-        let (queries, reporter, common) = Default::default();
+        let (queries, reporter, common, signs_due_ms, jobs, overlooked) = Default::default();
         let (lanes, era) = (lanes.collect(), replica.app().era());
-        Desk { office: office.clone(), partition, lanes, queries, reporter, common, era, signs_due_ms: 0 }
+        Desk {
+            office: office.clone(),
+            partition,
+            lanes,
+            queries,
+            reporter,
+            common,
+            era,
+            signs_due_ms,
+            jobs,
+            overlooked,
+        }
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        let door = self.office.door(self.partition);
+        door.inbox.watch(false);
+        *door.replica.write() = None;
     }
 }
 
 impl Hook for Desk {
-    type Request = Vec<Job>;
+    /// Only a bell: the jobs are in the inbox.
+    type Request = ();
 
-    fn request(&mut self, replica: &mut Replica, jobs: Vec<Job>, now: Now) {
+    fn request(&mut self, _: &mut Replica, (): (), _: Now) {}
+
+    fn share(&mut self, replica: &SharedReplica) {
+        *self.office.door(self.partition).replica.write() = Some(replica.clone());
+    }
+
+    fn collect(&mut self, replica: &mut Replica, now: Now) {
+        self.office.door(self.partition).inbox.take(&mut self.jobs);
         let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
-        for job in jobs {
+        for job in self.jobs.drain(..) {
             match job {
                 Job::Write(write) => {
                     let lane = self.lanes.iter_mut().find(|lane| lane.operator() == write.operator);
                     lane.expect("only writes that this process can sign are admitted").enqueue(write, &mut context);
                 }
-                Job::Query(query) => self.queries.enqueue(query, &context),
+                Job::Query(query) => self.queries.enqueue(query, &mut context),
                 Job::Report { sender, roll_call } => self.reporter.enqueue(sender, roll_call),
             }
         }
+        self.jobs.shrink_to(JOBS_ROOM_KEPT_MAX);
     }
 
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now) {
@@ -162,13 +187,14 @@ impl Hook for Desk {
     }
 
     fn turn(&mut self, replica: &mut Replica, now: Now) {
+        // Certificates leave before anything else is done.
+        self.common.outbox.flush();
+        self.collect(replica, now);
         let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
         if context.now_ms >= self.signs_due_ms {
             self.signs_due_ms = context.now_ms + SIGNS_INTERVAL_MS;
             context.update_signs();
         }
-        // Certificates leave before anything else is done.
-        context.common.outbox.flush();
         let era = context.replica.app().era();
         for lane in &mut self.lanes {
             if era != self.era {
@@ -183,13 +209,14 @@ impl Hook for Desk {
         let Common { outbox, forwarded, .. } = &mut self.common;
         while let Some(&(partition, _)) = forwarded.first() {
             let jobs = forwarded.extract_if(.., |(to, _)| *to == partition).map(|(_, query)| Job::Query(query));
-            self.office.send(partition, jobs.collect(), outbox);
+            self.office.send(partition, &mut jobs.collect(), outbox);
         }
         outbox.flush();
+        self.overlooked = self.office.door(self.partition).inbox.watch(self.lanes.iter().any(Lane::awaits_seal));
     }
 
     fn deadline(&self) -> Option<Duration> {
-        let others = [self.queries.deadline_ms(), self.reporter.deadline_ms()];
+        let others = [self.queries.deadline_ms(), self.reporter.deadline_ms(), self.overlooked.then_some(0)];
         self.lanes.iter().map(Lane::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)
     }
 }

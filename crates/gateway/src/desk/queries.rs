@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::LedgerId;
 
-use super::Context;
 use super::survey::CATCH_UP_WAIT_MS;
+use super::{Context, Step};
 use crate::job::{self, Query, Task};
 use crate::reply::Answer;
 
@@ -15,23 +15,13 @@ const EXPIRY_INTERVAL_MS: u64 = 10;
 /// The queries that one turn runs. Consensus gets its turn before the rest.
 const RUN_PER_TURN_MAX: usize = 256;
 
-pub enum Step {
-    Answer(Answer),
-    /// Goes on at another partition's desk.
-    Forward(PartitionId, Task),
-    /// Tries again when the partition has advanced.
-    Wait(Task),
-}
-
 struct Waiting {
     deadline_ms: u64,
-    query: Box<Query>,
+    query: Query,
 }
 
 #[derive(Default)]
 pub struct Queries {
-    /// Linearizable reads that came in this turn, and will share one barrier.
-    arrived: Vec<(Option<LedgerId>, Waiting)>,
     /// By side, or `None` for the book, and oldest first.
     barriers: BTreeMap<Option<LedgerId>, VecDeque<(u64, Vec<Waiting>)>>,
     runnable: VecDeque<Waiting>,
@@ -40,12 +30,16 @@ pub struct Queries {
 }
 
 impl Queries {
-    pub fn enqueue(&mut self, query: Box<Query>, context: &Context) {
+    pub fn enqueue(&mut self, query: Query, context: &mut Context) {
         let waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
         match &waiting.query.task {
-            Task::Read(read) if read.needs_barrier() || !context.is_ready(read.side) => {
+            Task::Read(read) if read.needs_barrier() || !context.vantage().is_ready(read.side) => {
                 self.expire_by(waiting.deadline_ms);
-                self.arrived.push((read.side, waiting));
+                let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(read.side).or_default());
+                match groups.back_mut() {
+                    Some((last, group)) if *last == barrier => group.push(waiting),
+                    _ => groups.push_back((barrier, vec![waiting])),
+                }
             }
             // These need not queue behind the reads that a barrier has just let through.
             _ => self.runnable.push_front(waiting),
@@ -73,16 +67,6 @@ impl Queries {
     }
 
     fn pass_barriers(&mut self, context: &mut Context) {
-        if !self.arrived.is_empty() {
-            let barrier = context.replica.begin_read();
-            for (side, waiting) in self.arrived.drain(..) {
-                let groups = self.barriers.entry(side).or_default();
-                match groups.back_mut() {
-                    Some((last, group)) if *last == barrier => group.push(waiting),
-                    _ => groups.push_back((barrier, vec![waiting])),
-                }
-            }
-        }
         for (side, groups) in &mut self.barriers {
             let ledgers = side.as_ref().map_or(context.ledgers(), std::slice::from_ref);
             let fresh = |barrier| ledgers.iter().all(|&ledger| context.replica.read_is_fresh(barrier, ledger));
@@ -94,17 +78,7 @@ impl Queries {
 
     fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting, context: &mut Context) {
         let patient = context.now_ms < deadline_ms;
-        let step = match query.task {
-            Task::Read(_) if query.reply.mailbox.is_congested() => {
-                let error =
-                    OpError::new(ErrorCode::Overloaded, "take the answers that are waiting on this stream first");
-                Step::Answer(Answer::error(None, error))
-            }
-            Task::Read(read) => read.step(patient, context),
-            Task::Survey(survey) => survey.step(context),
-            Task::Arrival(arrival) => arrival.step(context),
-        };
-        match step {
+        match context.vantage().advance(query.task, &query.reply, patient) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {
                 context.answer(query.reply, task.give_up(&context.office.network, job::behind()))

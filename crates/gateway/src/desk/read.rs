@@ -1,24 +1,53 @@
 //! A read that has passed its barrier: it waits for its tokens, then for the verdicts that touch its answer.
 
-use chimera_inventory::{Audience, View};
+use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
-use chimera_ops::{BookingState, Consistency, Operation, Outcome, Place, Status, Tally, Token, Units};
-use chimera_types::{Height, LedgerId};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{BookingState, Consistency, Operation, Outcome, Place, Places, Status, Tally, Token, Units};
+use chimera_types::{Height, LedgerId, Network, PartitionId};
 
-use super::queries::Step;
-use super::{Context, Survey};
+use super::{Step, Survey, Vantage};
 use crate::job::{self, Task};
 use crate::reply::Answer;
 
 pub struct Read {
-    pub op: Operation,
+    subject: Subject,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     pub consistency: Consistency,
     /// How often a search has started over; see [`Survey`].
     pub restarts: u8,
-    after: Vec<Place>,
+    after: Places,
     undecided: Option<Undecided>,
+}
+
+enum Subject {
+    /// The common read, which waits without holding any memory of its own.
+    Pool {
+        digest: PoolDigest,
+        counts: bool,
+    },
+    Other(Box<Operation>),
+}
+
+/// The blocks that an answer came from.
+#[derive(Clone, Copy)]
+pub struct Source {
+    partition: PartitionId,
+    ledger: Option<LedgerId>,
+    height: Height,
+    committed: Height,
+}
+
+impl Source {
+    /// An answer that says nothing yet but where it is from.
+    pub fn outcome(self, network: &Network) -> Outcome {
+        let Source { partition, ledger, height, committed } = self;
+        // The committed block is named too, since its verdicts are part of the answer.
+        let side = (height > committed).then_some(Place { partition, ledger, height });
+        let token = Token::new(network, side.into_iter().chain([Place { partition, ledger: None, height: committed }]));
+        Outcome { status: Status::Ok, height: Some(height), token: Some(token), ..Outcome::default() }
+    }
 }
 
 /// The heights at which a read found part of its answer awaiting a verdict.
@@ -32,17 +61,26 @@ struct Undecided {
 }
 
 impl Read {
-    pub fn new(op: Operation, side: Option<LedgerId>, consistency: Consistency, after: Vec<Place>) -> Read {
-        Read { op, side, consistency, restarts: 0, after, undecided: None }
+    pub fn new(op: Operation, side: Option<LedgerId>, consistency: Consistency, after: Places) -> Read {
+        let subject = match op {
+            Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
+            op => Subject::Other(Box::new(op)),
+        };
+        Read { subject, side, consistency, restarts: 0, after, undecided: None }
     }
 
     pub fn needs_barrier(&self) -> bool {
         self.consistency == Consistency::Latest && self.restarts == 0
     }
 
-    pub(super) fn step(mut self, patient: bool, context: &Context) -> Step {
-        let (app, partition) = (context.replica.app(), context.partition);
-        if !context.is_ready(self.side) || (self.consistency == Consistency::Local && context.is_lagging()) {
+    /// Whether it is local, and short enough to keep the partition's thread waiting.
+    pub fn is_glance(&self) -> bool {
+        self.consistency == Consistency::Local && matches!(self.subject, Subject::Pool { .. })
+    }
+
+    pub(super) fn step(mut self, patient: bool, vantage: Vantage) -> Step {
+        let (app, partition) = (vantage.replica.app(), vantage.partition);
+        if !vantage.is_ready(self.side) || (self.consistency == Consistency::Local && vantage.is_lagging()) {
             return Step::Answer(Answer::error(None, job::behind()));
         }
         let committed = app.height(None);
@@ -54,43 +92,55 @@ impl Read {
             Some(undecided) if undecided.side <= committed => (View::Committed, None),
             _ => (View::Decided, self.side),
         };
-        let height = app.height(ledger);
-        let mut outcome = self.look(view, context);
-        if patient && self.consistency == Consistency::Latest && awaits_verdict(&outcome) {
-            let side = self.undecided.map_or(height, |undecided| undecided.side);
+        let source = Source { partition, ledger, height: app.height(ledger), committed };
+        let (answer, awaits_verdict) = self.look(view, source, vantage);
+        if patient && self.consistency == Consistency::Latest && awaits_verdict {
+            let side = self.undecided.map_or(source.height, |undecided| undecided.side);
             self.undecided = Some(Undecided { side, committed });
             return Step::Wait(Task::Read(self));
         }
-
-        // The committed block is named too, since its verdicts are part of the answer.
-        let side = (height > committed).then_some(Place { partition, ledger, height });
-        let places = side.into_iter().chain([Place { partition, ledger: None, height: committed }]);
-        (outcome.height, outcome.token) = (Some(height), Some(Token::new(&context.office.network, places)));
-        match self.side.filter(|_| outcome.pools.as_ref().is_some_and(|pools| !pools.is_empty())) {
-            Some(ledger) => Survey::begin(self, ledger, view, outcome, context),
-            None => Step::Answer(outcome.into()),
+        match (answer, self.side) {
+            (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
+                Survey::begin(self, ledger, view, *page, vantage)
+            }
+            (answer, _) => Step::Answer(answer),
         }
     }
 
-    fn look(&self, view: View, context: &Context) -> Outcome {
-        let (app, account) = (context.replica.app(), context.office.authority.account.as_deref().unwrap_or_default());
-        let mut outcome = Outcome { status: Status::Ok, ..Outcome::default() };
-        match (&self.op, self.side) {
-            (Operation::ReadPool(read), Some(ledger)) => {
-                let pool = app.read_pool(view, ledger, &read.pool);
-                let tally = |units: Units| match read.counts {
-                    true => Some(Tally::Count(units.len() as u32)),
-                    false => Some(Tally::Units(units.iter().collect())),
-                };
-                [outcome.free, outcome.booked, outcome.pending] = [pool.free, pool.booked, pool.pending].map(tally);
+    /// The answer, and whether some of it awaits a verdict.
+    fn look(&self, view: View, source: Source, vantage: Vantage) -> (Answer, bool) {
+        let blank = || source.outcome(&vantage.office.network);
+        match (&self.subject, self.side) {
+            (Subject::Pool { digest, counts }, Some(ledger)) => {
+                let PoolView { free, booked, pending, .. } =
+                    vantage.replica.app().read_pool_by_digest(view, ledger, digest);
+                let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
+                if *counts {
+                    return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
+                }
+                let [free, booked, pending] = units.map(|units: Units| Some(Tally::Units(units.iter().collect())));
+                (Outcome { free, booked, pending, ..blank() }.into(), awaits_verdict)
             }
+            (Subject::Other(op), _) => {
+                let outcome = self.fill(blank(), op, view, vantage);
+                let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
+                    || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending);
+                (outcome.into(), awaits_verdict)
+            }
+            (Subject::Pool { .. }, None) => unreachable!("a pool has a ledger"),
+        }
+    }
+
+    fn fill(&self, mut outcome: Outcome, op: &Operation, view: View, vantage: Vantage) -> Outcome {
+        let (app, account) = (vantage.replica.app(), vantage.office.authority.account.as_deref().unwrap_or_default());
+        match (op, self.side) {
             (Operation::Search(search), Some(ledger)) => {
                 let page = app.search(view, ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
             }
             (Operation::ReadBooking(read), _) => outcome.booking = Some(app.read_booking(account, &read.booking)),
             (Operation::Feed(feed), _) => {
-                let ledger = feed.ledger.as_deref().and_then(|name| context.office.network.ledger_named(name));
+                let ledger = feed.ledger.as_deref().and_then(|name| vantage.office.network.ledger_named(name));
                 let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
@@ -101,10 +151,4 @@ impl Read {
         }
         outcome
     }
-}
-
-fn awaits_verdict(outcome: &Outcome) -> bool {
-    outcome.pending.as_ref().is_some_and(|pending| pending.count() > 0)
-        || outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
-        || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending)
 }

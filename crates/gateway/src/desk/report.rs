@@ -88,7 +88,8 @@ impl Reporter {
 }
 
 fn report(lanes: &[Lane], reachable: BTreeMap<Identity, bool>, context: &Context) -> Report {
-    let ends = context.ledgers().iter().flat_map(|&ledger| context.peers(ledger).map(move |peer| (ledger, peer)));
+    let ends =
+        context.ledgers().iter().flat_map(|&ledger| context.vantage().peers(ledger).map(move |peer| (ledger, peer)));
     let oldest_ms = lanes.iter().filter_map(Lane::oldest_sealed_ms).min();
     Report {
         status: context.replica.status(),

@@ -10,8 +10,7 @@ use chimera_inventory::{Counts, View};
 use chimera_ops::{Consistency, Outcome};
 use chimera_types::{LedgerId, PartitionId};
 
-use super::queries::Step;
-use super::{Context, Read};
+use super::{Read, Step, Vantage};
 use crate::job::Task;
 
 const RESTARTS_MAX: u8 = 4;
@@ -40,24 +39,24 @@ struct Lag {
 }
 
 impl Survey {
-    pub(super) fn begin(read: Read, ledger: LedgerId, view: View, page: Outcome, context: &Context) -> Step {
-        let (home, unvisited) = (context.partition, context.peers(ledger).collect());
+    pub(super) fn begin(read: Read, ledger: LedgerId, view: View, page: Outcome, vantage: Vantage) -> Step {
+        let (home, unvisited) = (vantage.partition, vantage.peers(ledger).collect());
         let (channels, free) = Default::default();
         let mut survey = Box::new(Survey { read, ledger, home, page, unvisited, channels, free, lag: None });
-        survey.note_channels(view, context);
+        survey.note_channels(view, vantage);
         survey.go_on()
     }
 
-    pub(super) fn step(mut self: Box<Self>, context: &Context) -> Step {
-        let (app, ledger) = (context.replica.app(), self.ledger);
+    pub(super) fn step(mut self: Box<Self>, vantage: Vantage) -> Step {
+        let (app, ledger) = (vantage.replica.app(), self.ledger);
         match self.lag {
-            None if !context.is_ready(Some(ledger)) || context.is_lagging() => Step::Answer(self.give_up().into()),
+            None if !vantage.is_ready(Some(ledger)) || vantage.is_lagging() => Step::Answer(self.give_up().into()),
             None => {
                 let pools = self.page.pools.iter().flatten();
                 let free =
                     pools.map(|pool| app.read_pool(View::Decided, ledger, &pool.pool).free.len() as u32).collect();
-                self.free.insert(context.office.network.partition_name(context.partition).into(), free);
-                self.note_channels(View::Decided, context);
+                self.free.insert(vantage.office.network.partition_name(vantage.partition).into(), free);
+                self.note_channels(View::Decided, vantage);
                 self.go_on()
             }
             Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => {
@@ -74,9 +73,9 @@ impl Survey {
         self.page
     }
 
-    fn note_channels(&mut self, view: View, context: &Context) {
-        for peer in context.peers(self.ledger) {
-            self.channels.insert((context.partition, peer), context.replica.app().channel_in(view, self.ledger, peer));
+    fn note_channels(&mut self, view: View, vantage: Vantage) {
+        for peer in vantage.peers(self.ledger) {
+            self.channels.insert((vantage.partition, peer), vantage.replica.app().channel_in(view, self.ledger, peer));
         }
     }
 

@@ -1,12 +1,11 @@
 //! From a client's JSON to a job for a desk: parsing, permission and admission.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use chimera_ops::limits::{OPERATION_BYTES_MAX, PAGE_DEFAULT};
-use chimera_ops::{ErrorCode, Feed, OpError, Operation, Request, Search, ledger_named};
+use chimera_ops::{ErrorCode, Feed, OpError, Operation, PoolNames, Request, Search, ledger_named};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::Api;
@@ -26,14 +25,26 @@ pub struct Intake<'a> {
     roles: &'a Roles,
     mailbox: &'a Arc<Mailbox>,
     received: Instant,
-    jobs: BTreeMap<PartitionId, Vec<Job>>,
+    trays: &'a mut Trays,
+}
+
+/// Where an intake sorts its requests. A stream keeps them for their room.
+#[derive(Default)]
+pub struct Trays {
+    by_partition: Vec<Tray>,
     outbox: Outbox,
 }
 
+#[derive(Default)]
+struct Tray {
+    jobs: Vec<Job>,
+    glances: Vec<Query>,
+}
+
 impl<'a> Intake<'a> {
-    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>) -> Intake<'a> {
-        let (jobs, outbox) = Default::default();
-        Intake { office: &api.office, roles, mailbox, received: Instant::now(), jobs, outbox }
+    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>, trays: &'a mut Trays) -> Intake<'a> {
+        trays.by_partition.resize_with(api.office.network.partitions().len(), Tray::default);
+        Intake { office: &api.office, roles, mailbox, received: Instant::now(), trays }
     }
 
     pub fn take(&mut self, line: u64, json: &[u8]) {
@@ -41,15 +52,14 @@ impl<'a> Intake<'a> {
             Ok(request) => request,
             Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
         };
-        let (class, key) = (Class::of(&request.op), request.op.key().map(str::to_owned));
+        let class = Class::of(&request.op);
         let (reply, bytes) = (self.reply(line, class), json.len() as u64);
-        let job = request.op.partition(&self.office.network).and_then(|partition| match class {
-            Class::Read => Ok((partition, self.read(partition, request, bytes, reply)?)),
-            _ => Ok((partition, self.write(partition, request, bytes, reply)?)),
-        });
-        match job {
-            Ok((partition, job)) => self.jobs.entry(partition).or_default().push(job),
-            Err(error) => self.refuse(line, class, key.as_deref(), error),
+        let refusal = match class {
+            Class::Read => self.read(request, bytes, reply).map_err(|error| (None, error)),
+            _ => self.write(&request, bytes, reply).map_err(|error| (request.op.key(), error)),
+        };
+        if let Err((key, error)) = refusal {
+            self.refuse(line, class, key, error);
         }
     }
 
@@ -59,29 +69,40 @@ impl<'a> Intake<'a> {
     }
 
     pub fn refuse(&mut self, line: u64, class: Class, key: Option<&str>, error: OpError) {
-        self.outbox.post(self.reply(line, class), Answer::error(key, error));
+        self.trays.outbox.post(self.reply(line, class), Answer::error(key, error));
     }
 
-    pub fn dispatch(mut self) {
-        for (partition, jobs) in self.jobs {
-            self.office.send(partition, jobs, &mut self.outbox);
+    pub fn dispatch(self) {
+        let Trays { by_partition, outbox } = self.trays;
+        for (partition, Tray { jobs, glances }) in (0..).zip(by_partition) {
+            if !glances.is_empty() {
+                self.office.glance(partition, glances, jobs, outbox);
+            }
+            if !jobs.is_empty() {
+                self.office.send(partition, jobs, outbox);
+            }
         }
-        self.outbox.flush();
+        outbox.flush();
+    }
+
+    fn tray(&mut self, partition: PartitionId) -> &mut Tray {
+        &mut self.trays.by_partition[usize::from(partition)]
     }
 
     fn reply(&self, line: u64, class: Class) -> Reply {
         Reply { mailbox: self.mailbox.clone(), label: Label { line, class, received: self.received } }
     }
 
-    fn write(&self, partition: PartitionId, request: Request, bytes: u64, reply: Reply) -> Result<Job, OpError> {
+    fn write(&mut self, request: &Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
         let Office { network, authority, .. } = self.office;
-        let (wait_ms, assurance, op) = (request.wait_ms(), request.assurance.unwrap_or_default(), request.op);
+        let (wait_ms, assurance, op) = (request.wait_ms(), request.assurance.unwrap_or_default(), &request.op);
+        let partition = op.partition(network)?;
         let operator = self.ledger(op.operator())?;
         self.require(operator)?;
         if !authority.signers.contains_key(&operator) {
             return Err(unauthorized("this node holds no key for that; send it to a gateway that does"));
         }
-        let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(&op));
+        let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
         let command = op.compile(network, salt)?;
         if !command.body.is_valid(network, partition, operator) {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
@@ -92,10 +113,14 @@ impl<'a> Intake<'a> {
         }
         let gate = &self.office.counter(partition, operator)?.writes;
         let permit = gate.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
-        Ok(Job::Write(Box::new(Write { op, command, salt, operator, assurance, wait_ms, reply: Some(reply), permit })))
+        let (names, sealed, reply) = (PoolNames::of(op), None, Some(reply));
+        let write = Write { command, names, salt, operator, assurance, wait_ms, sealed, reply, permit };
+        self.tray(partition).jobs.push(Job::Write(Box::new(write)));
+        Ok(())
     }
 
-    fn read(&self, partition: PartitionId, request: Request, bytes: u64, reply: Reply) -> Result<Job, OpError> {
+    fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
+        let partition = request.op.partition(&self.office.network)?;
         let (side, items) = match &request.op {
             Operation::ReadPool(read) => (Some(&read.ledger), 1),
             Operation::Search(Search { ledger, pools, limit, .. }) if !pools.is_empty() => {
@@ -121,8 +146,15 @@ impl<'a> Intake<'a> {
         let gate = &self.office.counter(partition, side)?.reads;
         let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(job::overloaded)?;
         let wait_ms = request.wait_ms();
-        let task = Task::Read(Read::new(request.op, side, request.consistency.unwrap_or_default(), places));
-        Ok(Job::Query(Box::new(Query { task, wait_ms, reply, _permit: permit })))
+        let read = Read::new(request.op, side, request.consistency.unwrap_or_default(), places);
+        let (is_glance, tray) = (read.is_glance(), self.tray(partition));
+        let query = Query { task: Task::Read(read), wait_ms, reply, _permit: permit };
+        if is_glance {
+            tray.glances.push(query)
+        } else {
+            tray.jobs.push(Job::Query(query))
+        }
+        Ok(())
     }
 
     fn ledger(&self, name: Option<&str>) -> Result<Option<LedgerId>, OpError> {

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
-use chimera_ops::{Outcome, Token};
+use chimera_ops::{Outcome, Tally, Token};
 use chimera_types::Hash;
 
 use super::Api;
@@ -28,10 +29,17 @@ impl Renderer {
     }
 
     /// Appends one line, and returns the outcome's HTTP status.
-    pub fn write(&mut self, Letter { label, answer }: Letter, json: &mut Vec<u8>) -> u16 {
+    pub fn write(&mut self, Letter { label, answer }: Letter, now: Instant, json: &mut Vec<u8>) -> u16 {
         let (mut outcome, proof) = match answer {
             Answer::Ready(outcome) => (*outcome, None),
-            Answer::Certified(certified) => (self.outcome(&certified), Some(certified.proof)),
+            Answer::Certified(certified) => {
+                self.api.metrics.time_stages(label.received, &certified, now);
+                (self.outcome(&certified), Some(certified.proof))
+            }
+            Answer::Counts(counts, source) => {
+                let [free, booked, pending] = counts.map(|count| Some(Tally::Count(count)));
+                (Outcome { free, booked, pending, ..source.outcome(&self.api.office.network) }, None)
+            }
         };
         outcome.line = self.numbered.then_some(label.line);
         serde_json::to_writer(&mut *json, &outcome).expect("an outcome has a JSON form");
@@ -45,15 +53,15 @@ impl Renderer {
             }
         }
         json.push(b'\n');
-        self.api.metrics.count(label.class, &outcome, label.received.elapsed());
+        self.api.metrics.count(label.class, &outcome, now - label.received);
         outcome.http_status()
     }
 
     /// The outcome, with all of its certificate but the proof.
     fn outcome(&self, certified: &Certified) -> Outcome {
-        let Certified { op, salt, assurance, receipts, entry, command, arrivals, .. } = certified;
+        let Certified { names, salt, assurance, receipts, entry, command, arrivals, .. } = certified;
         let receipt = receipts.receipt(*entry, *command).expect("the desk saw that the entry had effect");
-        let mut outcome = receipt.outcome(&self.api.office.network, op, *salt, *assurance, None);
+        let mut outcome = receipt.outcome_with(&self.api.office.network, names, *salt, *assurance, None);
         outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
         outcome
     }

@@ -1,7 +1,7 @@
 //! The routes. The OpenAPI document is generated from them.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -19,7 +19,7 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::intake::{Intake, unauthorized};
+use super::intake::{Intake, Trays, unauthorized};
 use super::render::Renderer;
 use super::{Api, stream};
 use crate::metrics::{Class, exposition};
@@ -120,8 +120,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
     let body = tokio::time::timeout(BODY_WAIT_MAX, Limited::new(body, OPERATION_BYTES_MAX).collect()).await;
-    let mailbox = Arc::<Mailbox>::default();
-    let mut intake = Intake::new(&api, &caller.roles, &mailbox);
+    let (mailbox, mut trays) = (Arc::<Mailbox>::default(), Trays::default());
+    let mut intake = Intake::new(&api, &caller.roles, &mailbox, &mut trays);
     match body {
         Ok(Ok(body)) => intake.take(0, &body.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
@@ -132,7 +132,7 @@ async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Res
         mailbox.arrival().await;
         if let Some(letter) = mailbox.take().pop() {
             let mut json = Vec::new();
-            let status = Renderer::for_one(api).write(letter, &mut json);
+            let status = Renderer::for_one(api).write(letter, Instant::now(), &mut json);
             return respond(status, json);
         }
     }

@@ -12,18 +12,21 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::Api;
-use super::intake::Intake;
+use super::intake::{Intake, Trays};
 use super::lines::{Line, Lines};
 use super::render::Renderer;
-use crate::reply::Mailbox;
+use crate::reply::{Letter, Mailbox};
 use crate::tokens::Credential;
 
 /// A stream is not read while it has this many lines unanswered, or this many bytes of answers that the client
 /// hasn't taken.
 const UNANSWERED_MAX: u64 = 1 << 17;
 const UNSENT_BYTES_MAX: usize = 4 << 20;
-/// Input is parsed in slices of this size, so that answers and other clients get their turn in between.
+/// Input is parsed, and answers are written, in slices of this size. Other clients get their turn in between, and this
+/// one verifies a block's proof while the rest of its answers are being written.
 const SLICE_BYTES_MAX: usize = 32 << 10;
+/// Room for a short answer, such as that to a read.
+const ANSWER_BYTES: usize = 160;
 /// A client that takes no answer for this long loses its stream.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
@@ -33,9 +36,11 @@ struct Stream {
     mailbox: Arc<Mailbox>,
     renderer: Renderer,
     lines: Lines,
+    trays: Trays,
     received: u64,
     answered: u64,
     unparsed: Bytes,
+    unrendered: std::vec::IntoIter<Letter>,
     unsent: Vec<u8>,
 }
 
@@ -48,9 +53,11 @@ pub fn open(api: Arc<Api>, credential: Credential, input: Body, share_proofs: bo
         credential,
         mailbox: Arc::default(),
         lines: Lines::new(OPERATION_BYTES_MAX),
+        trays: Trays::default(),
         received: 0,
         answered: 0,
         unparsed: Bytes::new(),
+        unrendered: Default::default(),
         unsent: Vec::new(),
     };
     tokio::spawn(stream.run(input.into_data_stream(), output));
@@ -75,7 +82,11 @@ impl Stream {
                     slot.send(std::mem::take(&mut self.unsent).into());
                     self.pause().await;
                 }
-                () = mailbox.arrival() => self.render(),
+                () = mailbox.arrival(), if self.unrendered.len() == 0 => {
+                    self.unrendered = mailbox.take().into_iter();
+                    self.render_slice();
+                }
+                () = std::future::ready(()), if self.unrendered.len() > 0 => self.render_slice(),
                 () = std::future::ready(()), if has_room && !self.unparsed.is_empty() => {}
                 chunk = input.next(), if has_room && !ended && self.unparsed.is_empty() => match chunk {
                     Some(Ok(chunk)) => self.unparsed = chunk,
@@ -95,9 +106,9 @@ impl Stream {
         mailbox.close();
     }
 
-    /// Lets this connection write, and others run, before more is parsed.
+    /// Lets this connection write, and others run, before more is parsed or rendered.
     async fn pause(&mut self) {
-        if !self.unparsed.is_empty() {
+        if !self.unparsed.is_empty() || self.unrendered.len() > 0 {
             tokio::task::yield_now().await;
         }
     }
@@ -106,7 +117,7 @@ impl Stream {
         let slice = self.unparsed.split_to(self.unparsed.len().min(SLICE_BYTES_MAX));
         // Asking again for each slice makes a revoked token useless on streams that are already open.
         let roles = self.api.keyring.roles(&self.credential).unwrap_or_default();
-        let mut intake = Intake::new(&self.api, &roles, &self.mailbox);
+        let mut intake = Intake::new(&self.api, &roles, &self.mailbox, &mut self.trays);
         self.lines.feed(&slice, |line| {
             match line {
                 Line::Whole(json) => intake.take(self.received, json),
@@ -117,11 +128,14 @@ impl Stream {
         intake.dispatch();
     }
 
-    fn render(&mut self) {
-        let letters = self.mailbox.take();
-        self.answered += letters.len() as u64;
-        for letter in letters {
-            self.renderer.write(letter, &mut self.unsent);
+    fn render_slice(&mut self) {
+        let (now, end) = (Instant::now().into_std(), self.unsent.len() + SLICE_BYTES_MAX);
+        self.unsent.reserve(SLICE_BYTES_MAX.min(ANSWER_BYTES * self.unrendered.len()));
+        while self.unsent.len() < end
+            && let Some(letter) = self.unrendered.next()
+        {
+            self.answered += 1;
+            self.renderer.write(letter, now, &mut self.unsent);
         }
     }
 }

@@ -23,7 +23,7 @@ type Reports = BTreeMap<PartitionId, Report>;
 async fn reports(office: &Office, partitions: &[PartitionId], roll_call: bool) -> Reports {
     let ask = |&partition| {
         let (sender, report) = oneshot::channel();
-        office.send(partition, vec![Job::Report { sender, roll_call }], &mut Outbox::default());
+        office.send(partition, &mut vec![Job::Report { sender, roll_call }], &mut Outbox::default());
         (partition, report)
     };
     let (asked, deadline) = (partitions.iter().map(ask).collect::<Vec<_>>(), Instant::now() + REPORT_WAIT_MAX);
