@@ -135,7 +135,7 @@ impl Office<'_> {
         let (pools, mut seen) = (&self.side.pools, BTreeSet::new());
         for name in names {
             let pool = pools.find(&PoolDigest::of(name));
-            if pool.is_some_and(|pool| pools.get(pool).retired_ms != 0) {
+            if pool.is_some_and(|pool| pools.get(pool).is_retired()) {
                 return Err(Reason::Retired);
             }
             let issued = pool.and_then(|pool| pools.issued(pool));
@@ -166,7 +166,7 @@ impl Office<'_> {
             if ranges > MOVE_RANGES_MAX {
                 break;
             }
-            if !units.is_empty() && self.side.pools.get(pool).retired_ms == 0 {
+            if !units.is_empty() && !self.side.pools.get(pool).is_retired() {
                 self.side.pools.change(pool, Change::Leave, &units);
                 self.deliver(to, item(Lot { pool: self.side.pools.name_text(pool), units: units.clone() }), report);
                 report.holds.push(Held { leg: 0, ledger: self.side.ledger, pool: Var(pool.into()), units });
@@ -181,7 +181,7 @@ impl Office<'_> {
         destination: (PartitionId, fn(Lot) -> Item),
         report: &mut Report,
     ) -> Result<(), Reason> {
-        let open = |digest| self.side.pools.find(digest).filter(|&pool| self.side.pools.get(pool).retired_ms == 0);
+        let open = |digest| self.side.pools.find(digest).filter(|&pool| !self.side.pools.get(pool).is_retired());
         let pools: Vec<u32> = digests.iter().filter_map(open).collect();
         let pick = |movable: Units| match amount {
             Amount::UpTo(count) => movable.lowest(*count as usize),

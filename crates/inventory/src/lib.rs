@@ -22,6 +22,7 @@ mod signatures;
 mod snapshot;
 mod storage;
 mod sweep;
+mod table;
 mod taking;
 mod track;
 mod validators;
@@ -33,7 +34,7 @@ use bytes::Bytes;
 use chimera_ops::{Author, Commands};
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
-    Rejection,
+    Rejection, Workers,
 };
 
 use crate::book::Book;
@@ -65,6 +66,12 @@ pub struct Config {
     pub snapshot_work: u64,
     /// Without it all records stay in memory. It has no effect on the state.
     pub cold: Option<ColdStorage>,
+}
+
+impl Config {
+    fn workers(&self) -> Workers {
+        self.cold.as_ref().map_or(Workers::ALONE, |cold| cold.shelf.workers())
+    }
 }
 
 struct Executed {
@@ -118,8 +125,8 @@ impl Inventory {
         let mut inventory = Inventory {
             network,
             partition,
+            catalogs: sides.iter().map(|side| Catalog::of(&side.pools, config.workers())).collect(),
             config,
-            catalogs: sides.iter().map(|_| Catalog::default()).collect(),
             sides: sides.into_iter().map(|side| Track::new(side, root, height)).collect(),
             book: Track::new(book, root, height),
             blocks: BTreeMap::new(),
@@ -129,10 +136,8 @@ impl Inventory {
             commands: Commands::default(),
             scratch: Scratch::default(),
         };
-        let slots = 0..inventory.sides.len();
-        let heads = inventory.heads(slots.clone());
+        let heads = inventory.heads(0..inventory.sides.len());
         inventory.blocks.insert(root, Executed { heads, deciders: 0, receipts: None });
-        slots.for_each(|slot| inventory.update_catalog(slot));
         inventory
     }
 
@@ -142,11 +147,6 @@ impl Inventory {
 
     fn side(&self, ledger: LedgerId) -> Option<&Track<Side>> {
         self.slot(ledger).map(|slot| &self.sides[slot])
-    }
-
-    fn update_catalog(&mut self, slot: usize) {
-        let side = &self.sides[slot];
-        self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
     }
 }
 
@@ -171,8 +171,9 @@ impl Application for Inventory {
         if executed.deciders.count_ones() as usize == self.sides.len() {
             self.book.decide(*block);
         }
-        self.sides[slot].decide(*block);
-        self.update_catalog(slot);
+        let side = &mut self.sides[slot];
+        side.decide(*block);
+        self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
     }
 
     fn prune(&mut self, root: &Hash) {

@@ -4,25 +4,14 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use chimera_ops::codec::append;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Run, Units};
 use chimera_types::Piece;
 
-use crate::packed::Packed;
-use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunks, Entries, Index, Paged};
-
-/// All that a booking touches, in one cache line.
-#[derive(Clone)]
-#[repr(align(64))]
-pub struct Pool {
-    pub digest: PoolDigest,
-    pub free: Units,
-    /// 0 while the pool is on sale.
-    pub retired_ms: u64,
-    /// The journal's length just after this pool's latest effect.
-    touched: u64,
-}
+use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces};
+use crate::table::{Pool, Row, STAMP_MASK, Table};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Change {
@@ -59,7 +48,7 @@ impl Change {
         matches!(self, Change::Take | Change::Free)
     }
 
-    fn apply_to_free(self, free: &mut Units, run: Run) {
+    pub fn apply_to_free(self, free: &mut Units, run: Run) {
         match self {
             Change::Take | Change::Leave => free.remove(run),
             Change::Free | Change::Arrive => free.insert(run),
@@ -67,7 +56,7 @@ impl Change {
         }
     }
 
-    fn apply_to_present(self, present: &mut Units, run: Run) {
+    pub fn apply_to_present(self, present: &mut Units, run: Run) {
         match self {
             Change::Leave => present.remove(run),
             Change::Arrive => present.insert(run),
@@ -81,8 +70,8 @@ pub struct Effect {
     pub pool: u32,
     pub run: Run,
     pub change: Change,
-    /// How far back in the journal the pool's effect before this one is, or 0.
-    back: u32,
+    /// The pool's stamp before this effect.
+    stamp: u32,
 }
 
 /// A pool's units in one partition. No unit is in two of the sets.
@@ -109,12 +98,8 @@ pub struct PoolsStash {
 
 /// Pools are numbered in order of creation, and keep their numbers for ever.
 pub struct Pools {
-    pools: Paged<Pool>,
-    /// The units that are in this partition, free or booked.
-    present: Paged<Packed>,
-    /// On a base chain only: the units that the ledger has in any partition.
-    issued: Option<Paged<Packed>>,
-    names: Chunks,
+    table: Table,
+    names: Names,
     numbers: Index,
     journal: VecDeque<Effect>,
     journal_start: u64,
@@ -125,10 +110,8 @@ pub struct Pools {
 impl Pools {
     pub fn new(seed: &[u8; 16], on_base: bool) -> Pools {
         Pools {
-            pools: Paged::default(),
-            present: Paged::default(),
-            issued: on_base.then(Paged::default),
-            names: Chunks::default(),
+            table: Table::new(on_base),
+            names: Names::default(),
             numbers: Index::new(seed),
             journal: VecDeque::new(),
             journal_start: 0,
@@ -137,12 +120,12 @@ impl Pools {
     }
 
     pub fn mark(&self) -> PoolsMark {
-        PoolsMark { count: self.pools.len(), journal: self.journal_start + self.journal.len() as u64 }
+        PoolsMark { count: self.table.pools.len(), journal: self.journal_start + self.journal.len() as u64 }
     }
 
     #[inline]
     pub fn get(&self, number: u32) -> &Pool {
-        &self.pools[number]
+        &self.table.pools[number]
     }
 
     /// Starts loading a pool.
@@ -151,44 +134,43 @@ impl Pools {
         prefetch_index::prefetch_index(std::slice::from_ref(self.get(number)), 0);
     }
 
-    pub fn name(&self, number: u32) -> Cow<'_, [u8]> {
-        self.names.get(number.into())
+    pub fn name(&self, number: u32) -> NameBytes {
+        self.names.get(number)
     }
 
     pub fn name_text(&self, number: u32) -> String {
         String::from_utf8_lossy(&self.name(number)).into_owned()
     }
 
+    pub fn free(&self, number: u32) -> Cow<'_, Units> {
+        self.table.free(number)
+    }
+
     pub fn present(&self, number: u32) -> Units {
-        self.present[number].units()
+        self.table.present.get(number).into_owned()
     }
 
     pub fn issued(&self, number: u32) -> Option<Units> {
-        self.issued.as_ref().map(|issued| issued[number].units())
+        self.table.issued.as_ref().map(|issued| issued.get(number).into_owned())
+    }
+
+    pub fn retired_ms(&self, number: u32) -> Option<u64> {
+        self.table.retired_ms.get(number).copied()
     }
 
     pub fn find(&self, digest: &PoolDigest) -> Option<u32> {
         let mut candidates = self.numbers.candidates(self.numbers.probe(&digest.0)).map(|number| number as u32);
-        candidates.find(|&number| self.pools[number].digest == *digest)
+        candidates.find(|&number| self.get(number).digest == *digest)
     }
 
     pub fn find_or_create(&mut self, name: &str) -> u32 {
         let digest = PoolDigest::of(name);
         self.find(&digest).unwrap_or_else(|| {
-            self.names.push(0, |bytes| bytes.extend_from_slice(name.as_bytes()));
-            self.numbers.insert(self.numbers.probe(&digest.0), self.pools.len().into());
-            self.push(digest, Default::default())
+            let number = self.table.push(digest, Row::default());
+            self.names.push(name.as_bytes());
+            self.numbers.insert(self.numbers.probe(&digest.0), number.into());
+            number
         })
-    }
-
-    fn push(&mut self, digest: PoolDigest, (free, present, issued, retired_ms): (Units, Units, Units, u64)) -> u32 {
-        let number = self.pools.len();
-        self.pools.push(Pool { digest, free, retired_ms, touched: 0 });
-        self.present.push(present.into());
-        if let Some(all) = &mut self.issued {
-            all.push(issued.into());
-        }
-        number
     }
 
     /// The caller sees to it that the change is possible for every one of the units, so that its inverse undoes it.
@@ -200,11 +182,11 @@ impl Pools {
     /// Takes the lowest `count` free units, if there are that many.
     #[inline]
     pub fn take_lowest(&mut self, pool: u32, count: usize) -> Option<Units> {
-        if let Some(run) = self.pools[pool].free.pop_run(count) {
+        if let Some(run) = self.table.pools[pool].pop_run(count) {
             self.note(pool, Change::Take, run);
             return Some(run.into());
         }
-        self.take(pool, self.pools[pool].free.lowest(count), count)
+        self.take(pool, self.free(pool).lowest(count), count)
     }
 
     /// Takes these free units, unless they are fewer than `count`.
@@ -213,14 +195,14 @@ impl Pools {
     }
 
     pub fn retire(&mut self, pool: u32) {
-        if self.pools[pool].retired_ms == 0 {
+        if !self.get(pool).is_retired() {
             self.change_run(pool, Change::Retire, Run { first: 0, last: 0 });
         }
     }
 
     #[inline]
     fn change_run(&mut self, pool: u32, change: Change, run: Run) {
-        self.apply(pool, change, run);
+        self.table.apply(pool, change, run, self.time_ms);
         self.note(pool, change, run);
     }
 
@@ -228,31 +210,17 @@ impl Pools {
     #[inline]
     pub fn note(&mut self, pool: u32, change: Change, run: Run) {
         let length = self.mark().journal + 1;
-        let before = std::mem::replace(&mut self.pools[pool].touched, length);
-        let back = if before > self.journal_start { (length - before) as u32 } else { 0 };
-        self.journal.push_back(Effect { pool, run, change, back });
-    }
-
-    #[inline]
-    fn apply(&mut self, pool: u32, change: Change, run: Run) {
-        change.apply_to_free(&mut self.pools[pool].free, run);
-        match (change, &mut self.issued) {
-            (Change::Arrive | Change::Leave, _) => self.present[pool].edit(|units| change.apply_to_present(units, run)),
-            (Change::Issue, Some(issued)) => issued[pool].edit(|units| units.insert(run)),
-            (Change::Revoke, Some(issued)) => issued[pool].edit(|units| units.remove(run)),
-            (Change::Retire, _) => self.pools[pool].retired_ms = self.time_ms.max(1),
-            (Change::Reopen, _) => self.pools[pool].retired_ms = 0,
-            _ => {}
-        }
+        let stamp = self.table.pools[pool].set_stamp(length as u32);
+        self.journal.push_back(Effect { pool, run, change, stamp });
     }
 
     /// Takes back the effects after the journal had this length.
     pub fn undo_to(&mut self, journal: u64) {
         while self.mark().journal > journal
-            && let Some(Effect { pool, run, change, back }) = self.journal.pop_back()
+            && let Some(Effect { pool, run, change, stamp }) = self.journal.pop_back()
         {
-            self.apply(pool, change.inverse(), run);
-            self.pools[pool].touched = if back == 0 { 0 } else { self.mark().journal + 1 - u64::from(back) };
+            self.table.apply(pool, change.inverse(), run, self.time_ms);
+            self.table.pools[pool].set_stamp(stamp);
         }
     }
 
@@ -269,19 +237,21 @@ impl Pools {
     /// One pool's effects at or after `start`, newest first, with their positions.
     fn history(&self, pool: u32, start: u64) -> impl Iterator<Item = (u64, &Effect)> {
         let start = start.max(self.journal_start);
-        let at = move |position: Option<u64>| {
-            let position = position.filter(|&position| position >= start)?;
-            Some((position, &self.journal[(position - self.journal_start) as usize]))
+        // The last position before `end` that fits a stamp. If another pool's effect is there, the stamp is older
+        // than the journal.
+        let stamped = move |stamp: u32, end: u64| {
+            let back = (end as u32).wrapping_sub(stamp) & STAMP_MASK;
+            let position = end.checked_sub(u64::from(back) + 1).filter(|&position| position >= start)?;
+            let effect = &self.journal[(position - self.journal_start) as usize];
+            (effect.pool == pool).then_some((position, effect))
         };
-        let earlier = move |&(position, effect): &(u64, &Effect)| {
-            at(position.checked_sub(effect.back.into()).filter(|_| effect.back != 0))
-        };
-        std::iter::successors(at(self.pools[pool].touched.checked_sub(1)), earlier)
+        let newest = stamped(self.get(pool).stamp(), self.mark().journal);
+        std::iter::successors(newest, move |&(position, effect)| stamped(effect.stamp, position))
     }
 
     /// The free units that no booking gave back at or after `unsettled` in the journal.
     pub fn movable(&self, pool: u32, unsettled: u64) -> Units {
-        let mut units = self.pools[pool].free.clone();
+        let mut units = self.free(pool).into_owned();
         let freed = self.history(pool, unsettled).filter(|(_, effect)| effect.change == Change::Free);
         freed.for_each(|(_, effect)| units.remove(effect.run));
         units
@@ -289,8 +259,8 @@ impl Pools {
 
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.
     pub fn view(&self, pool: u32, pending: Range<u64>) -> PoolView {
-        let (mut free, mut present) = (self.pools[pool].free.clone(), self.present(pool));
-        let (mut waiting, mut retired) = (Units::default(), self.pools[pool].retired_ms != 0);
+        let (mut free, mut present) = (self.free(pool).into_owned(), self.present(pool));
+        let (mut waiting, mut retired) = (Units::default(), self.get(pool).is_retired());
         for (position, &Effect { change, run, .. }) in self.history(pool, pending.start) {
             if position >= pending.end {
                 change.inverse().apply_to_free(&mut free, run);
@@ -311,13 +281,11 @@ impl Pools {
         let effects = self.effects(to.journal..self.mark().journal).copied().collect();
         self.undo_to(to.journal);
         let mut created = Vec::new();
-        for number in (to.count..self.pools.len()).rev() {
-            self.numbers.remove(self.numbers.probe(&self.pools[number].digest.0), number.into());
+        for number in (to.count..self.mark().count).rev() {
+            self.numbers.remove(self.numbers.probe(&self.get(number).digest.0), number.into());
             created.push(self.names.pop());
         }
-        self.pools.truncate(to.count);
-        self.present.truncate(to.count);
-        self.issued.iter_mut().for_each(|issued| issued.truncate(to.count));
+        self.table.truncate(to.count);
         PoolsStash { created, effects }
     }
 
@@ -334,37 +302,40 @@ impl Pools {
         self.journal_start = self.journal_start.max(position);
     }
 
-    pub fn freeze(&mut self) -> impl Iterator<Item = Piece> + Send + use<> {
-        let (pools, present) = (self.pools.freeze(), self.present.freeze());
-        let issued = self.issued.as_mut().map(Paged::freeze);
-        let groups = (0..pools.len()).step_by(CHUNK_ITEMS as usize).map(move |start| {
-            Blob::build(0, |bytes| {
-                for number in start..pools.len().min(start + CHUNK_ITEMS as u32) {
-                    let issued = issued.as_ref().map(|issued| issued[number].units()).unwrap_or_default();
-                    let retired_ms = Some(pools[number].retired_ms).filter(|&time| time != 0);
-                    append(bytes, &(&pools[number].free, present[number].units(), issued, retired_ms));
-                }
-            })
-        });
-        self.names.freeze().chain(groups.flat_map(Blob::pieces).map(Piece::from))
+    /// Returns what encodes the pools. Until that has run, a booking copies the pages that it touches.
+    pub fn freeze(&mut self) -> impl FnOnce() -> Pieces + Send + use<> {
+        let (table, names) = (self.table.freeze(), self.names.freeze());
+        move || {
+            let count = table.pools.len();
+            let rows = |first: u32| {
+                let numbers = first..count.min(first + CHUNK_ITEMS as u32);
+                Blob::build(0, |bytes| numbers.for_each(|number| append(bytes, &table.row(number))))
+            };
+            let blobs: Vec<_> = (0..count).step_by(CHUNK_ITEMS as usize).map(rows).collect();
+            Box::new(names.chain(blobs.into_iter().flat_map(Blob::pieces).map(Piece::from)))
+        }
     }
 
     /// Fills pools that are still empty.
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
-        self.names.restore(reader, |_, _| {})?;
-        let mut entries = Entries::default();
-        while u64::from(self.pools.len()) < self.names.len() {
-            let blob = reader.blob()?;
+        self.names.restore(reader)?;
+        let count = u64::from(self.names.len());
+        let open = |position: u64, blob: Blob| {
             let mut rest = blob.contents();
-            while !rest.is_empty() {
-                let (free, present, issued, retired_ms): (_, _, _, Option<u64>) =
-                    borsh::BorshDeserialize::deserialize(&mut rest).map_err(|error| error.to_string())?;
-                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.name(self.pools.len())));
-                let number = self.push(digest, (free, present, issued, retired_ms.unwrap_or(0)));
-                entries.push(self.numbers.probe(&digest.0), number.into());
+            let pool = |number: u64| {
+                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.names.get(number as u32)));
+                let row = Row::deserialize(&mut rest).map_err(|error| error.to_string())?;
+                Ok((digest, self.numbers.probe(&digest.0), row))
+            };
+            (position * CHUNK_ITEMS..count.min((position + 1) * CHUNK_ITEMS)).map(pool).collect()
+        };
+        let mut entries = Entries::default();
+        reader.blobs(count.div_ceil(CHUNK_ITEMS), open, |pools: Vec<_>| {
+            for (digest, probe, row) in pools {
+                entries.push(probe, self.table.push(digest, row).into());
             }
-        }
-        self.numbers.load(entries);
+        })?;
+        self.numbers.load(entries, reader.workers);
         Ok(())
     }
 }

@@ -161,7 +161,7 @@ impl Inventory {
             let units = (number < mark.pools.count).then(|| pools.view(number, self.pending(mark)));
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
-        page(matching.filter(|&number| pools.name(number) != cursor.as_bytes()).map(found), limit)
+        page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
     }
 
     pub fn read_booking(&self, account: &str, key: &str) -> Booking {

@@ -136,10 +136,10 @@ impl Records {
 
     pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
         let mut found = Found::default();
-        for position in self.index.candidates(probe) {
-            // The index keeps only the low bits of an ordinal.
-            let ordinal = self.len() - self.len().wrapping_sub(position) % (1 << POSITION_BITS);
-            let Some(head) = self.head(ordinal).filter(|head| ordinal < end && head.name == *name) else { continue };
+        // The index keeps only the low bits of an ordinal.
+        let ordinals = |position| (position..end.min(self.len())).step_by(1 << POSITION_BITS);
+        for ordinal in self.index.candidates(probe).flat_map(ordinals) {
+            let Some(head) = self.head(ordinal).filter(|head| head.name == *name) else { continue };
             found.newest = found.newest.max(Some(ordinal));
             match head.role {
                 Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
@@ -218,17 +218,25 @@ impl Records {
         self.chunks.freeze()
     }
 
-    /// Fills records that are still empty, and shows each to `visit`.
+    /// Fills records that are still empty, and shows `visit` those that start or end a hold.
     pub fn restore(&mut self, reader: &mut BlobReader, mut visit: impl FnMut(Ordinal, &Head)) -> Result<(), String> {
-        let mut entries = Entries::default();
-        self.chunks.restore(reader, |chunk, first| {
+        let study = |chunk: &Chunk, first| {
+            let (mut probes, mut holds) = (Vec::with_capacity(chunk.count()), Vec::new());
             for (slot, ordinal) in (0..chunk.count()).zip(first..) {
                 let Some(head) = head_of(chunk.get(slot)) else { continue };
-                visit(ordinal, &head);
-                entries.push(probe(&self.index, head.name.account, &head.name.key), ordinal);
+                probes.push((probe(&self.index, head.name.account, &head.name.key), ordinal));
+                if head.hold_until.0 != 0 {
+                    holds.push((ordinal, head));
+                }
             }
+            (probes, holds)
+        };
+        let mut entries = Entries::default();
+        self.chunks.restore(reader, study, |(probes, holds)| {
+            probes.into_iter().for_each(|(probe, ordinal)| entries.push(probe, ordinal));
+            holds.iter().for_each(|(ordinal, head)| visit(*ordinal, head));
         })?;
-        self.index.load(entries);
+        self.index.load(entries, reader.workers);
         Ok(())
     }
 }

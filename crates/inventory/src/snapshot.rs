@@ -14,23 +14,30 @@ use crate::book::Book;
 use crate::channel::{ChannelHead, Transfer};
 use crate::pools::Change;
 use crate::side::{Authority, Side, Unsettled};
-use crate::storage::{Blob, BlobReader};
+use crate::storage::{Blob, BlobReader, Pieces};
 
 const SNAPSHOT_FORMAT: u32 = 1;
 
-type Pieces = Box<dyn Iterator<Item = Piece> + Send>;
+/// What the snapshot's thread calls to get some of the pieces.
+type Part = Box<dyn FnOnce() -> Pieces + Send>;
 
-struct FrozenState(Vec<Pieces>);
+struct FrozenState(Vec<Part>);
 
 impl Frozen for FrozenState {
+    /// Starts every part at once, which lets go of the pools long before the pieces are written.
     fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
-        Box::new(self.0.into_iter().flatten())
+        let started: Vec<Pieces> = self.0.into_iter().map(|part| part()).collect();
+        Box::new(started.into_iter().flatten())
     }
 }
 
+fn part(pieces: impl Iterator<Item = Piece> + Send + 'static) -> Part {
+    Box::new(|| Box::new(pieces))
+}
+
 /// A blob that the snapshot's thread will encode.
-fn later(value: impl BorshSerialize + Send + 'static) -> Pieces {
-    Box::new(std::iter::once_with(move || Blob::of(&value)).flat_map(Blob::pieces).map(Piece::from))
+fn later(value: impl BorshSerialize + Send + 'static) -> Part {
+    Box::new(move || Box::new(Blob::of(&value).pieces().map(Piece::from)))
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -57,13 +64,13 @@ impl Inventory {
         let book = &mut self.book.state;
         book.summary.work_since_snapshot = 0;
         let mut parts = vec![later(SNAPSHOT_FORMAT), later(book.summary.clone())];
-        parts.push(Box::new(book.records.freeze()));
+        parts.push(part(book.records.freeze()));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState(parts))
     }
 
     pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
-        let mut reader = BlobReader(pieces);
+        let mut reader = BlobReader { pieces, workers: self.config.workers() };
         let format: u32 = reader.value()?;
         if format != SNAPSHOT_FORMAT {
             return Err(format!("the snapshot has format {format}, and this program reads {SNAPSHOT_FORMAT}"));
@@ -74,7 +81,7 @@ impl Inventory {
         let (network, config) = (self.network.clone(), self.config.clone());
         let restored =
             Inventory::rooted(network, self.partition, config, (root.hash(), root.draft.height), book, sides);
-        if reader.0.next().is_some() || restored.heads(0..self.sides.len()).digest() != root.results.channels {
+        if reader.pieces.next().is_some() || restored.heads(0..self.sides.len()).digest() != root.results.channels {
             return Err("the snapshot is not that of this block".into());
         }
         Ok(restored)
@@ -82,7 +89,7 @@ impl Inventory {
 }
 
 impl Side {
-    fn freeze(&mut self, parts: &mut Vec<Pieces>) {
+    fn freeze(&mut self, parts: &mut Vec<Part>) {
         let summary = &self.summary;
         let freed = |block: &Unsettled| {
             let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
@@ -96,7 +103,7 @@ impl Side {
             channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
         };
         parts.push(Box::new(self.pools.freeze()));
-        parts.push(Box::new(self.keys.freeze()));
+        parts.push(part(self.keys.freeze()));
         parts.push(later(saved));
         parts.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
     }

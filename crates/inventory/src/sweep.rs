@@ -71,8 +71,7 @@ impl Market<'_> {
         let Some(answer) = self.book.records.answer(ordinal) else { return false };
         let mut pools = answer.holds.iter().map(|held| (held.ledger, held.pool)).chain(answer.others.iter().copied());
         let long_retired = |(ledger, pool): (_, Var)| {
-            let retired_ms = self.pools(ledger).get(pool.0 as u32).retired_ms;
-            retired_ms != 0 && self.is_old(retired_ms)
+            self.pools(ledger).retired_ms(pool.0 as u32).is_some_and(|time_ms| self.is_old(time_ms))
         };
         if !pools.all(long_retired) {
             return false;

@@ -42,7 +42,7 @@ pub fn known(ledger: u8, numbers: &[u32]) -> impl Iterator<Item = (u8, Var)> {
 }
 
 fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut Answer) -> Result<(), Reason> {
-    if numbers.iter().any(|&number| number == UNKNOWN_POOL || pools.get(number).retired_ms != 0) {
+    if numbers.iter().any(|&number| number == UNKNOWN_POOL || pools.get(number).is_retired()) {
         return Err(Reason::UnknownPool);
     }
     let count = choice.want.count();
@@ -51,8 +51,8 @@ fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut
         Want::Lowest(_) => (None, Reason::SoldOut),
         Want::Units(units) => (Some(units), Reason::UnitUnavailable),
         Want::Same(_) => {
-            let free = numbers.iter().map(|&number| &pools.get(number).free);
-            common = free.fold(pools.get(numbers[0]).free.clone(), |all, free| all.intersection(free)).lowest(count);
+            let shared = |all: Units, &number: &u32| all.intersection(&pools.free(number));
+            common = numbers.iter().fold(pools.free(numbers[0]).into_owned(), shared).lowest(count);
             (Some(&common), Reason::SoldOut)
         }
     };
@@ -60,7 +60,7 @@ fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut
     for &number in numbers {
         let taken = match fixed {
             None => pools.take_lowest(number, count),
-            Some(units) => pools.take(number, pools.get(number).free.intersection(units), count),
+            Some(units) => pools.take(number, pools.free(number).intersection(units), count),
         };
         let Some(units) = taken else {
             pools.undo_to(journal);

@@ -1,9 +1,9 @@
 //! Runs a partition's log writes and snapshots on other threads, and holds back messages until their sync.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ const INLINE_WRITE_BYTES_MAX: usize = 256 << 10;
 /// Beyond these, the partition stands still until its disk has caught up.
 const BUFFERED_BYTES_MAX: usize = 64 << 20;
 const HELD_MESSAGES_MAX: usize = 16_384;
+/// Beyond this many removals at once, the log waits for the next.
+const SWEEPERS_MAX: usize = 4;
 /// A snapshot is written this many times as fast as the log was, so that it ends well before the next is due.
 const SNAPSHOT_PACE: f64 = 2.5;
 const SNAPSHOT_BYTES_PER_S_MIN: f64 = 2e6;
@@ -36,7 +38,7 @@ pub(crate) type Letter = (Vec<Identity>, Message);
 pub(crate) struct Storage {
     fate: Arc<Fate>,
     waker: Waker,
-    meters: Meters,
+    runner: Arc<Runner>,
     jobs: SyncSender<Job>,
     writer: JoinHandle<()>,
     /// What the last job covers.
@@ -44,8 +46,6 @@ pub(crate) struct Storage {
     write_at: Option<Duration>,
     /// When the last snapshot began, and the bytes logged since.
     logged: (Instant, usize),
-    /// A moving average of how long writes take, in microseconds.
-    write_us: Arc<AtomicU64>,
     held: VecDeque<(Ticket, Letter)>,
     snapshot: Option<(JoinHandle<()>, Receiver<Arc<Manifest>>)>,
 }
@@ -53,11 +53,11 @@ pub(crate) struct Storage {
 impl Storage {
     pub fn start(fate: Arc<Fate>, waker: Waker, meters: Meters) -> Result<Storage> {
         let (jobs, queue) = sync_channel::<Job>(1);
-        let write_us = Arc::new(AtomicU64::new(0));
-        let (done, counted, timed) = (waker.clone(), meters.clone(), write_us.clone());
+        let runner = Arc::new(Runner { fate: fate.clone(), meters, write_us: 0.into(), sweepers: Mutex::default() });
+        let (done, own) = (waker.clone(), runner.clone());
         let writer = fate.spawn("log".into(), move || {
             for job in queue {
-                run(job, &counted, &timed)?;
+                own.run(job)?;
                 done.wake();
             }
             Ok(())
@@ -65,13 +65,12 @@ impl Storage {
         Ok(Storage {
             fate,
             waker,
-            meters,
+            runner,
             jobs,
             writer,
             taken: 0,
             write_at: None,
             logged: (Instant::now(), 0),
-            write_us,
             held: VecDeque::new(),
             snapshot: None,
         })
@@ -103,9 +102,9 @@ impl Storage {
         {
             (self.taken, self.write_at) = (store.ticket(), None);
             self.logged.1 += bytes;
-            let quick = Duration::from_micros(self.write_us.load(Relaxed)) <= INLINE_WRITE_MAX;
+            let quick = Duration::from_micros(self.runner.write_us.load(Relaxed)) <= INLINE_WRITE_MAX;
             if may_wait && awaited && quick && bytes <= INLINE_WRITE_BYTES_MAX {
-                return run(job, &self.meters, &self.write_us);
+                return self.runner.run(job);
             }
             // The writer is gone only after a failure, which has ended the node.
             let _ = self.jobs.send(job);
@@ -123,7 +122,7 @@ impl Storage {
         let (since, logged) = std::mem::replace(&mut self.logged, (Instant::now(), 0));
         let bytes_per_s = (SNAPSHOT_PACE * logged as f64 / since.elapsed().as_secs_f64()).max(SNAPSHOT_BYTES_PER_S_MIN);
         let (finished, manifest) = sync_channel(1);
-        let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.meters.clone());
+        let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.runner.meters.clone());
         let thread = self.fate.spawn("snapshot".into(), move || {
             // Linux keeps a priority for each thread. Failing to lower it harms nothing.
             #[cfg(target_os = "linux")]
@@ -160,22 +159,46 @@ impl Storage {
         self.snapshot.as_ref()?.1.try_recv().ok().inspect(|_| self.snapshot = None)
     }
 
-    /// Waits for the running write and snapshot.
+    /// Waits for the running write, snapshot and removals.
     pub fn finish(self) {
         drop(self.jobs);
         for thread in self.snapshot.map(|(thread, _)| thread).into_iter().chain([self.writer]) {
             let _ = thread.join();
         }
+        self.runner.sweepers().drain(..).for_each(|sweeper| drop(sweeper.join()));
     }
 }
 
-fn run(job: Job, meters: &Meters, average_us: &AtomicU64) -> Result<()> {
-    let start = Instant::now();
-    job.run()?;
-    let took = start.elapsed();
-    meters.log_write_seconds.observe(took.as_secs_f64());
-    average_us.store((average_us.load(Relaxed) * 7 + took.as_micros() as u64) / 8, Relaxed);
-    Ok(())
+/// Runs jobs, on the log's thread or on the partition's.
+struct Runner {
+    fate: Arc<Fate>,
+    meters: Meters,
+    /// A moving average of how long writes take, in microseconds.
+    write_us: AtomicU64,
+    /// The threads that remove old files, about one for each snapshot.
+    sweepers: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Runner {
+    fn run(&self, job: Job) -> Result<()> {
+        let start = Instant::now();
+        let litter = job.write()?;
+        let took = start.elapsed();
+        self.meters.log_write_seconds.observe(took.as_secs_f64());
+        self.write_us.store((self.write_us.load(Relaxed) * 7 + took.as_micros() as u64) / 8, Relaxed);
+        let Some(litter) = litter else { return Ok(()) };
+        let mut sweepers = self.sweepers();
+        sweepers.retain(|sweeper| !sweeper.is_finished());
+        if sweepers.len() >= SWEEPERS_MAX {
+            return Ok(litter.clear()?);
+        }
+        sweepers.push(self.fate.spawn("sweeper".into(), move || Ok(litter.clear()?))?);
+        Ok(())
+    }
+
+    fn sweepers(&self) -> MutexGuard<'_, Vec<JoinHandle<()>>> {
+        self.sweepers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

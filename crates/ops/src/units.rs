@@ -62,15 +62,6 @@ impl Units {
         lowest
     }
 
-    /// Removes and returns the lowest `count` units, if they are a run with more right above it, as is usual.
-    #[inline]
-    pub fn pop_run(&mut self, count: usize) -> Option<Run> {
-        let lowest = self.0.first_mut().filter(|lowest| (1..lowest.size()).contains(&count))?;
-        let run = Run { first: lowest.first, last: lowest.first + (count - 1) as u16 };
-        lowest.first = run.last + 1;
-        Some(run)
-    }
-
     pub fn insert(&mut self, run: Run) {
         let start = self.0.partition_point(|own| u32::from(own.last) + 1 < u32::from(run.first));
         let end = self.0.partition_point(|own| u32::from(own.first) <= u32::from(run.last) + 1);

@@ -24,6 +24,13 @@ pub trait Directory: Send + Sync {
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>>;
 
+    /// Makes a new file with these bytes, and syncs it.
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.open(name, Access::Write)?;
+        file.write_at(0, bytes)?;
+        file.sync()
+    }
+
     /// Atomically, in place of any file called `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -48,6 +55,14 @@ pub trait File: Send {
     fn reserve(&mut self, length: u64) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+}
+
+/// The whole pages that hold `length` bytes, aligned for direct IO. New ones are zero.
+pub(crate) fn pages_in(memory: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    let length = length.next_multiple_of(PAGE_BYTES);
+    memory.resize(length + PAGE_BYTES, 0);
+    let skip = memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    &mut memory[skip..][..length]
 }
 
 pub(crate) fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {

@@ -33,7 +33,7 @@ pub use format::RECORD_BYTES_MAX;
 pub use memory::MemoryDirectory;
 pub use pieces::Pieces;
 pub use store::{Durability, Store, Ticket};
-pub use writer::Job;
+pub use writer::{Job, Litter};
 
 /// Nothing here panics while it holds a lock, so poison carries no information.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

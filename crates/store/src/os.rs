@@ -1,12 +1,18 @@
 //! A real directory.
 
-use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+
+use crate::directory::pages_in;
 use crate::{Access, Directory, File, StoreError};
+
+/// A write of the log never waits behind more than this of one piece.
+const BULK_WRITE_BYTES: usize = 128 << 10;
 
 pub struct OsDirectory {
     path: PathBuf,
@@ -26,6 +32,24 @@ impl OsDirectory {
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: directory() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
+    }
+
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        Ok(rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+    }
+
+    /// Opens a file for writing with direct IO, if the file system has that.
+    #[cfg(target_os = "linux")]
+    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<Option<fs::File>> {
+        match self.open_with(name, flags | OFlags::RDWR | OFlags::CREATE | OFlags::DIRECT) {
+            Err(cause) if cause.kind() == io::ErrorKind::InvalidInput => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn open_direct(&self, _name: &str, _flags: OFlags) -> io::Result<Option<fs::File>> {
+        Ok(None)
     }
 }
 
@@ -47,19 +71,26 @@ impl Directory for OsDirectory {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
-        let (path, writes) = (self.path.join(name), access != Access::Read);
-        let mut options = OpenOptions::new();
-        options.read(true).write(writes).create(writes).truncate(false).mode(0o600);
-        #[cfg(target_os = "linux")]
-        if access == Access::Direct {
-            let flags = rustix::fs::OFlags::DIRECT | rustix::fs::OFlags::DSYNC;
-            match options.clone().custom_flags(flags.bits() as i32).open(&path) {
-                // This file system has no direct IO.
-                Err(cause) if cause.kind() == io::ErrorKind::InvalidInput => {}
-                opened => return Ok(Box::new(OsFile { file: opened?, syncs_itself: true })),
-            }
+        let direct = if access == Access::Direct { self.open_direct(name, OFlags::DSYNC)? } else { None };
+        let syncs_itself = direct.is_some();
+        let flags = if access == Access::Read { OFlags::RDONLY } else { OFlags::RDWR | OFlags::CREATE };
+        let file = direct.map_or_else(|| self.open_with(name, flags), Ok)?;
+        Ok(Box::new(OsFile { file, syncs_itself }))
+    }
+
+    /// Goes around the page cache. Filling that costs more than the rest of a snapshot, and delays every process.
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let direct = self.open_direct(name, OFlags::empty())?;
+        let file = direct.map_or_else(|| self.open_with(name, OFlags::RDWR | OFlags::CREATE), Ok)?;
+        let (mut file, mut memory) = (OsFile { file, syncs_itself: false }, Vec::new());
+        file.reserve(bytes.len().max(1) as u64)?;
+        for (offset, part) in (0..).step_by(BULK_WRITE_BYTES).zip(bytes.chunks(BULK_WRITE_BYTES)) {
+            let pages = pages_in(&mut memory, part.len());
+            pages[..part.len()].copy_from_slice(part);
+            file.write_at(offset, pages)?;
         }
-        Ok(Box::new(OsFile { file: options.open(path)?, syncs_itself: false }))
+        file.file.set_len(bytes.len() as u64)?;
+        file.sync()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

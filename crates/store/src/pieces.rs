@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::{Hash, Shelf};
+use chimera_types::{Hash, Shelf, Workers};
 
 use crate::directory::read_whole;
 use crate::{Access, Directory, File, StoreError, Ticket, lock};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const PIECE_SUFFIX: &str = ".piece";
+const WORKERS_MAX: usize = 8;
 
 /// A handle on a store's pieces, for the thread that writes snapshots and for the application.
 #[derive(Clone)]
@@ -34,6 +35,12 @@ enum Status {
     Unwanted(Ticket),
 }
 
+impl Status {
+    fn may_go(self, synced: Ticket) -> bool {
+        matches!(self, Status::Unwanted(after) if after <= synced)
+    }
+}
+
 fn file_name(hash: &Hash) -> String {
     format!("{hash}{PIECE_SUFFIX}")
 }
@@ -53,11 +60,9 @@ impl Pieces {
             }
             return Ok(());
         }
-        let temporary = format!("{}{TEMPORARY_SUFFIX}", self.0.temporaries.fetch_add(1, Ordering::Relaxed));
+        let temporary = self.temporary_name();
         let write = || {
-            let mut file = self.0.directory.open(&temporary, Access::Write)?;
-            file.write_at(0, piece)?;
-            file.sync()?;
+            self.0.directory.create(&temporary, piece)?;
             let mut files = lock(&self.0.files);
             self.0.directory.rename(&temporary, &file_name(&hash))?;
             files.insert(hash, Status::Named);
@@ -100,19 +105,28 @@ impl Pieces {
         }
     }
 
-    pub(crate) fn remove_unwanted(&self, synced: Ticket) -> Result<(), StoreError> {
-        let due = |status| matches!(status, Status::Unwanted(after) if after <= synced);
-        for hash in self.select(due) {
-            let mut files = lock(&self.0.files);
-            if files.get(&hash).copied().is_some_and(due) {
-                files.remove(&hash);
-                let removed = self.0.directory.remove(&file_name(&hash));
-                if let Some(cause) = removed.err().filter(|cause| cause.kind() != io::ErrorKind::NotFound) {
-                    return Err(self.failed("remove a snapshot piece", cause));
-                }
-            }
+    /// The pieces that may go now that the log is synced this far.
+    pub(crate) fn unwanted(&self, synced: Ticket) -> Vec<Hash> {
+        self.select(|status| status.may_go(synced))
+    }
+
+    /// Removes a piece unless it is wanted again. The slow part, freeing its space, is done without the lock.
+    pub(crate) fn remove_unwanted(&self, hash: &Hash, synced: Ticket) -> io::Result<()> {
+        let (mut files, temporary) = (lock(&self.0.files), self.temporary_name());
+        if !files.get(hash).is_some_and(|status| status.may_go(synced)) {
+            return Ok(());
         }
-        Ok(())
+        files.remove(hash);
+        let renamed = self.0.directory.rename(&file_name(hash), &temporary);
+        drop(files);
+        match renamed {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+            renamed => renamed.and_then(|()| self.0.directory.remove(&temporary)),
+        }
+    }
+
+    fn temporary_name(&self) -> String {
+        format!("{}{TEMPORARY_SUFFIX}", self.0.temporaries.fetch_add(1, Ordering::Relaxed))
     }
 
     fn select(&self, wanted: impl Fn(Status) -> bool) -> Vec<Hash> {
@@ -136,5 +150,16 @@ impl Shelf for Pieces {
             None => last.insert((*piece, self.0.directory.open(&file_name(piece), Access::Read)?)),
         };
         file.read_at(offset as u64, length)
+    }
+
+    fn workers(&self) -> Workers {
+        Workers(|work| {
+            let threads = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
+            std::thread::scope(|scope| {
+                // If a thread can't be started, the others do its share.
+                (1..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
+                work();
+            })
+        })
     }
 }

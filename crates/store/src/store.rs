@@ -18,6 +18,8 @@ use crate::{Access, Directory, File, Job, Pieces, RECORD_BYTES_MAX, StoreError};
 /// Segments start small, so that an idle log is, and grow fourfold.
 const SEGMENT_BYTES_MIN: usize = 32 << 10;
 const SEGMENT_BYTES_MAX: usize = 8 << 20;
+/// A large snapshot is read and checked this many pieces at a time, on several threads.
+const PIECES_AT_ONCE: usize = 64;
 
 /// Counts the writes since the store was opened.
 pub type Ticket = u64;
@@ -233,6 +235,16 @@ impl Disk for Store {
 
     fn piece(&mut self, hash: &Hash) -> Option<Bytes> {
         self.unwritten_piece(hash).cloned().or_else(|| self.pieces.get(hash))
+    }
+
+    fn pieces_in_order(&mut self, hashes: &[Hash]) -> impl Iterator<Item = Bytes> {
+        let workers = self.pieces.workers().only_if(hashes.len() > PIECES_AT_ONCE);
+        let read = move |hashes: &[Hash]| {
+            let wanted: Vec<_> = hashes.iter().map(|hash| (hash, self.unwritten_piece(hash).cloned())).collect();
+            let pieces = &self.pieces;
+            workers.map(wanted.into_iter(), |(hash, unwritten)| unwritten.or_else(|| pieces.get(hash)))
+        };
+        hashes.chunks(PIECES_AT_ONCE).flat_map(read).map_while(|piece| piece)
     }
 
     fn keep_pieces(&mut self, keep: BTreeSet<Hash>) {

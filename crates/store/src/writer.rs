@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use chimera_types::{Hash, Position};
 
-use crate::directory::PAGE_BYTES;
+use crate::directory::{PAGE_BYTES, pages_in};
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::{Access, Directory, Durability, File, Pieces, StoreError, Ticket, lock};
 
@@ -44,11 +44,36 @@ pub struct Job {
 }
 
 impl Job {
-    /// Writes and syncs, and returns the new [`crate::Store::completed`]. After an error, that never advances again.
+    /// [`Job::write`], and then [`Litter::clear`]. Returns the new [`crate::Store::completed`].
     pub fn run(self) -> Result<Ticket, StoreError> {
-        lock(&self.writer).write(&self.batch, self.ticket)?;
+        let ticket = self.ticket;
+        self.write()?.map_or(Ok(()), Litter::clear).map(|()| ticket)
+    }
+
+    /// Writes and syncs, which advances [`crate::Store::completed`]. After an error, that never advances again.
+    pub fn write(self) -> Result<Option<Litter>, StoreError> {
+        let litter = lock(&self.writer).write(&self.batch, self.ticket)?;
         self.completed.store(self.ticket, Ordering::Release);
-        Ok(self.ticket)
+        Ok(litter)
+    }
+}
+
+/// Files that a job has made useless. Removing one can take milliseconds, so later jobs needn't wait for that.
+#[must_use = "the files stay until this is cleared"]
+pub struct Litter {
+    directory: Arc<dyn Directory>,
+    segments: Vec<String>,
+    pieces: Pieces,
+    unwanted: Vec<Hash>,
+    synced: Ticket,
+}
+
+impl Litter {
+    pub fn clear(self) -> Result<(), StoreError> {
+        let removed = self.segments.iter().try_for_each(|name| self.directory.remove(name));
+        removed
+            .and_then(|()| self.unwanted.iter().try_for_each(|hash| self.pieces.remove_unwanted(hash, self.synced)))
+            .map_err(|cause| StoreError::io(self.directory.name(), "remove old files", cause))
     }
 }
 
@@ -62,13 +87,19 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    fn write(&mut self, batch: &Batch, ticket: Ticket) -> Result<(), StoreError> {
+    fn write(&mut self, batch: &Batch, synced: Ticket) -> Result<Option<Litter>, StoreError> {
         if !batch.pieces.is_empty() {
             batch.pieces.iter().try_for_each(|(hash, piece)| self.pieces.put(*hash, piece))?;
             self.pieces.sync()?;
         }
-        self.write_log(batch).map_err(|cause| StoreError::io(self.directory.name(), "write the log", cause))?;
-        if batch.floor.is_some() { self.pieces.remove_unwanted(ticket) } else { Ok(()) }
+        let first_kept = batch.floor.map_or(0, format::segment_of);
+        let segments = self.write_log(batch).and_then(|()| self.drop_segments(first_kept));
+        let segments = segments.map_err(|cause| StoreError::io(self.directory.name(), "write the log", cause))?;
+        let unwanted = if batch.floor.is_some() { self.pieces.unwanted(synced) } else { Vec::new() };
+        if segments.is_empty() && unwanted.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Litter { directory: self.directory.clone(), segments, pieces: self.pieces.clone(), unwanted, synced }))
     }
 
     fn write_log(&mut self, batch: &Batch) -> io::Result<()> {
@@ -82,7 +113,7 @@ impl Writer {
         if self.durability == Durability::Synced || batch.sync || batch.floor.is_some() {
             self.sync()?;
         }
-        batch.floor.map_or(Ok(()), |floor| self.drop_segments(format::segment_of(floor)))
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -105,18 +136,21 @@ impl Writer {
         Ok(())
     }
 
+    /// Makes spares of old segments, and returns the names of those that are too many.
+    ///
     /// Needs no sync: a segment that comes back after a power loss lies below the floor, and is ignored.
-    fn drop_segments(&mut self, first_kept: SegmentNumber) -> io::Result<()> {
+    fn drop_segments(&mut self, first_kept: SegmentNumber) -> io::Result<Vec<String>> {
+        let mut surplus = Vec::new();
         while let Some(number) = self.segments.pop_front_if(|number| *number < first_kept) {
             let (name, spare) = (format::segment_name(number), format!("{number}{SPARE_SUFFIX}"));
             if self.spares.len() < SPARES_MAX && !self.spares.contains(&spare) {
                 self.directory.rename(&name, &spare)?;
                 self.spares.push(spare);
             } else {
-                self.directory.remove(&name)?;
+                surplus.push(name);
             }
         }
-        Ok(())
+        Ok(surplus)
     }
 }
 
@@ -145,9 +179,8 @@ impl OpenSegment {
     /// Writes `length` more bytes, as whole pages from aligned memory.
     fn extend(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<()> {
         let (kept, used) = (self.last_page.len(), self.last_page.len() + length);
-        let mut memory = vec![0; used.next_multiple_of(PAGE_BYTES) + PAGE_BYTES];
-        let skip = memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        let pages = &mut memory[skip..][..used.next_multiple_of(PAGE_BYTES)];
+        let mut memory = Vec::new();
+        let pages = pages_in(&mut memory, used);
         pages[..kept].copy_from_slice(&self.last_page);
         fill(&mut pages[kept..used]);
         self.file.write_at((self.end - kept) as u64, pages)?;

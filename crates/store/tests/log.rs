@@ -167,6 +167,36 @@ fn pieces_are_dropped_after_the_sync_unless_put_again_and_are_repaired() {
     assert_eq!(open(&directory).piece(&kept).unwrap(), "a");
 }
 
+#[test]
+fn pieces_of_any_length_come_back_from_a_real_disk_in_order_up_to_a_damaged_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = Store::open(directory.path(), Durability::Synced).unwrap();
+    let lengths = [1, 4_095, 4_096, 4_097, 128 << 10, 300_001].into_iter().chain(10..80);
+    let pieces: Vec<Bytes> = lengths.enumerate().map(|(number, length)| record(number, length)).collect();
+    let hashes: Vec<Hash> = pieces.iter().map(|piece| Hash::of_bulk(piece)).collect();
+    hashes.iter().zip(&pieces).for_each(|(hash, piece)| store.put_piece(*hash, piece.clone()));
+    assert!(store.pieces_in_order(&hashes).eq(pieces.iter().cloned()));
+    store.close().unwrap();
+
+    std::fs::write(directory.path().join(format!("{}.piece", hashes[70])), "damaged").unwrap();
+    let mut store = Store::open(directory.path(), Durability::Synced).unwrap();
+    assert!(store.pieces_in_order(&hashes).eq(pieces[..70].iter().cloned()));
+}
+
+#[test]
+fn a_piece_that_is_wanted_again_outlives_the_litter_that_names_it() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    let [wanted, unwanted] = [1, 2].map(|number| record(number, 100));
+    [&wanted, &unwanted].into_iter().for_each(|piece| store.put_piece(Hash::of_bulk(piece), piece.clone()));
+    store.take_job().unwrap().run().unwrap();
+    store.keep_pieces(BTreeSet::new());
+    let litter = store.take_job().unwrap().write().unwrap().unwrap();
+    store.pieces().put(Hash::of_bulk(&wanted), &wanted).unwrap();
+    litter.clear().unwrap();
+    assert_eq!([&wanted, &unwanted].map(|piece| store.piece(&Hash::of_bulk(piece))), [Some(wanted), None]);
+}
+
 #[derive(Debug, Clone)]
 enum Step {
     Append(usize),

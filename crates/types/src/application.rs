@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSet};
+use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSet, Workers};
 
 /// The most bytes in one piece of a snapshot.
 pub const PIECE_BYTES_MAX: usize = 2 << 20;
@@ -65,6 +65,9 @@ pub trait Shelf: Send + Sync {
 
     /// Exactly `length` bytes of a piece, which the caller must check.
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>>;
+
+    /// The threads on which to restore a large snapshot.
+    fn workers(&self) -> Workers;
 }
 
 /// The deterministic state machine of one partition.

@@ -36,6 +36,11 @@ pub trait Disk {
     /// A piece, if it is there and still has that hash.
     fn piece(&mut self, hash: &Hash) -> Option<Bytes>;
 
+    /// These pieces, up to the first that [`Disk::piece`] wouldn't give.
+    fn pieces_in_order(&mut self, hashes: &[Hash]) -> impl Iterator<Item = Bytes> {
+        hashes.iter().map_while(|hash| self.piece(hash))
+    }
+
     /// Allows all other pieces that are stored now to be dropped, once everything appended so far is synced.
     fn keep_pieces(&mut self, keep: BTreeSet<Hash>);
 }

@@ -16,6 +16,7 @@ mod seal;
 mod sets;
 mod validators;
 mod vote;
+mod workers;
 
 pub use application::*;
 pub use block::*;
@@ -30,6 +31,7 @@ pub use seal::*;
 pub use sets::*;
 pub use validators::*;
 pub use vote::*;
+pub use workers::*;
 
 /// A ledger's position in [`Genesis::ledgers`].
 pub type LedgerId = u8;

@@ -232,8 +232,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Replaces the state and the tree with a snapshot whose pieces are on disk.
     pub(super) fn restore(&mut self, manifest: &Arc<Manifest>) -> bool {
         let mut read = 0;
-        let mut pieces = manifest.pieces.iter().map_while(|hash| self.disk.piece(hash)).inspect(|_| read += 1);
-        if let Err(problem) = self.app.restore(&manifest.header, &mut pieces) {
+        let mut pieces = self.disk.pieces_in_order(&manifest.pieces).inspect(|_| read += 1);
+        let restored = self.app.restore(&manifest.header, &mut pieces);
+        drop(pieces);
+        if let Err(problem) = restored {
             self.note(Note::BadSnapshot(format!("after {read} of {} pieces: {problem}", manifest.pieces.len())));
             return false;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_inventory::{ColdStorage, Config, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
 use chimera_store::{Durability, Store};
@@ -107,10 +107,10 @@ impl Replica {
     pub fn restart(&mut self) -> Option<(usize, Duration, Height)> {
         let (header, hashes) = self.snapshot.take()?;
         self.app = inventory(&self.network, self.partition, &self.store);
-        let (start, mut bytes) = (cpu_time(), 0);
-        let pieces = hashes.iter().map_while(|hash| self.store.piece(hash));
+        let (start, mut bytes) = (Instant::now(), 0);
+        let pieces = self.store.pieces_in_order(&hashes);
         self.app.restore(&header, &mut pieces.inspect(|piece| bytes += piece.len())).unwrap();
-        Some((bytes, cpu_time() - start, self.tip.take()?.draft.height - header.draft.height))
+        Some((bytes, start.elapsed(), self.tip.take()?.draft.height - header.draft.height))
     }
 
     pub fn proof(&self, sets: &Sets) -> Proof {

@@ -3,9 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::codec::append;
-use chimera_types::PIECE_BYTES_MAX;
+use chimera_types::{PIECE_BYTES_MAX, Piece, Workers};
 
 pub const PREFIX_BYTES: usize = 8;
+/// Workers share this many blobs at a time.
+const BLOBS_AT_ONCE: u64 = 64;
+
+pub type Pieces = Box<dyn Iterator<Item = Piece> + Send>;
 
 /// Bytes behind their total length, as a `u64`.
 #[derive(Clone)]
@@ -45,11 +49,14 @@ impl Blob {
     }
 }
 
-pub struct BlobReader<'a>(pub &'a mut dyn Iterator<Item = Bytes>);
+pub struct BlobReader<'a> {
+    pub pieces: &'a mut dyn Iterator<Item = Bytes>,
+    pub workers: Workers,
+}
 
 impl BlobReader<'_> {
     pub fn blob(&mut self) -> Result<Blob, String> {
-        let mut piece = || self.0.next().ok_or("the snapshot ends early");
+        let mut piece = || self.pieces.next().ok_or("the snapshot ends early");
         let mut bytes = piece()?;
         let length = u64::from_le_bytes(*bytes.first_chunk().ok_or("a piece of the snapshot is too short")?);
         if (bytes.len() as u64) < length {
@@ -60,6 +67,24 @@ impl BlobReader<'_> {
             bytes = joined.into();
         }
         if bytes.len() as u64 == length { Ok(Blob(bytes)) } else { Err("a piece of the snapshot is too long".into()) }
+    }
+
+    /// Opens the next `count` blobs, each with its position and on any thread, and takes the results in order.
+    pub fn blobs<R: Send>(
+        &mut self,
+        count: u64,
+        open: impl Fn(u64, Blob) -> Result<R, String> + Sync,
+        mut take: impl FnMut(R),
+    ) -> Result<(), String> {
+        let workers = self.workers.only_if(count > 1);
+        for first in (0..count).step_by(BLOBS_AT_ONCE as usize) {
+            let blobs = (first..count.min(first + BLOBS_AT_ONCE)).map(|position| Ok((position, self.blob()?)));
+            let blobs = blobs.collect::<Result<Vec<_>, String>>()?;
+            for opened in workers.map(blobs.into_iter(), |(position, blob)| open(position, blob)) {
+                take(opened?);
+            }
+        }
+        Ok(())
     }
 
     pub fn value<T: BorshDeserialize>(&mut self) -> Result<T, String> {

@@ -2,84 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Hash, Piece};
 
-use super::{Address, Blob, BlobReader, ColdReader, ColdStorage, PREFIX_BYTES};
-
-pub const CHUNK_ITEMS: u64 = 8_192;
-/// The time and the number of items.
-const HEAD_BYTES: usize = 12;
-pub const END_BYTES: usize = 4;
-
-/// A time, a count, the end of each item as a `u32`, and the items. A snapshot holds these same bytes.
-#[derive(Clone)]
-pub struct Chunk(Blob);
-
-impl From<Blob> for Chunk {
-    fn from(blob: Blob) -> Chunk {
-        Chunk(blob)
-    }
-}
-
-impl Chunk {
-    pub(super) fn new(time_ms: u64, ends: &[u32], data: &[u8]) -> Chunk {
-        Chunk(Blob::build(HEAD_BYTES + END_BYTES * ends.len() + data.len(), |bytes| {
-            bytes.extend(time_ms.to_le_bytes());
-            bytes.extend((ends.len() as u32).to_le_bytes());
-            bytes.extend(ends.iter().flat_map(|end| end.to_le_bytes()));
-            bytes.extend_from_slice(data);
-        }))
-    }
-
-    /// When the chunk became full.
-    pub fn time_ms(&self) -> u64 {
-        self.0.contents().first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes))
-    }
-
-    fn word(&self, offset: usize) -> Option<usize> {
-        Some(u32::from_le_bytes(*self.0.contents().get(offset..)?.first_chunk()?) as usize)
-    }
-
-    pub fn count(&self) -> usize {
-        self.word(8).unwrap_or(0)
-    }
-
-    pub(super) fn blob(&self) -> &Blob {
-        &self.0
-    }
-
-    /// Where an item starts among the items.
-    pub(super) fn start_of(&self, slot: usize) -> usize {
-        slot.checked_sub(1).and_then(|before| self.word(HEAD_BYTES + END_BYTES * before)).unwrap_or(0)
-    }
-
-    /// Where the ends of `slots`, and then a span of the items, are in the whole blob of a chunk of `count` items.
-    pub(super) fn spans(count: usize, slots: Range<usize>, items: Range<usize>) -> [Range<usize>; 2] {
-        let end_of = |slot: usize| PREFIX_BYTES + HEAD_BYTES + END_BYTES * slot;
-        [end_of(slots.start)..end_of(slots.end), end_of(count) + items.start..end_of(count) + items.end]
-    }
-
-    /// An item that was pruned is empty.
-    pub fn get(&self, slot: usize) -> &[u8] {
-        let count = self.count();
-        let [_, item] = Chunk::spans(count, 0..0, self.start_of(slot)..self.start_of(slot + 1));
-        self.0.whole().get(item).filter(|_| slot < count).unwrap_or_default()
-    }
-
-    /// A copy in which only the items at `kept` slots are left.
-    pub fn retaining(&self, kept: &[bool]) -> Chunk {
-        let (mut ends, mut data) = (Vec::new(), Vec::new());
-        let count = kept.iter().rposition(|&keep| keep).map_or(0, |last| last + 1);
-        for (slot, &keep) in kept[..count].iter().enumerate() {
-            data.extend_from_slice(if keep { self.get(slot) } else { &[] });
-            ends.push(data.len() as u32);
-        }
-        Chunk::new(self.time_ms(), &ends, &data)
-    }
-}
+use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage};
 
 /// A chunk that is no longer appended to.
 #[derive(Clone)]
@@ -156,10 +83,16 @@ impl Chunks {
             Some(Place::Hot(chunk, _)) => chunk.get(slot),
             Some(Place::Cold(address)) => return Cow::Owned(self.reader().item(address, slot)),
             None if ordinal >= self.len() => &[],
-            None => {
-                &self.data[slot.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[slot] as usize]
-            }
+            None => self.open_item(slot),
         })
+    }
+
+    fn open_item(&self, slot: usize) -> &[u8] {
+        &self.data[slot.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[slot] as usize]
+    }
+
+    fn open_chunk(&self, time_ms: u64) -> Full {
+        Chunk::new(time_ms, self.ends.len(), |slot| self.open_item(slot)).into()
     }
 
     fn reader(&self) -> &ColdReader {
@@ -178,7 +111,7 @@ impl Chunks {
         write(&mut self.data);
         self.ends.push(self.data.len() as u32);
         if self.ends.len() as u64 == CHUNK_ITEMS {
-            self.full.push(Chunk::new(time_ms, &self.ends, &self.data).into());
+            self.full.push(self.open_chunk(time_ms));
             self.ends.clear();
             self.data.clear();
         }
@@ -196,7 +129,7 @@ impl Chunks {
     }
 
     fn reopen(&mut self, chunk: &Chunk) {
-        for slot in 0..chunk.count().min(CHUNK_ITEMS as usize) {
+        for slot in 0..chunk.count() {
             self.data.extend_from_slice(chunk.get(slot));
             self.ends.push(self.data.len() as u32);
         }
@@ -220,18 +153,23 @@ impl Chunks {
     }
 
     pub fn freeze(&self) -> impl Iterator<Item = Piece> + Send + use<> {
-        let chunks = self.full.iter().cloned().chain([Chunk::new(0, &self.ends, &self.data).into()]);
+        let chunks = self.full.iter().cloned().chain([self.open_chunk(0)]);
         let count = Blob::of(&(self.full.len() as u64)).pieces().map(Piece::from);
         count.chain(chunks.collect::<Vec<_>>().into_iter().flat_map(Full::pieces))
     }
 
-    /// Fills chunks that are still empty. `visit` sees each, with its first ordinal.
-    pub fn restore(&mut self, reader: &mut BlobReader, mut visit: impl FnMut(&Chunk, u64)) -> Result<(), String> {
+    /// Fills chunks that are still empty. `study` sees each with its first ordinal, on any thread, and `learn` gets
+    /// its findings in order.
+    pub fn restore<R: Send>(
+        &mut self,
+        reader: &mut BlobReader,
+        study: impl Fn(&Chunk, u64) -> R + Sync,
+        mut learn: impl FnMut(R),
+    ) -> Result<(), String> {
         let count: u64 = reader.value()?;
-        for number in 0..count {
-            let chunk = Chunk(reader.blob()?);
-            visit(&chunk, self.len());
-            let mut full = Full::from(chunk);
+        let open = |number: u64, blob| {
+            let chunk = Chunk(blob);
+            let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS), Full::from(chunk));
             // A piece that was just downloaded may still wait to be written.
             if let Some(ColdReader { storage, .. }) = &self.cold
                 && count - number > storage.hot_chunks as u64
@@ -239,10 +177,14 @@ impl Chunks {
                 full.address();
                 full.chill(|piece| storage.shelf.has(piece));
             }
+            Ok((full, findings))
+        };
+        reader.blobs(count, open, |(full, findings)| {
             self.full.push(full);
-        }
+            learn(findings);
+        })?;
         let open = Chunk(reader.blob()?);
-        visit(&open, self.len());
+        learn(study(&open, self.len()));
         self.reopen(&open);
         Ok(())
     }

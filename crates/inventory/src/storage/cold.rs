@@ -2,17 +2,13 @@
 //!
 //! Every read is checked. One that fails panics, which stops the node: execution has no other correct way to go on.
 
-use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use chimera_types::{Hash, PIECE_BYTES_MAX, Shelf};
-use crc32c::{crc32c, crc32c_append};
+use crc32c::crc32c;
 
-use super::{Blob, Chunk, END_BYTES};
-
-/// Items are read and checked this many at a time, which is about a page of bookings.
-const GROUP_ITEMS: usize = 32;
+use super::{Blob, Chunk, GROUP_ITEMS, item_in};
 
 /// Where old records are read from once a snapshot has them.
 #[derive(Clone)]
@@ -30,68 +26,61 @@ pub struct Address {
     groups: Box<[Group]>,
 }
 
+/// A group ends where the next starts, and the last with the blob.
 #[derive(Clone, Copy)]
 struct Group {
-    /// The end of its last item.
-    end: u32,
-    /// Of its items' ends and then its items.
+    start: u32,
     checksum: u32,
 }
 
 impl Address {
     pub fn of(chunk: &Chunk) -> Address {
-        let (bytes, count) = (chunk.blob().whole(), chunk.count());
-        let group = |number: usize| {
-            let slots = group_slots(number, count);
-            let (start, end) = (chunk.start_of(slots.start), chunk.start_of(slots.end));
-            let [ends, items] = Chunk::spans(count, slots, start..end).map(|span| bytes.get(span).unwrap_or_default());
-            Group { end: end as u32, checksum: crc32c_append(crc32c(ends), items) }
-        };
+        let group = |number| Group { start: chunk.span_of(number).start as u32, checksum: crc32c(chunk.group(number)) };
         Address {
-            pieces: chunk.blob().clone().pieces().map(|piece| Hash::of_bulk(&piece)).collect(),
-            length: bytes.len(),
-            count,
-            groups: (0..count.div_ceil(GROUP_ITEMS)).map(group).collect(),
+            pieces: chunk.0.clone().pieces().map(|piece| Hash::of_bulk(&piece)).collect(),
+            length: chunk.0.whole().len(),
+            count: chunk.count(),
+            groups: (0..chunk.count().div_ceil(GROUP_ITEMS)).map(group).collect(),
         }
+    }
+
+    fn span_of(&self, group: usize) -> Range<usize> {
+        self.groups[group].start as usize..self.groups.get(group + 1).map_or(self.length, |next| next.start as usize)
     }
 }
 
-fn group_slots(number: usize, count: usize) -> Range<usize> {
-    number * GROUP_ITEMS..count.min((number + 1) * GROUP_ITEMS)
+struct ReadGroup {
+    address: Arc<Address>,
+    number: usize,
+    bytes: Vec<u8>,
 }
 
 pub struct ColdReader {
     pub storage: ColdStorage,
-    /// The group that was read last, by its chunk's pieces and its number. A record is often read twice in a row.
-    last: RefCell<Option<(Vec<Hash>, usize, Chunk)>>,
+    /// A record is often read twice in a row.
+    last: Mutex<Option<ReadGroup>>,
 }
 
 impl ColdReader {
     pub fn new(storage: ColdStorage) -> ColdReader {
-        ColdReader { storage, last: RefCell::default() }
+        ColdReader { storage, last: Mutex::default() }
     }
 
-    pub fn item(&self, address: &Address, slot: usize) -> Vec<u8> {
+    pub fn item(&self, address: &Arc<Address>, slot: usize) -> Vec<u8> {
         if slot >= address.count {
             return Vec::new();
         }
-        let (mut last, number) = (self.last.borrow_mut(), slot / GROUP_ITEMS);
-        last.take_if(|(pieces, group, _)| *group != number || *pieces != address.pieces);
-        let (.., group) = last.get_or_insert_with(|| (address.pieces.clone(), number, self.group(address, number)));
-        group.get(slot % GROUP_ITEMS).to_vec()
+        let (mut last, number) = (self.last.lock().unwrap_or_else(PoisonError::into_inner), slot / GROUP_ITEMS);
+        last.take_if(|last| last.number != number || !Arc::ptr_eq(&last.address, address));
+        item_in(&last.get_or_insert_with(|| self.group(address, number)).bytes, slot).to_vec()
     }
 
-    fn group(&self, address: &Address, number: usize) -> Chunk {
-        let start = number.checked_sub(1).map_or(0, |before| address.groups[before].end);
-        let Group { end, checksum } = address.groups[number];
-        let spans = Chunk::spans(address.count, group_slots(number, address.count), start as usize..end as usize);
-        let [ends, items] = spans.map(|span| self.read(address, span));
-        if crc32c_append(crc32c(&ends), &items) != checksum {
+    fn group(&self, address: &Arc<Address>, number: usize) -> ReadGroup {
+        let bytes = self.read(address, address.span_of(number));
+        if crc32c(&bytes) != address.groups[number].checksum {
             lost(address, "it is damaged");
         }
-        let ends: Vec<u32> =
-            ends.as_chunks::<END_BYTES>().0.iter().map(|&end| u32::from_le_bytes(end) - start).collect();
-        Chunk::new(0, &ends, &items)
+        ReadGroup { address: address.clone(), number, bytes }
     }
 
     pub fn chunk(&self, address: &Address) -> Chunk {
@@ -99,7 +88,7 @@ impl ColdReader {
         if !bytes.chunks(PIECE_BYTES_MAX).map(Hash::of_bulk).eq(address.pieces.iter().copied()) {
             lost(address, "it is damaged");
         }
-        Chunk::from(Blob::from_whole(bytes.into()))
+        Chunk(Blob::from_whole(bytes.into()))
     }
 
     fn read(&self, address: &Address, mut span: Range<usize>) -> Vec<u8> {

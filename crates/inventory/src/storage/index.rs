@@ -3,12 +3,14 @@
 //! It is keyed with a secret, so nobody can aim at one slot. It is never iterated or saved, so the secret can't
 //! affect the state. Its shards grow one at a time, which keeps each pause short.
 
+use chimera_types::Workers;
 use prefetch_index::prefetch_index;
 use siphasher::sip::SipHasher13;
 
 const SHARDS: usize = 256;
 const SMALL_SHARD_SLOTS: usize = 1 << 14;
-pub const POSITION_BITS: u32 = 40;
+/// The rest of a slot is the tag. With less of that, new keys would often match old ones, which are on the disk.
+pub const POSITION_BITS: u32 = 32;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 
 /// A name's shard, and its tag, which is never zero, in the bits above a position.
@@ -108,12 +110,13 @@ impl Index {
     }
 
     /// Fills an empty index, one shard at a time. In their own order the entries would each miss every cache.
-    pub fn load(&mut self, Entries(entries): Entries) {
-        for (shard, slots) in self.shards.iter_mut().zip(entries) {
+    pub fn load(&mut self, Entries(entries): Entries, workers: Workers) {
+        let workers = workers.only_if(entries[0].len() >= SMALL_SHARD_SLOTS / 16);
+        workers.map(self.shards.iter_mut().zip(entries), |(shard, slots)| {
             shard.resize(slots.len() * 8 / 5 + usize::from(!slots.is_empty()));
             slots.iter().for_each(|&slot| shard.place(slot));
             shard.used = slots.len();
-        }
+        });
     }
 
     pub fn probe(&self, name: &[u8]) -> Probe {
@@ -128,7 +131,7 @@ impl Index {
         prefetch_index(&*shard.slots, shard.home(probe.tag));
     }
 
-    /// The positions of the name, modulo 2^40, and seldom those of another.
+    /// The positions of the name, modulo 2^32, and seldom those of another.
     pub fn candidates(&self, probe: Probe) -> impl Iterator<Item = u64> {
         let shard = &self.shards[probe.shard];
         let slots = shard.cluster(probe.tag).map(|at| shard.slots[at]);

@@ -1,13 +1,19 @@
 //! Containers that know nothing of travel: cheap to freeze for a snapshot, and free of long pauses.
 
 mod blob;
+mod chunk;
 mod chunks;
 mod cold;
 mod index;
+mod names;
 mod paged;
+mod sparse;
 
 pub use blob::*;
+pub use chunk::*;
 pub use chunks::*;
 pub use cold::*;
 pub use index::*;
+pub use names::*;
 pub use paged::*;
+pub use sparse::*;

@@ -3,23 +3,24 @@
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-const PAGE_ITEMS: usize = 256;
+/// The blocks that follow a freeze copy a page for nearly every pool that they touch, so pages are small.
+const PAGE_ITEMS: usize = 128;
 
 /// Unlike `Arc::make_mut`, a write to an owned page touches no reference count, which would be a second cache miss.
 enum Page<T> {
-    Owned(Vec<T>),
-    Shared(Arc<Vec<T>>),
+    Owned(Box<[T]>),
+    Shared(Arc<Box<[T]>>),
 }
 
 impl<T: Clone> Page<T> {
     #[inline]
-    fn own(&mut self) -> &mut Vec<T> {
+    fn own(&mut self) -> &mut [T] {
         if let Page::Shared(shared) = self {
             *self = Page::Owned(std::mem::take(Arc::make_mut(shared)));
         }
         match self {
             Page::Owned(items) => items,
-            Page::Shared(shared) => Arc::make_mut(shared),
+            Page::Shared(shared) => Arc::<Box<[T]>>::make_mut(shared),
         }
     }
 
@@ -34,8 +35,9 @@ impl<T: Clone> Page<T> {
 }
 
 pub struct Paged<T> {
+    /// Items beyond `len` mean nothing.
     pages: Vec<Page<T>>,
-    len: usize,
+    len: u32,
 }
 
 impl<T> Default for Paged<T> {
@@ -46,22 +48,21 @@ impl<T> Default for Paged<T> {
 
 impl<T: Clone> Paged<T> {
     pub fn len(&self) -> u32 {
-        self.len as u32
+        self.len
     }
 
     pub fn push(&mut self, item: T) {
-        if self.len == self.pages.len() * PAGE_ITEMS {
-            self.pages.push(Page::Owned(Vec::with_capacity(PAGE_ITEMS)));
-        }
-        self.pages[self.len / PAGE_ITEMS].own().push(item);
+        let at = self.len;
         self.len += 1;
+        if at as usize == self.pages.len() * PAGE_ITEMS {
+            self.pages.push(Page::Owned(vec![item; PAGE_ITEMS].into()));
+        } else {
+            self[at] = item;
+        }
     }
 
     pub fn truncate(&mut self, len: u32) {
-        while self.len > len as usize {
-            self.len -= 1;
-            self.pages[self.len / PAGE_ITEMS].own().pop();
-        }
+        self.len = self.len.min(len);
     }
 
     pub fn freeze(&mut self) -> Paged<T> {
@@ -74,6 +75,7 @@ impl<T> Index<u32> for Paged<T> {
 
     #[inline]
     fn index(&self, at: u32) -> &T {
+        debug_assert!(at < self.len);
         match &self.pages[at as usize / PAGE_ITEMS] {
             Page::Owned(items) => &items[at as usize % PAGE_ITEMS],
             Page::Shared(items) => &items[at as usize % PAGE_ITEMS],
@@ -84,6 +86,7 @@ impl<T> Index<u32> for Paged<T> {
 impl<T: Clone> IndexMut<u32> for Paged<T> {
     #[inline]
     fn index_mut(&mut self, at: u32) -> &mut T {
+        debug_assert!(at < self.len);
         &mut self.pages[at as usize / PAGE_ITEMS].own()[at as usize % PAGE_ITEMS]
     }
 }

@@ -3,8 +3,8 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS};
-use chimera_ops::BookingState;
+use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS, View};
+use chimera_ops::{BookingState, Search};
 use chimera_store::{Directory, Durability, MemoryDirectory, Store};
 use chimera_types::{Application, Block, Disk, Hash, Height, PIECE_BYTES_MAX, Piece};
 use serde_json::json;
@@ -143,6 +143,41 @@ fn a_chunk_can_span_pieces() {
     frugal.follow(chain);
     assert_eq!(frugal.cold.len(), 2);
     frugal.assert_same_feed(chain);
+}
+
+/// Enough pools for several threads to restore, with names that share starts and ends in every way.
+#[test]
+fn many_pools_keep_their_names_order_and_units_through_a_restore() {
+    let name =
+        |n: usize| format!("a long common start/{}{}{}", "ab".repeat(n % 3), n * 7_919 % 70_000, "0é".repeat(n % 5));
+    let mut names: Vec<String> = (0..70_000).map(name).collect();
+    let units = |batch: usize| ["0-9", "0,2,4,6,8-13"][batch % 2];
+    let mut world = World::new(1);
+    for (batch, pools) in names.chunks(1_000).enumerate() {
+        let stock = json!({"op": "stock", "key": batch.to_string(), "ledger": "hotel", "partition": "hotel"});
+        world.order(with(with(stock, "pools", pools), "units", units(batch)));
+    }
+    retire(&mut world, "hotel", &names[1_001]);
+    let chain = world.chain("hotel");
+    let (root, mut frugal) = (next_snapshot(chain), Frugal::new(chain));
+    frugal.restore(chain, root, true);
+    assert!(frugal.app.read_pool(View::Decided, HOTEL, &names.remove(1_001)).retired);
+    for (position, name) in names.iter().enumerate().step_by(997) {
+        let batch = (position + usize::from(position > 1_000)) / 1_000;
+        assert_eq!(frugal.app.read_pool(View::Decided, HOTEL, name).free.to_string(), units(batch));
+    }
+    names.sort();
+    assert!(all_names(&frugal.app) == names && all_names(&chain.app) == names);
+}
+
+fn all_names(app: &Inventory) -> Vec<String> {
+    let (mut search, mut names) = (Search { prefix: Some(String::new()), ..Search::default() }, Vec::new());
+    loop {
+        let page = app.search(View::Decided, HOTEL, &search);
+        names.extend(page.pools.into_iter().map(|pool| pool.pool));
+        let Some(next) = page.next else { return names };
+        search.cursor = Some(next);
+    }
 }
 
 #[test]

@@ -1,0 +1,138 @@
+//! The present state of one side's pools, in about 40 bytes each.
+
+use std::borrow::Cow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Run, Units};
+
+use crate::packed::{Column, Packed, Spill};
+use crate::pools::Change;
+use crate::storage::{Paged, Sparse};
+
+/// A pool remembers this much of a position in the journal.
+pub const STAMP_MASK: u32 = u32::MAX >> 1;
+const RETIRED: u32 = !STAMP_MASK;
+
+/// All that a booking touches. The nights of a stay are neighbors, and two share a cache line.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+pub struct Pool {
+    pub digest: PoolDigest,
+    free: Packed<3>,
+    /// The stamp, and `RETIRED`.
+    marks: u32,
+}
+
+impl Pool {
+    #[inline]
+    pub fn is_retired(&self) -> bool {
+        self.marks & RETIRED != 0
+    }
+
+    /// The low bits of the journal's length just after this pool's latest effect.
+    pub fn stamp(&self) -> u32 {
+        self.marks & STAMP_MASK
+    }
+
+    /// Returns the stamp before.
+    #[inline]
+    pub fn set_stamp(&mut self, stamp: u32) -> u32 {
+        let marks = self.marks & RETIRED | stamp & STAMP_MASK;
+        std::mem::replace(&mut self.marks, marks) & STAMP_MASK
+    }
+
+    #[inline]
+    pub fn pop_run(&mut self, count: usize) -> Option<Run> {
+        self.free.pop_run(count)
+    }
+}
+
+/// One pool, as a snapshot has it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Row {
+    free: Units,
+    present: Units,
+    issued: Units,
+    retired_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Table {
+    pub pools: Paged<Pool>,
+    free: Spill,
+    /// The units that are in this partition, free or booked.
+    pub present: Column,
+    /// On a base chain only: the units that the ledger has in any partition.
+    pub issued: Option<Column>,
+    pub retired_ms: Sparse<u64>,
+}
+
+impl Table {
+    pub fn new(on_base: bool) -> Table {
+        Table { issued: on_base.then(Column::default), ..Table::default() }
+    }
+
+    pub fn free(&self, pool: u32) -> Cow<'_, Units> {
+        self.pools[pool].free.units(&self.free, pool)
+    }
+
+    pub fn row(&self, pool: u32) -> Row {
+        Row {
+            free: self.free(pool).into_owned(),
+            present: self.present.get(pool).into_owned(),
+            issued: self.issued.as_ref().map(|issued| issued.get(pool).into_owned()).unwrap_or_default(),
+            retired_ms: self.pools[pool].is_retired().then(|| self.retired_ms.get(pool).copied()).flatten(),
+        }
+    }
+
+    pub fn push(&mut self, digest: PoolDigest, row: Row) -> u32 {
+        let pool = self.pools.len();
+        self.pools.push(Pool { digest, free: Packed::new(row.free, &mut self.free, pool), marks: 0 });
+        self.present.push(row.present);
+        if let Some(issued) = &mut self.issued {
+            issued.push(row.issued);
+        }
+        row.retired_ms.into_iter().for_each(|time_ms| self.retire(pool, time_ms));
+        pool
+    }
+
+    /// The pools that are dropped must be as they were made.
+    pub fn truncate(&mut self, count: u32) {
+        self.pools.truncate(count);
+        self.issued.iter_mut().chain([&mut self.present]).for_each(|column| column.truncate(count));
+    }
+
+    fn retire(&mut self, pool: u32, time_ms: u64) {
+        self.pools[pool].marks |= RETIRED;
+        self.retired_ms.insert(pool, time_ms);
+    }
+
+    #[inline]
+    pub fn apply(&mut self, pool: u32, change: Change, run: Run, time_ms: u64) {
+        if matches!(change, Change::Take | Change::Free | Change::Arrive | Change::Leave) {
+            self.pools[pool].free.edit(&mut self.free, pool, |free| change.apply_to_free(free, run));
+        }
+        match (change, &mut self.issued) {
+            (Change::Arrive | Change::Leave, _) => self.present.edit(pool, |units| change.apply_to_present(units, run)),
+            (Change::Issue, Some(issued)) => issued.edit(pool, |units| units.insert(run)),
+            (Change::Revoke, Some(issued)) => issued.edit(pool, |units| units.remove(run)),
+            (Change::Retire, _) => self.retire(pool, time_ms),
+            (Change::Reopen, _) => {
+                self.pools[pool].marks &= !RETIRED;
+                self.retired_ms.remove(pool);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn freeze(&mut self) -> Table {
+        Table {
+            pools: self.pools.freeze(),
+            free: self.free.freeze(),
+            present: self.present.freeze(),
+            issued: self.issued.as_mut().map(Column::freeze),
+            retired_ms: self.retired_ms.freeze(),
+        }
+    }
+}
