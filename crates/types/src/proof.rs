@@ -74,8 +74,9 @@ impl Proof {
                 Kind::OneB if quorate == sets.ledgers() && quorate.iter().all(reaches) => polkas.push(place),
                 Kind::TwoA => {
                     decided_by.extend(quorate.iter().copied().filter(reaches));
-                    let partial = quorate != sets.ledgers();
-                    if partial && sets.signatories(quorum)?.anchors().iter().any(|l| quorate.contains(l)) {
+                    // Margins are those of the adopted sets, which an enclosed one may differ from.
+                    let partial = quorate != sets.ledgers() && quorum.enclosed.is_empty();
+                    if partial && sets.voters(&statement.ballot)?.anchors().iter().any(|l| quorate.contains(l)) {
                         anchored.push(place);
                     }
                 }

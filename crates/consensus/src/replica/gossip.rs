@@ -93,9 +93,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
         }
-        if status.reply || informed {
+        if status.reply {
             self.send_status([from], false);
-        } else if behind {
+        } else if behind || informed {
             self.prompt(from);
         }
     }
@@ -109,7 +109,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Status(status) if status.sides.len() == self.ledgers.len() => {
                 self.compare_lines(from, &status.sides);
                 let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
-                if !self.send_handovers(from, &status) && behind {
+                if !self.send_handovers(from, &status) && behind && status.reply {
                     self.send_status([from], false);
                 }
             }

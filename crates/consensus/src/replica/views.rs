@@ -301,7 +301,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let attempt = wishing.attempts;
             wishing.attempts += 1;
             wishing.next_at = now + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
-            let views = [(joint, (term.saturating_add(1), 0)), (solo, (term, round.saturating_add(1)))];
+            let views = [(joint, (self.next_term(), 0)), (solo, (term, round.saturating_add(1)))];
             for (_, view) in views.into_iter().filter(|&(wanted, _)| wanted) {
                 wishes.push((self.ballot_at(ledger, view), attempt));
             }
@@ -314,6 +314,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         wishes.sort();
         wishes.dedup_by(|one, other| one.0 == other.0);
         wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));
+    }
+
+    /// A joint wish counts for all of this validator's ledgers, so a Byzantine one must not take the others far.
+    fn next_term(&self) -> u32 {
+        self.mine.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
     }
 
     fn wish(&mut self, ballot: Ballot, attempt: usize) {
@@ -343,7 +348,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for ledger in self.mine.clone() {
             if self.leader(&self.ballot_of(ledger)) == *peer {
                 let (term, round) = self.sides[&ledger].view;
-                let next = if round == 0 { (term.saturating_add(1), 0) } else { (term, round.saturating_add(1)) };
+                let next = if round == 0 { (self.next_term(), 0) } else { (term, round.saturating_add(1)) };
                 self.wish(self.ballot_at(ledger, next), 0);
             }
         }
