@@ -4,16 +4,42 @@ use std::borrow::Cow;
 
 use chimera_ops::{Run, Units};
 
-use crate::storage::{Paged, Sparse};
+use crate::storage::Paged;
 
-/// These are no runs, since they end before they start.
+/// It is no run, since it ends before it starts.
 const UNUSED: Run = Run { first: 1, last: 0 };
-const SPILLED: Run = Run { first: 2, last: 0 };
+/// A slot's number is written as two halves of this many bits, with a further bit that makes them no run either.
+const HALF_BITS: u32 = 15;
+const SPILLED: u16 = 1 << HALF_BITS;
 
-/// The sets that have too many runs, by their pools' numbers.
-pub type Spill = Sparse<Units>;
+/// The sets that have too many runs.
+#[derive(Default)]
+pub struct Spill {
+    slots: Paged<Units>,
+    vacant: Vec<u32>,
+}
 
-/// Up to `N` runs, or the sign that the set is in a [`Spill`].
+impl Spill {
+    fn insert(&mut self, units: Units) -> u32 {
+        let Some(slot) = self.vacant.pop() else {
+            self.slots.push(units);
+            return self.slots.len() - 1;
+        };
+        self.slots[slot] = units;
+        slot
+    }
+
+    fn remove(&mut self, slot: u32) {
+        self.slots[slot] = Units::default();
+        self.vacant.push(slot);
+    }
+
+    pub fn freeze(&mut self) -> Spill {
+        Spill { slots: self.slots.freeze(), vacant: Vec::new() }
+    }
+}
+
+/// Up to `N` runs, or a slot in a [`Spill`].
 #[derive(Clone, Copy)]
 pub struct Packed<const N: usize>([Run; N]);
 
@@ -23,37 +49,37 @@ impl<const N: usize> Packed<N> {
         Some(Packed(std::array::from_fn(|at| runs.get(at).copied().unwrap_or(UNUSED))))
     }
 
-    pub fn new(units: Units, spill: &mut Spill, pool: u32) -> Packed<N> {
+    pub fn new(units: Units, spill: &mut Spill) -> Packed<N> {
         Packed::fitting(&units).unwrap_or_else(|| {
-            spill.insert(pool, units);
-            Packed([SPILLED; N])
+            let slot = spill.insert(units);
+            Packed([Run { first: SPILLED | (slot >> HALF_BITS) as u16, last: slot as u16 & !SPILLED }; N])
         })
     }
 
-    fn is_spilled(&self) -> bool {
-        self.0[0] == SPILLED
+    fn slot(&self) -> Option<u32> {
+        let Run { first, last } = self.0[0];
+        (first >= SPILLED && last < SPILLED).then(|| u32::from(first - SPILLED) << HALF_BITS | u32::from(last))
     }
 
     fn inline(&self) -> Units {
-        self.0.into_iter().take_while(|run| run.first <= run.last).collect()
+        Units::of_runs(&self.0[..self.0.iter().filter(|run| run.first <= run.last).count()])
     }
 
-    pub fn units<'a>(&self, spill: &'a Spill, pool: u32) -> Cow<'a, Units> {
-        let spilled = self.is_spilled().then(|| spill.get(pool)).flatten();
-        spilled.map_or_else(|| Cow::Owned(self.inline()), Cow::Borrowed)
+    pub fn units<'a>(&self, spill: &'a Spill) -> Cow<'a, Units> {
+        self.slot().map_or_else(|| Cow::Owned(self.inline()), |slot| Cow::Borrowed(&spill.slots[slot]))
     }
 
-    pub fn edit(&mut self, spill: &mut Spill, pool: u32, change: impl FnOnce(&mut Units)) {
-        let Some(units) = self.is_spilled().then(|| spill.get_mut(pool)).flatten() else {
+    pub fn edit(&mut self, spill: &mut Spill, change: impl FnOnce(&mut Units)) {
+        let Some(slot) = self.slot() else {
             let mut units = self.inline();
             change(&mut units);
-            *self = Packed::new(units, spill, pool);
+            *self = Packed::new(units, spill);
             return;
         };
-        change(units);
-        if let Some(packed) = Packed::fitting(units) {
+        change(&mut spill.slots[slot]);
+        if let Some(packed) = Packed::fitting(&spill.slots[slot]) {
             *self = packed;
-            spill.remove(pool);
+            spill.remove(slot);
         }
     }
 
@@ -75,15 +101,15 @@ pub struct Column {
 
 impl Column {
     pub fn get(&self, pool: u32) -> Cow<'_, Units> {
-        self.sets[pool].units(&self.spill, pool)
+        self.sets[pool].units(&self.spill)
     }
 
     pub fn edit(&mut self, pool: u32, change: impl FnOnce(&mut Units)) {
-        self.sets[pool].edit(&mut self.spill, pool, change);
+        self.sets[pool].edit(&mut self.spill, change);
     }
 
     pub fn push(&mut self, units: Units) {
-        self.sets.push(Packed::new(units, &mut self.spill, self.sets.len()));
+        self.sets.push(Packed::new(units, &mut self.spill));
     }
 
     /// The sets that are dropped must be empty.

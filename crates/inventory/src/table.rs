@@ -74,7 +74,7 @@ impl Table {
     }
 
     pub fn free(&self, pool: u32) -> Cow<'_, Units> {
-        self.pools[pool].free.units(&self.free, pool)
+        self.pools[pool].free.units(&self.free)
     }
 
     pub fn row(&self, pool: u32) -> Row {
@@ -88,7 +88,7 @@ impl Table {
 
     pub fn push(&mut self, digest: PoolDigest, row: Row) -> u32 {
         let pool = self.pools.len();
-        self.pools.push(Pool { digest, free: Packed::new(row.free, &mut self.free, pool), marks: 0 });
+        self.pools.push(Pool { digest, free: Packed::new(row.free, &mut self.free), marks: 0 });
         self.present.push(row.present);
         if let Some(issued) = &mut self.issued {
             issued.push(row.issued);
@@ -111,7 +111,7 @@ impl Table {
     #[inline]
     pub fn apply(&mut self, pool: u32, change: Change, run: Run, time_ms: u64) {
         if matches!(change, Change::Take | Change::Free | Change::Arrive | Change::Leave) {
-            self.pools[pool].free.edit(&mut self.free, pool, |free| change.apply_to_free(free, run));
+            self.pools[pool].free.edit(&mut self.free, |free| change.apply_to_free(free, run));
         }
         match (change, &mut self.issued) {
             (Change::Arrive | Change::Leave, _) => self.present.edit(pool, |units| change.apply_to_present(units, run)),

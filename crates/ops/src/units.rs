@@ -29,6 +29,12 @@ impl Run {
 pub struct Units(SmallVec<[Run; 6]>);
 
 impl Units {
+    /// The runs must be ascending and apart, as those of [`Units::runs`] are.
+    #[inline]
+    pub fn of_runs(runs: &[Run]) -> Units {
+        Units(SmallVec::from_slice(runs))
+    }
+
     #[inline]
     pub fn runs(&self) -> &[Run] {
         &self.0

@@ -24,10 +24,6 @@ impl<V: Clone> Sparse<V> {
         self.find(number).map(|(list, at)| &self.0[list][at].1)
     }
 
-    pub fn get_mut(&mut self, number: u32) -> Option<&mut V> {
-        self.find(number).map(|(list, at)| &mut self.0[list][at].1)
-    }
-
     /// The number must have no value yet.
     pub fn insert(&mut self, number: u32, value: V) {
         while self.0.len() <= number / LIST_NUMBERS {
