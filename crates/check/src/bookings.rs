@@ -3,15 +3,13 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use crate::expiry::{CLOCK_SLACK_MS, Glimpse};
 use crate::history::{History, Read, View};
 use crate::json::{Booking, Kind, Outcome, Status};
 use crate::keys::{Place, Write};
 use crate::name::Name;
 use crate::order::Sighting;
 use crate::report::{Promise, Report};
-
-/// How far the clocks that time a hold may be from the client's.
-const CLOCK_SLACK_MS: f64 = 1_000.0;
 
 /// How a committed booking ends.
 #[derive(Clone, Copy)]
@@ -90,7 +88,14 @@ struct Stories<'a> {
     report: &'a mut Report,
 }
 
-pub fn follow(history: &History, writes: &[Write], report: &mut Report) -> Fates {
+enum Event<'a> {
+    Write(usize),
+    Read(&'a Read),
+    Glimpse(&'a Glimpse<'a>),
+}
+
+/// `expiries` are what feeds have shown of holds.
+pub fn follow(history: &History, writes: &[Write], expiries: &[Glimpse], report: &mut Report) -> Fates {
     let fate = |write: &Write| Fate { live_until: write.place, fragile_ms: f64::INFINITY, ended: None };
     let fates = Fates { of: writes.iter().map(fate).collect(), sightings: Vec::new() };
     let mut stories = Stories { writes, stories: HashMap::default(), fates, report };
@@ -98,13 +103,15 @@ pub fn follow(history: &History, writes: &[Write], report: &mut Report) -> Fates
     marketplace().for_each(|(number, write)| stories.introduce(number, write));
 
     let reads = history.reads.iter().filter(|read| read.chain.ledger.is_none());
-    let mut events: Vec<_> = reads.map(|read| (Place::end_of(read.height), Err(read))).collect();
-    events.extend(marketplace().map(|(number, write)| (write.place, Ok(number))));
+    let mut events: Vec<_> = reads.map(|read| (Place::end_of(read.height), Event::Read(read))).collect();
+    events.extend(marketplace().map(|(number, write)| (write.place, Event::Write(number))));
+    events.extend(expiries.iter().map(|glimpse| (Place::end_of(glimpse.height), Event::Glimpse(glimpse))));
     events.par_sort_by_key(|(place, _)| *place);
     for (_, event) in events {
         match event {
-            Ok(number) => stories.write(number),
-            Err(read) => stories.read(read),
+            Event::Write(number) => stories.write(number),
+            Event::Read(read) => stories.read(read),
+            Event::Glimpse(glimpse) => stories.glimpse(glimpse),
         }
     }
     for story in stories.stories.values() {
@@ -156,7 +163,7 @@ impl<'a> Stories<'a> {
         if let Some(key) = op.booking.as_deref().or(op.replaces.as_deref()) {
             match claim_of(op.op, outcome) {
                 Some(claim) => self.hear(partition, key, claim, by),
-                None if op.op == Kind::Book => {}
+                None if op.op == Kind::Book || outcome.reason() == "account_suspended" => {}
                 None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
             }
             match op.op {
@@ -219,6 +226,12 @@ impl<'a> Stories<'a> {
         if let Some(write) = write.map(|number| &self.writes[number]).filter(|_| claim == Claim::Live) {
             check_holds(read, booking, write, self.report);
         }
+    }
+
+    fn glimpse(&mut self, glimpse: &'a Glimpse) {
+        let Glimpse { partition, key, height, has_expired, line, done_ms } = *glimpse;
+        let by = Witness { line, place: Place::end_of(height), done_ms, write: None };
+        self.hear(partition, key, if has_expired { Claim::Ended } else { Claim::Live }, by);
     }
 
     /// Checks a claim against the story so far, and adds to the story what the claim reveals.

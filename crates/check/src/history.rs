@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read as _};
 use anyhow::{Result, anyhow};
 use rayon::prelude::*;
 
-use crate::json::{Booking, Chain, Hold, Kind, Line, Listing, Lot, Outcome, Request, Status, Unit};
+use crate::json::{Booking, Chain, Change, Hold, Kind, Line, Listing, Lot, Outcome, Request, Row, Status, Unit};
 use crate::name::{Name, Token};
 use crate::report::{Promise, Report};
 
@@ -16,6 +16,8 @@ const LINE_BYTES_MAX: u64 = 256 << 20;
 /// The errors that promise to have changed nothing. Any other may be a client's own word for a lost connection.
 const DEFINITE_ERRORS: [&str; 7] =
     ["invalid", "too_large", "unauthorized", "key_reused", "overloaded", "partition_unavailable", "behind"];
+/// The size of a page whose request has no `limit`.
+const PAGE_DEFAULT: u32 = 100;
 
 #[derive(Default)]
 pub struct History {
@@ -34,6 +36,8 @@ pub struct Attempt {
     pub sent_ms: f64,
     pub done_ms: f64,
     pub reply: Reply,
+    pub account: Option<Name>,
+    pub signer: Option<Name>,
 }
 
 pub enum Reply {
@@ -58,6 +62,28 @@ pub struct Read {
 pub enum View {
     Pool { pool: Name, free: Listing, booked: Listing, pending: Listing },
     Booking { key: Box<str>, booking: Box<Booking> },
+    Search(Box<SearchPage>),
+    Feed(Box<FeedPage>),
+}
+
+pub struct SearchPage {
+    pub prefix: Option<Name>,
+    pub listed: Box<[Name]>,
+    pub cursor: Option<Name>,
+    pub limit: usize,
+    pub rows: Box<[Row]>,
+    pub next: Option<Name>,
+}
+
+pub struct FeedPage {
+    /// The ledger, if its operator asked.
+    pub ledger: Option<Name>,
+    pub account: Option<Name>,
+    pub cursor: Option<Name>,
+    pub limit: usize,
+    pub changes: Box<[Change]>,
+    pub next: Name,
+    pub more: bool,
 }
 
 enum Entry {
@@ -85,7 +111,6 @@ impl History {
             first_line += lines.len();
             chunk.clear();
         }
-        history.forget_what_follows_retirement();
         Ok(history)
     }
 
@@ -98,18 +123,6 @@ impl History {
             Entry::Nothing => {}
         }
     }
-
-    /// Retiring a pool drops its units, bookings and keys in every partition, at places that no answer names.
-    fn forget_what_follows_retirement(&mut self) {
-        let retirements = self.attempts.extract_if(.., |attempt| attempt.op.op == Kind::Retire);
-        let effective = retirements.filter(|attempt| !matches!(attempt.reply, Reply::Error(_)));
-        let retired_ms = effective.map(|attempt| attempt.sent_ms).fold(f64::INFINITY, f64::min);
-        self.reads.retain(|read| read.done_ms <= retired_ms);
-        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.done_ms > retired_ms) {
-            attempt.reply = Reply::Unknown;
-            self.remarks.cannot_judge("answers that came after pools were retired");
-        }
-    }
 }
 
 /// The line's entry, and a remark on it.
@@ -117,7 +130,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
     if text.trim_ascii().is_empty() {
         return Ok([Entry::Nothing, Entry::Nothing]);
     }
-    let line = match serde_json::from_slice::<Line>(text) {
+    let mut line = match serde_json::from_slice::<Line>(text) {
         Ok(line) => line,
         Err(error) => {
             let entry = parse_odd(text).ok_or_else(|| anyhow!("line {number} is not a line of a history: {error}"))?;
@@ -125,12 +138,23 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
         }
     };
     let flaw = flaw(&line);
+    qualify_keys(&mut line);
     let entry = match line.op.op {
         Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
-        Kind::ReadPool | Kind::ReadBooking => read(number, line).map_or(Entry::Nothing, Entry::Read),
+        kind if kind.is_read() => read(number, line).map_or(Entry::Nothing, Entry::Read),
         _ => Entry::Attempt(attempt(number, line, flaw.is_none())),
     };
     Ok([entry, flaw.map_or(Entry::Nothing, Entry::Unsound)])
+}
+
+/// Keys are unique only within an account, so a line that names its account gets that name in front of each.
+fn qualify_keys(Line { op, outcome, account, .. }: &mut Line) {
+    let Some(own) = account.filter(|_| op.chain().ledger.is_none()) else { return };
+    let qualify = |account: Name, key: &mut Box<str>| *key = format!("{account}:{key}").into();
+    [&mut op.key].into_iter().chain(&mut op.booking).chain(&mut op.replaces).for_each(|key| qualify(own, key));
+    for change in outcome.iter_mut().flat_map(|outcome| outcome.changes.iter_mut().flatten()) {
+        qualify(change.account, &mut change.booking);
+    }
 }
 
 const OTHER_OPERATIONS: &str = "operations of other kinds, which move no units";
@@ -145,17 +169,21 @@ fn parse_odd(text: &[u8]) -> Option<Entry> {
     (kind == Kind::Other).then_some(Entry::Unjudged(OTHER_OPERATIONS))
 }
 
-fn flaw(Line { op, outcome, sent_ms, done_ms }: &Line) -> Option<&'static str> {
+fn flaw(Line { op, outcome, sent_ms, done_ms, .. }: &Line) -> Option<&'static str> {
     let outcome = outcome.as_ref()?;
-    let is_read = matches!(op.op, Kind::ReadPool | Kind::ReadBooking);
-    let has_view = outcome.booking.is_some() || (outcome.free.is_some() && outcome.booked.is_some());
+    let has_view = match op.op {
+        Kind::ReadBooking => outcome.booking.is_some(),
+        Kind::Search => outcome.pools.is_some(),
+        Kind::Feed => outcome.changes.is_some() && outcome.next.is_some(),
+        _ => outcome.free.is_some() && outcome.booked.is_some(),
+    };
     let is_elsewhere = |partition| partition != op.chain().partition && partition != op.partition;
     Some(match outcome.status {
         _ if outcome.unverified => "the client could not verify the certificate",
         Status::Pending | Status::Error => return None,
         _ if op.op == Kind::Other => return None,
         _ if done_ms.is_none_or(|done_ms| done_ms < *sent_ms) => "the answer has no time, or precedes its request",
-        status if is_read != (status == Status::Ok) => "the status doesn't fit the operation",
+        status if op.op.is_read() != (status == Status::Ok) => "the status doesn't fit the operation",
         _ if outcome.height.is_none() => "the answer has no height",
         Status::Ok if !has_view => "the read shows nothing",
         Status::Ok => return None,
@@ -166,7 +194,7 @@ fn flaw(Line { op, outcome, sent_ms, done_ms }: &Line) -> Option<&'static str> {
     })
 }
 
-fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome }: Line, is_sound: bool) -> Attempt {
+fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome, account, signer }: Line, is_sound: bool) -> Attempt {
     if op.op == Kind::Stock && op.pools.is_empty() {
         op.pools = Box::new([op.pool]);
     }
@@ -190,17 +218,29 @@ fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome }: Line, is_sou
         }
         _ => Reply::Unknown,
     };
-    Attempt { line, chain: op.chain(), op: Box::new(op), sent_ms, done_ms: done_ms.unwrap_or(f64::INFINITY), reply }
+    let done_ms = done_ms.unwrap_or(f64::INFINITY);
+    Attempt { line, chain: op.chain(), op: Box::new(op), sent_ms, done_ms, reply, account, signer }
 }
 
-fn read(line: usize, Line { op, sent_ms, done_ms, outcome }: Line) -> Option<Read> {
+fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) -> Option<Read> {
     let outcome = outcome.filter(|outcome| outcome.status == Status::Ok)?;
     let chain = op.chain();
-    let view = if op.op == Kind::ReadPool {
-        let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));
-        View::Pool { pool: op.pool, free: outcome.free?, booked: outcome.booked?, pending }
-    } else {
-        View::Booking { key: op.booking?, booking: outcome.booking? }
+    let (cursor, limit, next) = (op.cursor, op.limit.unwrap_or(PAGE_DEFAULT) as usize, outcome.next);
+    let view = match op.op {
+        Kind::ReadBooking => View::Booking { key: op.booking?, booking: outcome.booking? },
+        Kind::Search => {
+            let (prefix, listed, rows) = (op.prefix, op.pools, outcome.pools?);
+            View::Search(Box::new(SearchPage { prefix, listed, cursor, limit, rows, next }))
+        }
+        Kind::Feed => {
+            let ledger = Some(op.ledger).filter(|ledger| !ledger.as_str().is_empty());
+            let (changes, next, more) = (outcome.changes?, next?, outcome.more);
+            View::Feed(Box::new(FeedPage { ledger, account, cursor, limit, changes, next, more }))
+        }
+        _ => {
+            let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));
+            View::Pool { pool: op.pool, free: outcome.free?, booked: outcome.booked?, pending }
+        }
     };
     let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest");
     let (height, token) = (outcome.height?, outcome.token);

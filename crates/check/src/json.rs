@@ -1,5 +1,6 @@
 //! A history's lines, as the public interface describes them. Unknown fields are ignored.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -17,9 +18,13 @@ pub struct Line {
     pub sent_ms: f64,
     pub done_ms: Option<f64>,
     pub outcome: Option<Outcome>,
+    /// The account that the client's token stands for, if the client knows it.
+    pub account: Option<Name>,
+    /// The key with which the gateway signs this write, if the client knows it.
+    pub signer: Option<Name>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Book,
@@ -29,10 +34,22 @@ pub enum Kind {
     Stock,
     Withdraw,
     Retire,
+    AdmitAccount,
+    LimitAccount,
+    SuspendAccount,
+    RotateOperator,
     ReadPool,
     ReadBooking,
+    Search,
+    Feed,
     #[serde(other)]
     Other,
+}
+
+impl Kind {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::ReadPool | Self::ReadBooking | Self::Search | Self::Feed)
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -64,6 +81,15 @@ pub struct Request {
     pub consistency: Option<Name>,
     #[serde(default)]
     pub after: Box<[Token]>,
+    pub prefix: Option<Name>,
+    pub cursor: Option<Name>,
+    pub limit: Option<u32>,
+    pub account: Option<Name>,
+    #[serde(default)]
+    pub identities: Box<[Name]>,
+    pub max_units: Option<u32>,
+    #[serde(default)]
+    pub suspended: bool,
 }
 
 impl Request {
@@ -72,7 +98,8 @@ impl Request {
         let marketplace = (&self.traveler, &self.legs, self.hold_ms, &self.replaces, &self.booking);
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
-        (self.op, self.partition, marketplace, operator)
+        let standing = (self.account, &self.identities, self.max_units, self.suspended);
+        (self.op, self.partition, marketplace, operator, standing)
     }
 
     /// The chains that order this operation.
@@ -80,9 +107,9 @@ impl Request {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
         match self.op {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
-            Kind::Cancel | Kind::Confirm | Kind::ReadBooking => Chain::joint(self.partition),
-            Kind::Stock => own(self.ledger),
-            _ => own(self.from.unwrap_or(self.partition)),
+            Kind::Cancel | Kind::Confirm | Kind::ReadBooking | Kind::Feed => Chain::joint(self.partition),
+            Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
+            _ => own(self.ledger),
         }
     }
 }
@@ -176,6 +203,12 @@ pub struct Outcome {
     pub booked: Option<Listing>,
     pub pending: Option<Listing>,
     pub booking: Option<Box<Booking>>,
+    pub expires_ms: Option<u64>,
+    pub pools: Option<Box<[Row]>>,
+    pub changes: Option<Box<[Change]>>,
+    pub next: Option<Name>,
+    #[serde(default)]
+    pub more: bool,
     /// Set by a client that got a certificate which did not verify.
     #[serde(default)]
     pub unverified: bool,
@@ -184,11 +217,15 @@ pub struct Outcome {
 impl Outcome {
     /// What a repeated key must get again.
     pub fn result(&self) -> impl PartialEq {
-        (self.status, self.height, self.index, &self.holds, self.reason, self.leg, self.effect)
+        (self.status, self.height, self.index, &self.holds, self.reason, self.leg, self.effect, self.expires_ms)
     }
 
     pub fn is_overlap(&self) -> bool {
         self.assurance.is_some_and(|assurance| assurance.as_str() == "overlap")
+    }
+
+    pub fn effect(&self) -> &'static str {
+        self.effect.map_or("", Name::as_str)
     }
 
     pub fn reason(&self) -> &'static str {
@@ -205,6 +242,27 @@ pub struct Failure {
 pub struct Booking {
     pub state: Name,
     #[serde(default)]
+    pub holds: Box<[Hold]>,
+}
+
+/// One pool of a search.
+#[derive(Debug, Deserialize)]
+pub struct Row {
+    pub pool: Name,
+    pub free: u32,
+    pub booked: u32,
+    pub pending: u32,
+    #[serde(default)]
+    pub elsewhere: BTreeMap<Name, u32>,
+}
+
+/// One item of a feed.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Change {
+    pub height: u64,
+    pub account: Name,
+    pub booking: Box<str>,
+    pub state: Name,
     pub holds: Box<[Hold]>,
 }
 

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use crate::history::{Attempt, History, Reply};
 use crate::json::{Chain, Outcome, Request, Status};
+use crate::name::Name;
 use crate::report::{Promise, Report};
 
 /// A place in a chain's order.
@@ -51,6 +52,9 @@ pub struct Write<'h> {
     pub known_ms: f64,
     /// When its outcome was first known with full assurance.
     pub done_ms: f64,
+    pub account: Option<Name>,
+    /// The key that signed it, if all the attempts that may have taken effect name the same.
+    pub signer: Option<Name>,
 }
 
 impl<'h> Write<'h> {
@@ -121,6 +125,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         let counted = attempts.iter().filter(|attempt| counts(&attempt.reply));
         counted.map(|attempt| attempt.sent_ms).fold(f64::INFINITY, f64::min)
     };
+    let mut effective = attempts.iter().filter(|attempt| !matches!(attempt.reply, Reply::Error(_)));
     Write {
         line: first.line,
         op: &first.op,
@@ -133,5 +138,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         sent_ms: first_sent(|reply| !matches!(reply, Reply::Error(_))),
         known_ms: f64::INFINITY,
         done_ms: f64::INFINITY,
+        account: first.account,
+        signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),
     }
 }

@@ -8,6 +8,8 @@
 
 mod bookings;
 mod command;
+mod expiry;
+mod feed;
 mod history;
 mod json;
 mod keys;
@@ -18,6 +20,7 @@ mod placement;
 mod report;
 mod shelf;
 mod side;
+mod standing;
 mod stock;
 
 pub use command::{Args, run};
@@ -29,8 +32,13 @@ pub use stock::{Inventory, Scope};
 pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
     let writes = keys::merge_attempts(history, &mut report);
-    let fates = bookings::follow(history, &writes, &mut report);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
+    let mut glimpses = expiry::glimpses(history, &writes);
+    let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);
+    glimpses.extend(&expiries);
+    expiry::check(&writes, &glimpses, &mut report);
+    let fates = bookings::follow(history, &writes, &expiries, &mut report);
+    standing::check(&writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(
         || side::replay_all(history, &writes, &fates, &origins),
         || rayon::join(|| legs::check_holds(&writes), || placement::held_in_one_partition(&writes, &fates)),

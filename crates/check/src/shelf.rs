@@ -29,6 +29,8 @@ pub struct Shelf {
     pub is_ours: bool,
     /// When the first operation was sent that may have changed this shelf unseen.
     pub blurred_ms: Option<f64>,
+    /// The times between which the pool was retired here, if it was.
+    pub closing: Option<Window>,
     /// The bookings that hold units here and that may end unseen.
     pub fragile: Vec<usize>,
     /// Units that bookings gave up, which moves may skip for a while, and when the last did.

@@ -59,6 +59,8 @@ pub struct Origins<'a> {
     scope: Scope,
     /// Units that the history created, and which were therefore nowhere at its start.
     created: HashMap<Pool, RoaringBitmap>,
+    /// Units that the history may have created.
+    offered: HashMap<Pool, RoaringBitmap>,
 }
 
 impl<'a> Origins<'a> {
@@ -85,7 +87,26 @@ impl<'a> Origins<'a> {
             });
             *earlier |= units;
         }
-        Self { inventory, scope, created }
+        let mut offered = HashMap::<Pool, RoaringBitmap>::default();
+        for write in writes.iter().filter(|write| write.is_unresolved || write.committed().is_some()) {
+            if let (Kind::Stock, Some(Units(units))) = (write.op.op, &write.op.units) {
+                write.op.pools.iter().for_each(|pool| *offered.entry((write.op.ledger, *pool)).or_default() |= units);
+            }
+        }
+        Self { inventory, scope, created, offered }
+    }
+
+    /// Whether the history or the inventory stocks the pool, and only the history's clients use it.
+    pub fn is_private(&self, pool: Pool) -> bool {
+        self.scope != Scope::None && (self.inventory.0.contains_key(&pool) || self.created.contains_key(&pool))
+    }
+
+    /// How many units the pool has ever had in all partitions together, if that is known.
+    pub fn most_units(&self, pool: Pool) -> Option<u64> {
+        let listed = self.inventory.0.get(&pool);
+        let units = listed.into_iter().flat_map(HashMap::values).chain(self.offered.get(&pool));
+        let is_known = self.scope == Scope::All || (listed.is_some() && self.is_private(pool));
+        is_known.then(|| units.fold(RoaringBitmap::new(), |all, units| all | units).len())
     }
 
     pub fn shelf(&self, partition: Name, pool: Pool) -> Shelf {

@@ -1,6 +1,8 @@
 //! Replays one ledger's items in one partition, in the order that the answers claim.
 
 mod reads;
+mod retirement;
+mod search;
 mod writes;
 
 use foldhash::HashMap;
@@ -58,6 +60,7 @@ pub struct Side<'a> {
     bundled_ms: f64,
     /// The bookings that wanted each pool from which units were moved.
     contenders: HashMap<Name, Vec<(f64, Place)>>,
+    cursors: search::Cursors<'a>,
     // The event that is being judged.
     line: usize,
     place: Place,
@@ -121,6 +124,7 @@ impl<'a> Side<'a> {
             blurred_ms: f64::INFINITY,
             bundled_ms: f64::NEG_INFINITY,
             contenders: HashMap::default(),
+            cursors: HashMap::default(),
             line: 0,
             place: Place::default(),
             window: Window { earliest_ms: f64::NEG_INFINITY, latest_ms: f64::NEG_INFINITY },
@@ -133,6 +137,9 @@ impl<'a> Side<'a> {
         for (number, write) in self.writes.iter().enumerate() {
             let is_here = write.chain == chain || write.chain == Chain::joint(self.partition);
             let comes_here = destination(write) == Some(chain);
+            if write.op.op == Kind::Retire && write.op.ledger == self.ledger {
+                self.expect_retirement(write);
+            }
             if write.is_unresolved && (is_here || comes_here) {
                 self.blur(write);
             } else if comes_here {
@@ -143,6 +150,7 @@ impl<'a> Side<'a> {
             }
         }
         let reads = history.reads.iter().filter(|read| read.chain == chain);
+        self.cursors = search::cursors(reads.clone());
         self.events.extend(reads.map(|read| (Place::end_of(read.height), Event::Read(read))));
         // A swap gives up the old units before it takes the new.
         self.events.par_sort_by_key(|(place, event)| (*place, !matches!(event, Event::Release(_))));
@@ -220,6 +228,8 @@ impl<'a> Side<'a> {
             Some("answers that only other clients could explain, on pools that the history didn't stock")
         } else if shelf.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
             Some("answers that only an operation with no final answer could explain")
+        } else if self.may_be_retired(pool) {
+            Some(retirement::EXPLAINS)
         } else {
             None
         }
@@ -229,7 +239,7 @@ impl<'a> Side<'a> {
     fn infer(&mut self, pools: &[Name], promise: Promise, holds: bool, message: impl FnOnce() -> String) {
         match pools.iter().find_map(|pool| self.doubt(*pool)) {
             None => self.replay.report.require(promise, holds, self.line, message),
-            Some(why) if !holds => self.replay.report.cannot_judge(why),
+            Some(why) if !holds && why != retirement::EXPLAINS => self.replay.report.cannot_judge(why),
             Some(_) => {}
         }
     }

@@ -9,20 +9,28 @@ use crate::name::Name;
 use crate::order::Sighting;
 use crate::report::Promise;
 
-impl Side<'_> {
-    pub(super) fn read(&mut self, read: &Read) {
-        let View::Pool { pool, free, booked, pending } = &read.view else { return };
+impl<'a> Side<'a> {
+    pub(super) fn read(&mut self, read: &'a Read) {
         self.line = read.line;
-        self.visit(*pool);
+        match &read.view {
+            View::Pool { pool, free, booked, pending } => self.read_pool(read, *pool, [free, booked, pending]),
+            View::Search(page) => self.search(read, page),
+            _ => {}
+        }
+    }
+
+    pub(super) fn read_pool(&mut self, read: &Read, pool: Name, [free, booked, pending]: [&Listing; 3]) {
+        self.visit(pool);
+        self.check_closed(pool, free.count() == 0, "has free units");
         match (free, booked, pending) {
             (Listing::Units(free), Listing::Units(booked), Listing::Units(pending)) => {
-                self.read_lists(*pool, free, booked, pending);
+                self.read_lists(pool, free, booked, pending);
             }
-            _ => self.read_counts(*pool, free.count(), booked.count(), pending.count()),
+            _ => self.read_counts(pool, free.count(), booked.count(), pending.count()),
         }
         if pending.count() > 0 {
             self.replay.report.cannot_judge("reads that called some units pending (the others are judged)");
-        } else if let Some(write) = self.shelves[pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms) {
+        } else if let Some(write) = self.shelves[&pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms) {
             self.replay.sightings.push(Sighting { write, line: read.line, done_ms: read.done_ms });
         }
     }
@@ -71,8 +79,8 @@ impl Side<'_> {
         self.replay.report.require(Promise::TrueReads, shows_bookings, self.line, message);
         let is_conserved = (known_free + held..=known_free + held + unknown + arriving).contains(&total);
         self.infer(&[pool], Promise::UnitsConserved, is_conserved, message);
-        if is_conserved && shows_bookings {
-            self.infer(&[pool], Promise::TrueReads, booked <= held + unknown, message);
+        if (is_conserved || self.may_be_retired(pool)) && shows_bookings {
+            self.infer_of_bookings(pool, Promise::TrueReads, booked <= held + unknown, message);
         }
         if total == known_free + held && self.doubt(pool).is_none() {
             self.shelf(pool).unknown.clear();

@@ -27,6 +27,7 @@ impl Side<'_> {
         if write.chain.ledger.is_none() {
             self.bundled_ms = self.bundled_ms.max(write.sent_ms);
         }
+        self.check_retirement(number, outcome);
         match (write.op.op, outcome.status) {
             (Kind::Book, Status::Committed) => self.book(number, write.op, outcome),
             (Kind::Book, _) => self.refuse(write.op, outcome),
@@ -99,7 +100,7 @@ impl Side<'_> {
 
     fn refuse(&mut self, op: &Request, outcome: &Outcome) {
         let Some(failed) = outcome.leg.filter(|leg| is_for_want_of_units(outcome) && *leg < op.legs.len()) else {
-            if outcome.reason() != "cancelled"
+            if !matches!(outcome.reason(), "cancelled" | "account_suspended" | "account_limit")
                 && op.replaces.is_none()
                 && self.partition.ledgers().next() == Some(self.ledger)
             {

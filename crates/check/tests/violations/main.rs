@@ -1,5 +1,8 @@
 //! Each test has a sound history, and changes it so that it breaks one promise.
 
+mod lookups;
+mod policies;
+
 use chimera_check::{History, Inventory, Promise, Report, Scope, check};
 use serde_json::{Value, json};
 

@@ -1,0 +1,96 @@
+//! Holds end at their `expires_ms`, in the partition's time.
+//!
+//! Each hold's answer gives away the time of its block, as `expires_ms` less `hold_ms`. Those times bound the time of
+//! every other block, so whether a hold ended early or late is judged without the client's clock.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+
+use crate::history::{History, View};
+use crate::json::Kind;
+use crate::keys::Write;
+use crate::name::Name;
+use crate::report::{Promise, Report};
+
+/// How far the clocks that time a hold may be from the client's.
+pub const CLOCK_SLACK_MS: f64 = 1_000.0;
+
+/// An answer shows that a hold had expired at a height, or that it still stood unconfirmed.
+#[derive(Clone, Copy)]
+pub struct Glimpse<'a> {
+    pub partition: Name,
+    pub key: &'a str,
+    pub height: u64,
+    pub has_expired: bool,
+    pub line: usize,
+    pub done_ms: f64,
+}
+
+/// What confirms, cancels, swaps and reads of bookings show.
+pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'a>> {
+    let of_write = |write: &Write<'a>| {
+        let (outcome, key) = (write.outcome?, write.op.booking.as_deref().or(write.op.replaces.as_deref())?);
+        let has_expired = outcome.reason() == "expired" || outcome.effect() == "already_expired";
+        let (partition, height, line, done_ms) =
+            (write.chain.partition, write.place.height, write.line, write.known_ms);
+        (has_expired || outcome.effect() == "confirmed").then_some(Glimpse {
+            partition,
+            key,
+            height,
+            has_expired,
+            line,
+            done_ms,
+        })
+    };
+    let of_reads = history.reads.iter().filter_map(|read| {
+        let View::Booking { key, booking } = &read.view else { return None };
+        let (partition, height, line, done_ms) = (read.chain.partition, read.height, read.line, read.done_ms);
+        let has_expired = booking.state.as_str() == "expired";
+        (has_expired || booking.state.as_str() == "held").then_some(Glimpse {
+            partition,
+            key,
+            height,
+            has_expired,
+            line,
+            done_ms,
+        })
+    });
+    writes.iter().filter_map(of_write).chain(of_reads).collect()
+}
+
+pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
+    let mut deadlines = HashMap::<(Name, &str), u64>::default();
+    let mut clocks = HashMap::<Name, BTreeMap<u64, u64>>::default();
+    // The bounds on how far the partitions' clocks are ahead of the client's.
+    let (mut least_ms, mut most_ms) = (f64::NEG_INFINITY, f64::INFINITY);
+    for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
+        let Some((outcome, hold_ms)) = write.committed().zip(write.op.hold_ms) else { continue };
+        let Some(expires_ms) = outcome.expires_ms else {
+            report.cannot_judge("holds whose answer has no expires_ms");
+            continue;
+        };
+        let time_ms = expires_ms.saturating_sub(hold_ms);
+        deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
+        clocks.entry(write.chain.partition).or_default().insert(write.place.height, time_ms);
+        let (least, most) = (time_ms as f64 - write.known_ms, time_ms as f64 - write.sent_ms);
+        let fits = least <= most_ms + CLOCK_SLACK_MS && most >= least_ms - CLOCK_SLACK_MS;
+        report.require(Promise::ExactExpiry, fits, write.line, || {
+            format!("{:?} expires at {expires_ms}, which is not {hold_ms} ms after it was made", write.op.key)
+        });
+        if fits {
+            (least_ms, most_ms) = (least_ms.max(least), most_ms.min(most));
+        }
+    }
+    for &Glimpse { partition, key, height, has_expired, line, .. } in glimpses {
+        let Some((&expires_ms, clock)) = deadlines.get(&(partition, key)).zip(clocks.get(&partition)) else { continue };
+        let nearest = if has_expired { clock.range(height..).next() } else { clock.range(..=height).next_back() };
+        let Some((at, &time_ms)) = nearest else { continue };
+        report.require(Promise::ExactExpiry, has_expired == (time_ms >= expires_ms), line, || {
+            let state = if has_expired { "expired" } else { "held" };
+            format!(
+                "{key:?} lasts until {expires_ms} and is {state} at height {height}, but height {at} is at {time_ms}"
+            )
+        });
+    }
+}

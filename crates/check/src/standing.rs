@@ -1,0 +1,92 @@
+//! Suspensions, caps and keys. Each change is in force in every partition from some time between request and answer.
+
+use foldhash::HashMap;
+
+use crate::bookings::Fates;
+use crate::json::{Kind, Outcome, Request, Status};
+use crate::keys::Write;
+use crate::name::Name;
+use crate::report::{Promise, Report};
+
+/// The changes that may have taken effect, in their base chain's order, by kind, ledger and account.
+struct Settings<'a>(HashMap<(Kind, Name, Option<Name>), Vec<&'a Write<'a>>>);
+
+impl<'a> Settings<'a> {
+    fn new(writes: &'a [Write]) -> Self {
+        use Kind::{AdmitAccount, LimitAccount, RotateOperator, SuspendAccount};
+        let mut settings = HashMap::<_, Vec<&Write>>::default();
+        for write in writes.iter().filter(|write| write.is_unresolved || write.committed().is_some()) {
+            if let kind @ (AdmitAccount | LimitAccount | SuspendAccount | RotateOperator) = write.op.op {
+                settings.entry((kind, write.op.ledger, write.op.account)).or_default().push(write);
+            }
+        }
+        settings.values_mut().for_each(|changes| changes.sort_by_key(|change| change.place));
+        Self(settings)
+    }
+
+    /// Whether a setting that passes `test` may have been in force at `write`. `None` is the setting at the start.
+    fn may(&self, kind: Kind, ledger: Name, write: &Write, test: impl Fn(Option<&Request>) -> bool) -> bool {
+        let account = write.account.filter(|_| kind != Kind::RotateOperator);
+        let changes = self.0.get(&(kind, ledger, account)).map_or(&[][..], Vec::as_slice);
+        let certain = changes.iter().rposition(|change| change.done_ms < write.sent_ms);
+        let mut possible = changes[certain.unwrap_or(0)..].iter().filter(|change| change.sent_ms <= write.known_ms);
+        (certain.is_none() && test(None)) || possible.any(|change| test(Some(change.op)))
+    }
+}
+
+pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
+    let settings = Settings::new(writes);
+    let mut own: Vec<_> = writes.iter().zip(&fates.of).filter(|(write, _)| write.account.is_some()).collect();
+    own.sort_by_key(|(write, _)| write.place);
+    // The units of bookings that never end, by account, partition and ledger.
+    let mut kept = HashMap::<_, u64>::default();
+    for (write, fate) in own {
+        let Some(outcome) = write.outcome else { continue };
+        check_signer(&settings, write, report);
+        if write.chain.ledger.is_some() {
+            continue;
+        }
+        check_refusal(&settings, write, outcome, report);
+        let takes_units = write.op.op == Kind::Book && outcome.status == Status::Committed;
+        for ledger in write.chain.partition.ledgers().filter(|_| takes_units || outcome.effect() == "confirmed") {
+            let holds = outcome.holds.iter().filter(|hold| hold.ledger == ledger);
+            let units: u64 = holds.map(|hold| hold.units.len() as u64).sum();
+            let kept = kept.entry((write.account, write.chain.partition, ledger)).or_default();
+            // A swap may keep an account above a cap that came later.
+            let held = if takes_units && write.op.replaces.is_none() { *kept + units } else { 0 };
+            let is_within = |op: Option<&Request>| op.and_then(|op| op.max_units).is_none_or(|max| held <= max.into());
+            let is_allowed = settings.may(Kind::LimitAccount, ledger, write, is_within)
+                && settings.may(Kind::SuspendAccount, ledger, write, |op| op.is_none_or(|op| !op.suspended));
+            report.require(Promise::AccountStanding, is_allowed, write.line, || {
+                format!("{:?} is committed while {ledger} has suspended the account, or past its cap", write.op.key)
+            });
+            if fate.ended.is_none() && fate.fragile_ms == f64::INFINITY {
+                *kept += units;
+            }
+        }
+    }
+}
+
+fn check_refusal(settings: &Settings, write: &Write, outcome: &Outcome, report: &mut Report) {
+    let (kind, bars): (_, fn(&Request) -> bool) = match outcome.reason() {
+        "account_suspended" => (Kind::SuspendAccount, |op| op.suspended),
+        "account_limit" => (Kind::LimitAccount, |op| op.max_units.is_some()),
+        _ => return,
+    };
+    let mut ledgers = write.chain.partition.ledgers();
+    let is_just = write.op.op != Kind::Cancel
+        && ledgers.any(|ledger| settings.may(kind, ledger, write, |op| op.is_some_and(bars)));
+    report.require(Promise::AccountStanding, is_just, write.line, || {
+        format!("{:?} is refused as {}, but no ledger of its partition bars it", write.op.key, outcome.reason())
+    });
+}
+
+fn check_signer(settings: &Settings, write: &Write, report: &mut Report) {
+    let Some(signer) = write.signer else { return };
+    let kind = if write.chain.ledger.is_some() { Kind::RotateOperator } else { Kind::AdmitAccount };
+    let accepts = |ledger| settings.may(kind, ledger, write, |op| op.is_none_or(|op| op.identities.contains(&signer)));
+    let is_accepted = write.chain.sides().filter_map(|side| side.ledger).all(accepts);
+    report.require(Promise::AcceptedKeys, is_accepted, write.line, || {
+        format!("{:?} is in the order, but only {signer} signed it, which had been rotated out", write.op.key)
+    });
+}

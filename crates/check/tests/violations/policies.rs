@@ -1,0 +1,124 @@
+//! Expiry, retirement, suspensions, caps and keys.
+
+use super::lookups::{change, feed};
+use super::*;
+
+/// A hold of 500 ms in a block whose time is `time_ms`.
+fn held(key: &str, height: u64, unit: u16, time_ms: u64) -> Value {
+    let fields = json!({"op": {"hold_ms": 500}, "outcome": {"expires_ms": 1_000_000 + time_ms + 500}});
+    during(time_ms, time_ms + 5, with(book(key, height, &[unit], &[unit]), fields))
+}
+
+#[test]
+fn a_hold_expires_at_its_time() {
+    let first = held("a", 1, 0, 100);
+    let confirm =
+        |time_ms| [first.clone(), held("b", 2, 1, time_ms), during(700, 705, about("confirm", "a", 3, "confirmed"))];
+    passes(&confirm(599));
+    breaks(Promise::ExactExpiry, &confirm(600));
+    let expired = during(110, 700, read_booking("a", 2, "expired", json!([])));
+    passes(&[first.clone(), expired.clone(), held("b", 3, 0, 600)]);
+    breaks(Promise::ExactExpiry, &[first.clone(), expired, held("b", 3, 0, 599)]);
+    let overlong = with(held("b", 2, 1, 200), json!({"outcome": {"expires_ms": 1_005_000}}));
+    breaks(Promise::ExactExpiry, &[first, overlong]);
+}
+
+#[test]
+fn a_feed_shows_each_expiry_in_its_place() {
+    let first = held("a", 1, 0, 100);
+    let (made, ended) = (change(&first, 1, "held"), change(&first, 3, "expired"));
+    let with_feed = |line: Value, changes| {
+        [first.clone(), during(700, 705, line), during(800, 805, feed(5, None, changes, "x", false))]
+    };
+    let both = [&made, &ended];
+    passes(&with_feed(read_booking("a", 3, "expired", json!([])), &both));
+    breaks(Promise::TrueFeeds, &with_feed(read_booking("a", 3, "expired", json!([])), &both[..1]));
+    breaks(Promise::TrueFeeds, &with_feed(read_booking("a", 2, "expired", json!([])), &both[..1]));
+    breaks(Promise::TrueReads, &with_feed(read_booking("a", 2, "expired", json!([])), &both));
+    breaks(Promise::TrueReads, &with_feed(read(4, json!([1, 2, 3]), json!([0])), &both));
+}
+
+fn hotel_says(op: &str, height: u64, fields: Value) -> Value {
+    committed(with(json!({"op": op, "key": format!("{op}-{height}"), "ledger": "hotel"}), fields), height, json!({}))
+}
+
+#[test]
+fn a_retired_pool_is_closed_but_keeps_its_bookings() {
+    let (booked, retire) = (book("a", 1, &[0], &[0]), hotel_says("retire", 5, json!({"pools": ["room"]})));
+    let then = |line: Value| [booked.clone(), retire.clone(), line];
+    let (late, restock) = (book("b", 2, &[1], &[1]), stock("s3", "hotel", "room", "7-7", 6));
+    passes(&[booked.clone(), during(30, 90, retire.clone()), late.clone()]);
+    let closed =
+        [refused(late.clone(), "unknown_pool"), refused(restock.clone(), "retired"), read(2, json!(0), json!(1))];
+    for line in closed.into_iter().chain([booked.clone(), about("cancel", "a", 2, "released")]) {
+        assert!(passes(&then(line)).not_judged.keys().all(|why| why.contains("stock that the history does not")));
+    }
+    let found = json!({"op": {"op": "search", "partition": JOINT, "ledger": "hotel", "prefix": "r"},
+        "outcome": {"status": "ok", "height": 2, "pools": [{"pool": "room", "free": 0, "booked": 1, "pending": 0}]}});
+    for line in
+        [late.clone(), restock.clone(), move_rooms(2, JOINT, "hotel", 1, &[1]), read(2, json!(3), json!(1)), found]
+    {
+        breaks(Promise::RetiredPools, &then(line));
+    }
+    breaks(Promise::TrueReads, &then(read(2, json!(0), json!(0))));
+    breaks(Promise::IdempotentKeys, &then(refused(book("a", 2, &[0], &[0]), "unknown_pool")));
+    breaks(Promise::JustifiedRefusals, &[refused(late, "unknown_pool"), retire]);
+    breaks(Promise::JustifiedRefusals, &[refused(restock, "retired")]);
+}
+
+fn by_tours(lines: &[Value]) -> Vec<Value> {
+    lines.iter().map(|line| with(line.clone(), json!({"account": "tours"}))).collect()
+}
+
+#[test]
+fn a_suspended_account_can_only_cancel() {
+    let suspend =
+        |height, suspended| hotel_says("suspend_account", height, json!({"account": "tours", "suspended": suspended}));
+    let (booked, cancel) = (book("a", 1, &[0], &[0]), about("cancel", "a", 2, "released"));
+    let barred = refused(booked.clone(), "account_suspended");
+    passes(&by_tours(&[suspend(2, true), barred.clone()]));
+    passes(&by_tours(&[during(20, 90, suspend(2, true)), booked.clone()]));
+    passes(&by_tours(&[suspend(2, true), suspend(3, false), booked.clone()]));
+    passes(&by_tours(&[booked.clone(), suspend(2, true), booked.clone(), cancel.clone()]));
+    passes(&by_tours(&[with(suspend(2, true), json!({"op": {"account": "rival"}})), booked.clone()]));
+    let wrong: [&[Value]; 5] = [
+        &[suspend(2, true), booked.clone()],
+        &[hold("a", 1, 60_000), suspend(2, true), about("confirm", "a", 2, "confirmed")],
+        &[booked, suspend(2, true), refused(cancel, "account_suspended")],
+        &[suspend(2, true), suspend(3, false), barred.clone()],
+        &[with(suspend(2, true), json!({"op": {"ledger": "air"}})), barred],
+    ];
+    wrong.into_iter().for_each(|lines| breaks(Promise::AccountStanding, &by_tours(lines)));
+}
+
+#[test]
+fn a_cap_binds() {
+    let cap = |max_units: u32| hotel_says("limit_account", 2, json!({"account": "tours", "max_units": max_units}));
+    let (first, second) = (book("a", 1, &[0], &[0]), book("b", 3, &[1], &[1]));
+    passes(&by_tours(&[first.clone(), cap(2), second.clone()]));
+    passes(&by_tours(&[first.clone(), cap(1), refused(second.clone(), "account_limit")]));
+    breaks(Promise::AccountStanding, &by_tours(&[first.clone(), cap(1), second.clone()]));
+    breaks(Promise::AccountStanding, &by_tours(&[first, refused(second, "account_limit")]));
+}
+
+#[test]
+fn a_key_that_was_rotated_out_signs_nothing() {
+    let admit = hotel_says("admit_account", 2, json!({"account": "tours", "identities": ["new"]}));
+    let rotate = hotel_says("rotate_operator", 2, json!({"identities": ["new"]}));
+    for (change, write) in [(admit, book("a", 1, &[0], &[0])), (rotate, move_rooms(1, JOINT, "hotel", 1, &[0]))] {
+        let signed = |signer| with(write.clone(), json!({"signer": signer}));
+        passes(&by_tours(&[signed("old"), change.clone(), signed("new")]));
+        passes(&by_tours(&[change.clone(), error(signed("old"), "unauthorized"), signed("new")]));
+        breaks(Promise::AcceptedKeys, &by_tours(&[change, signed("old")]));
+    }
+}
+
+#[test]
+fn only_the_booking_account_cancels() {
+    let booked = with(book("a", 1, &[0], &[0]), json!({"account": "tours"}));
+    let rivals = |line| [booked.clone(), with(line, json!({"account": "rival"}))];
+    passes(&[&rivals(about("cancel", "a", 2, "preempted"))[..], &[read(2, json!(3), json!(1))]].concat());
+    passes(&rivals(read_booking("a", 2, "unknown", json!([]))));
+    let cancelled = [&rivals(about("cancel", "a", 2, "released"))[..], &[read(2, json!(4), json!(0))]].concat();
+    breaks(Promise::TrueReads, &cancelled);
+}
