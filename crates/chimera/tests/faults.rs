@@ -1,14 +1,19 @@
-//! A short fault run on real processes, from a fixed seed.
+//! Short fault runs on real processes, from a fixed seed.
 
 use std::process::Command;
+use std::sync::{Mutex, PoisonError};
 
 use serde_json::Value;
 
-#[test]
-fn promises_hold_through_each_kind_of_fault() {
+/// Passes `flags` to a run, which must have that many rounds and judge each of `promises`.
+fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) {
+    static ONE_NETWORK: Mutex<()> = Mutex::new(());
+    let _alone = ONE_NETWORK.lock().unwrap_or_else(PoisonError::into_inner);
     let scratch = tempfile::tempdir().unwrap();
     let run = Command::new(env!("CARGO_BIN_EXE_chimera"))
-        .args(["faults", "--seed", "1", "--rate", "40", "--fault-ms", "1500", "--out"])
+        .args(["faults", "--seed", "1"])
+        .args(flags)
+        .arg("--out")
         .arg(scratch.path())
         .output()
         .unwrap();
@@ -20,10 +25,21 @@ fn promises_hold_through_each_kind_of_fault() {
 
     // A run that judged nothing would pass too.
     let summary: Value = serde_json::from_slice(&std::fs::read(scratch.path().join("summary.json")).unwrap()).unwrap();
-    assert_eq!(summary["rounds"].as_array().unwrap().len(), 12, "{stdout}");
-    let promises = ["held_once", "idempotent_keys", "justified_refusals", "moves", "fresh_reads", "token_reads"];
+    assert_eq!(summary["rounds"].as_array().unwrap().len(), rounds, "{stdout}");
     for promise in promises {
         assert!(summary["check"]["promises"][promise]["checks"].as_u64().unwrap() > 0, "{promise}: {stdout}");
     }
     assert!(!stdout.contains("never got a final answer"), "{stdout}");
+}
+
+#[test]
+fn promises_hold_through_each_kind_of_fault() {
+    let promises = ["held_once", "idempotent_keys", "justified_refusals", "moves", "fresh_reads", "token_reads"];
+    run_faults(&["--rate", "40", "--fault-ms", "1500"], 12, &promises);
+}
+
+#[test]
+fn searches_feeds_and_a_second_account_survive_a_death_amid_moves() {
+    let promises = ["whole_pages", "counted_once", "true_feeds", "exact_expiry", "account_standing"];
+    run_faults(&["--rate", "80", "--fault-ms", "200", "--wide", "--drills", "kill-mover"], 1, &promises);
 }

@@ -18,6 +18,23 @@ const REPEAT_ONE_IN: u8 = 8;
 
 /// Returns what a healed network failed to answer.
 pub async fn run(session: &Session, rng: &mut Rng) -> Vec<String> {
+    let own = own_steps(session, rng);
+    let pools = [
+        ("reads of pools", read_pools(session)),
+        ("moves home", bring_home(session)),
+        ("last reads of pools", read_pools(session)),
+    ];
+    take_steps(session, own.into_iter().chain(pools), rng).await
+}
+
+/// The same for a second account, which has only its writes and bookings.
+pub async fn run_for_guest(session: &Session, rng: &mut Rng) -> Vec<String> {
+    take_steps(session, own_steps(session, rng), rng).await
+}
+
+type Step = (&'static str, Vec<Value>);
+
+fn own_steps(session: &Session, rng: &mut Rng) -> [Step; 2] {
     let mut writes = session.writes();
     let bookings = writes.iter().filter(|(op, _)| op["op"] == "book");
     let read_booking =
@@ -28,13 +45,13 @@ pub async fn run(session: &Session, rng: &mut Rng) -> Vec<String> {
         op["assurance"] = "full".into();
         op
     };
-    let steps = [
+    [
         ("open or repeated writes", writes.into_iter().map(with_full_assurance).collect()),
         ("reads of bookings", bookings),
-        ("reads of pools", read_pools(session)),
-        ("moves home", bring_home(session)),
-        ("last reads of pools", read_pools(session)),
-    ];
+    ]
+}
+
+async fn take_steps(session: &Session, steps: impl IntoIterator<Item = Step>, rng: &mut Rng) -> Vec<String> {
     let mut failures = Vec::new();
     for (name, ops) in steps {
         let unanswered = send_all(session, ops, rng).await;
@@ -68,10 +85,6 @@ async fn send_all(session: &Session, ops: Vec<Value>, rng: &mut Rng) -> Vec<(Val
     outcomes
 }
 
-fn sides(session: &Session) -> impl Iterator<Item = (&String, &String)> {
-    session.ledgers().flat_map(|ledger| session.partitions_of(ledger).map(move |partition| (ledger, partition)))
-}
-
 fn scarce_pools(session: &Session) -> Vec<String> {
     (0..SCARCE_POOLS).map(|number| session.pool(number)).collect()
 }
@@ -83,7 +96,7 @@ fn read_pools(session: &Session) -> Vec<Value> {
         reads.iter_mut().for_each(|read| read["counts"] = false.into());
         reads
     };
-    sides(session).flat_map(read_all).collect()
+    session.sides().flat_map(read_all).collect()
 }
 
 fn bring_home(session: &Session) -> Vec<Value> {
@@ -91,5 +104,5 @@ fn bring_home(session: &Session) -> Vec<Value> {
         json!({"op": "move", "key": session.fresh_key(), "ledger": ledger, "pools": scarce_pools(session),
                "count": u16::MAX, "from": partition, "to": ledger})
     };
-    sides(session).filter(|(ledger, partition)| ledger != partition).map(home).collect()
+    session.sides().filter(|(ledger, partition)| ledger != partition).map(home).collect()
 }

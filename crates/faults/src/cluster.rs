@@ -44,7 +44,7 @@ impl Drop for Supervisor {
 
 pub struct Cluster {
     pub localnet: Localnet,
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Where copies of disks are kept.
     copies: tempfile::TempDir,
 }
@@ -112,13 +112,21 @@ impl Cluster {
         Ok(validator.with_context(|| format!("no validator is named {name}"))?.data_dir)
     }
 
-    pub async fn set_weights(&self, ledger: &str, weights: &[String]) -> Result<()> {
-        let mut command = tokio::process::Command::new(std::env::current_exe()?);
-        command.args(["validators", "set", "--ledger", ledger, "--dir"]).arg(&self.dir).args(weights);
-        let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await?;
+    /// Runs `chimera validators set` with these weights and flags.
+    pub async fn set_validators(&self, ledger: &str, changes: &[String]) -> Result<()> {
+        let mut command = chimera()?;
+        command.args(["validators", "set", "--ledger", ledger, "--dir"]).arg(&self.dir).args(changes);
+        let output = command.output().await?;
         ensure!(output.status.success(), "cannot change validators: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
+}
+
+/// This program, as a child that ends when it is dropped.
+pub fn chimera() -> Result<tokio::process::Command> {
+    let mut command = tokio::process::Command::new(std::env::current_exe()?);
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    Ok(command)
 }
 
 fn replace_dir(from: &Path, to: &Path) -> Result<()> {

@@ -14,11 +14,14 @@ use fastrand::Rng;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Supervisor};
+use crate::drills::Drill;
+use crate::errands::Errands;
 use crate::faults::{Kind, Striker};
+use crate::rounds::Scene;
 use crate::session::Session;
 use crate::summary::{Round, Summary};
 use crate::target::{Endpoint, Target};
-use crate::{audit, load, rounds};
+use crate::{audit, load};
 
 const HISTORY_FILE: &str = "history.jsonl";
 
@@ -50,10 +53,19 @@ pub struct Args {
     /// Bring about only these faults, one at a time and in this order [default: all, shuffled, some two at a time]
     #[arg(long, value_delimiter = ',', conflicts_with = "urls")]
     faults: Vec<Kind>,
+    /// After any --faults, run these drills, which time a fault to hit something. With no names, all of them
+    #[arg(long, value_delimiter = ',', num_args = 0..=1, conflicts_with = "urls")]
+    drills: Option<Vec<Drill>>,
+    /// Clients also search, follow feeds and retire pools, and on a localnet a second account books
+    #[arg(long)]
+    wide: bool,
+    /// How old a disk must be before a rollback brings it back
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    rollback_age: u64,
     /// How long each fault lasts [default: 500 to 5000, at random]
     #[arg(long, value_name = "MS")]
     fault_ms: Option<u64>,
-    /// The ledger to darken or churn [default: any]
+    /// The ledger to darken, churn or drill [default: any]
     #[arg(long)]
     ledger: Option<String>,
     /// The partition whose leader is hit [default: any]
@@ -178,10 +190,16 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     load::stock(&session, &mut rng.fork()).await?;
     println!("Stocked. Clients start {} stories a second.", args.rate);
     let (stop, stopped) = tokio::sync::watch::channel(());
-    let clients = tokio::spawn(load::run(session.clone(), args.rate, rng.fork(), stopped));
+    let errands = match args.wide {
+        // With their own generator, they leave the other choices of a seed as they are.
+        true => Some(Errands::start(&session, cluster, args.rate, Rng::with_seed(!args.seed), &stopped).await?),
+        false => None,
+    };
+    let clients = tokio::spawn(load::run(session.clone(), load::Story::tell, args.rate, rng.fork(), stopped));
     if let Some(cluster) = cluster {
         let (ledger, partition) = (args.ledger.clone(), args.partition.clone());
-        let striker = Striker { cluster, session: &session, ledger, partition, copied: Vec::new() };
+        let (copied, copies_ripen, copy_age) = (Vec::new(), Instant::now(), Duration::from_secs(args.rollback_age));
+        let striker = Striker { cluster, session: &session, ledger, partition, copied, copies_ripen, copy_age };
         if let Err(failure) = hurt(args, striker, &mut summary.rounds, rng.fork()).await {
             println!("FAILED {failure:#}");
             summary.failures.push(format!("{failure:#}"));
@@ -193,31 +211,43 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     drop(stop);
     println!("Resolving open operations, and reading everything back");
     summary.skipped_stories = clients.await?;
-    summary.failures.extend(audit::run(&session, &mut rng).await);
+    match errands {
+        Some(errands) => errands.audit(&mut summary, &mut rng).await?,
+        None => summary.failures.extend(audit::run(&session, &mut rng).await),
+    }
     session.close_history()?;
     Ok(summary)
 }
 
 /// Goes through the rounds, up to the first that fails.
 async fn hurt(args: &Args, mut striker: Striker<'_>, rounds: &mut Vec<Round>, mut rng: Rng) -> Result<()> {
-    let is_random = args.faults.is_empty();
+    let is_random = args.faults.is_empty() && args.drills.is_none();
+    let drills = args.drills.as_deref().map(|named| if named.is_empty() { Drill::value_variants() } else { named });
+    let drills = drills.unwrap_or_default();
     let mut kinds = if is_random { Kind::value_variants().to_vec() } else { args.faults.clone() };
     if kinds.contains(&Kind::Rollback) {
         striker.prepare_rollback(&mut rng.fork()).await?;
     }
-    let started = Instant::now();
+    let (started, cycle) = (Instant::now(), kinds.len() + drills.len());
     for turn in 0.. {
-        if args.seconds.map_or(turn == kinds.len(), |seconds| started.elapsed().as_secs() >= seconds) {
+        if args.seconds.map_or(turn == cycle, |seconds| started.elapsed().as_secs() >= seconds) {
             break;
         }
-        if is_random && turn % kinds.len() == 0 {
+        if is_random && turn % cycle == 0 {
             rng.shuffle(&mut kinds);
         }
         let extra = rng.choice(Kind::EXTRAS).filter(|_| is_random && rng.u8(..3) == 0);
-        let together: Vec<_> = [kinds[turn % kinds.len()]].into_iter().chain(extra).collect();
+        let together: Vec<_> = kinds.get(turn % cycle).copied().into_iter().chain(extra).collect();
         let lasts = Duration::from_millis(args.fault_ms.unwrap_or(rng.u64(500..=5_000)));
         let mut round = Round::default();
-        let result = rounds::run(&mut striker, &together, lasts, &mut round, &mut rng.fork()).await;
+        if together.contains(&Kind::Rollback) {
+            tokio::time::sleep_until(striker.copies_ripen.into()).await;
+        }
+        let scene = Scene::open(&mut striker, &mut round, lasts, rng.fork()).await;
+        let result = match (turn % cycle).checked_sub(kinds.len()) {
+            Some(drill) => drills[drill].run(scene).await,
+            None => scene.play(&together).await,
+        };
         if round.recovered_ms.is_none() {
             round.end_ms = striker.session.now_ms();
         }

@@ -1,12 +1,14 @@
 //! The kinds of fault, and how each is brought about.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use chimera_localnet::Request;
 use fastrand::Rng;
-use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::session::Session;
+use crate::target::named;
 use crate::victims::Members;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -38,10 +40,11 @@ pub enum Kind {
 impl Kind {
     /// The kinds that may strike on top of any other. They cost no disk, so they keep safety's assumptions.
     pub const EXTRAS: [Kind; 5] = [Kind::Kill, Kind::KillLeader, Kind::Pause, Kind::PauseLeader, Kind::KillGateway];
+}
 
-    pub fn name(self) -> String {
-        clap::ValueEnum::to_possible_value(&self).map(|value| value.get_name().into()).unwrap_or_default()
-    }
+/// The name that a fault or a drill has on the command line.
+pub fn name_of(value: impl clap::ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
 }
 
 /// A fault that is under way.
@@ -62,6 +65,9 @@ pub struct Striker<'a> {
     pub partition: Option<String>,
     /// The validators of whose disks there is an old copy.
     pub copied: Vec<String>,
+    /// When those copies are old enough to be brought back, and how long that takes.
+    pub copies_ripen: Instant,
+    pub copy_age: Duration,
 }
 
 impl Striker<'_> {
@@ -75,14 +81,20 @@ impl Striker<'_> {
         for name in &self.copied {
             self.cluster.copy_disk(name).await?;
         }
+        self.copies_ripen = Instant::now() + self.copy_age;
         Ok(())
+    }
+
+    /// The ledger that the command names, or else any.
+    pub fn choose_ledger(&self, rng: &mut Rng) -> Result<String> {
+        let any = rng.choice(self.session.ledgers().collect::<Vec<_>>()).cloned();
+        self.ledger.clone().or(any).context("the network has no ledger")
     }
 
     /// Chooses a fault's victims, other than those `spared` if it has the choice.
     pub async fn aim(&self, kind: Kind, spared: &[String], rng: &mut Rng) -> Result<Fault> {
         let (members, manifest) = (self.members()?, self.cluster.localnet.manifest()?);
-        let any_ledger = rng.choice(self.session.ledgers().collect::<Vec<_>>()).cloned();
-        let ledger = self.ledger.clone().or(any_ledger).context("the network has no ledger")?;
+        let ledger = self.choose_ledger(rng)?;
         let gateway = rng.choice(&manifest.gateways).context("the network has no gateway")?;
         let (aim, victims) = match kind {
             Kind::Kill | Kind::Pause | Kind::Cut | Kind::Wipe => {
@@ -137,15 +149,13 @@ impl Striker<'_> {
             format!("new-{}={}", self.session.fresh_key(), leaver.weights[ledger]),
             format!("{}={}", other.name, (u64::from(other.weights[ledger]) * rng.u64(90..=110)).div_ceil(100)),
         ];
-        self.cluster.set_weights(ledger, &weights).await
+        self.cluster.set_validators(ledger, &weights).await
     }
 
-    async fn leader(&self, partition: &str) -> Option<String> {
+    pub async fn leader(&self, partition: &str) -> Option<String> {
         for gateway in &self.session.target().gateways {
-            let Ok(status) = self.session.get(gateway, "/v1/status").await else { continue };
-            let status: Value = serde_json::from_slice(&status).ok()?;
-            let named = status["partitions"].as_array()?.iter().find(|entry| entry["name"] == partition)?;
-            if let Some(leader) = named["leader"].as_str() {
+            let Ok(status) = self.session.status(gateway).await else { continue };
+            if let Some(leader) = named(&status["partitions"], partition)["leader"].as_str() {
                 return Some(leader.into());
             }
         }

@@ -7,7 +7,12 @@
 mod audit;
 mod cluster;
 mod command;
+mod drills;
+mod errands;
 mod faults;
+mod feeds;
+mod guest;
+mod keys;
 mod load;
 mod probes;
 mod rounds;

@@ -51,7 +51,13 @@ pub async fn stock(session: &Session, rng: &mut Rng) -> Result<()> {
 }
 
 /// Starts `rate` stories a second until `stop` changes, and then lets them finish. Returns how many it skipped.
-pub async fn run(session: Arc<Session>, rate: u32, mut rng: Rng, mut stop: watch::Receiver<()>) -> u64 {
+pub async fn run<F: Future<Output = ()> + Send + 'static>(
+    session: Arc<Session>,
+    tell: impl Fn(Story) -> F,
+    rate: u32,
+    mut rng: Rng,
+    mut stop: watch::Receiver<()>,
+) -> u64 {
     let mut ticks = tokio::time::interval(Duration::from_secs(1) / rate);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
     let (mut stories, mut skipped) = (JoinSet::new(), 0);
@@ -64,7 +70,7 @@ pub async fn run(session: Arc<Session>, rate: u32, mut rng: Rng, mut stop: watch
         let mut rng = rng.fork();
         let partition = session.partitions[rng.usize(..session.partitions.len())].clone();
         if stories.len() < STORIES_MAX {
-            stories.spawn(Story { session: session.clone(), rng, partition }.tell());
+            stories.spawn(tell(Story { session: session.clone(), rng, partition }));
         } else {
             skipped += 1;
         }
@@ -79,19 +85,38 @@ pub fn ample_booking(session: &Session, partition: &str) -> Value {
     json!({"op": "book", "key": session.fresh_key(), "traveler": "t", "legs": Value::from_iter(ledgers_of(partition).map(leg))})
 }
 
+/// The same, but with the ledger's unit from `pool`.
+pub fn booking_of(session: &Session, partition: &str, ledger: &str, pool: &str) -> Value {
+    let mut op = ample_booking(session, partition);
+    let legs = op["legs"].as_array_mut().into_iter().flatten();
+    legs.filter(|leg| leg["ledger"] == ledger).for_each(|leg| leg["pools"] = json!([pool]));
+    op
+}
+
 pub fn read_pool(partition: &str, ledger: &str, pool: &str) -> Value {
     json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool, "counts": pool.ends_with(AMPLE)})
 }
 
-struct Story {
-    session: Arc<Session>,
-    rng: Rng,
-    partition: String,
+pub struct Story {
+    pub session: Arc<Session>,
+    pub rng: Rng,
+    pub partition: String,
 }
 
 impl Story {
-    async fn tell(mut self) {
-        match self.rng.u8(..100) {
+    pub async fn tell(mut self) {
+        let kind = self.rng.u8(..100);
+        self.tell_kind(kind).await;
+    }
+
+    /// A story that needs no operator.
+    pub async fn tell_as_marketplace(mut self) {
+        let kind = self.rng.u8(..62);
+        self.tell_kind(kind).await;
+    }
+
+    async fn tell_kind(&mut self, kind: u8) {
+        match kind {
             0..25 => self.book_for_good().await,
             25..45 => self.book_and_cancel().await,
             45..52 => self.hold().await,
@@ -236,11 +261,11 @@ impl Story {
         self.rng.u32(..SCARCE_UNITS * self.session.partitions_of(ledger).count() as u32)
     }
 
-    fn ledger(&mut self) -> String {
+    pub fn ledger(&mut self) -> String {
         self.rng.choice(ledgers_of(&self.partition).collect::<Vec<_>>()).unwrap_or_default().into()
     }
 
-    async fn linger(&mut self, most_ms: u64) {
+    pub async fn linger(&mut self, most_ms: u64) {
         sleep(Duration::from_millis(self.rng.u64(..most_ms))).await;
     }
 
@@ -248,17 +273,17 @@ impl Story {
         self.session.insist(op, "load", Duration::ZERO, &mut self.rng).await
     }
 
-    async fn insist(&mut self, op: &Value) -> Value {
+    pub async fn insist(&mut self, op: &Value) -> Value {
         self.session.insist(op, "load", INSISTENCE, &mut self.rng).await
     }
 
-    async fn amend(&mut self, kind: &str, book: &Value) -> Value {
+    pub async fn amend(&mut self, kind: &str, book: &Value) -> Value {
         let op =
             json!({"op": kind, "key": self.session.fresh_key(), "partition": self.partition, "booking": book["key"]});
         self.insist(&op).await
     }
 
-    async fn read_booking(&mut self, book: &Value, after: &Value) {
+    pub async fn read_booking(&mut self, book: &Value, after: &Value) {
         self.read(json!({"op": "read_booking", "partition": self.partition, "booking": book["key"]}), after).await;
     }
 
@@ -268,7 +293,7 @@ impl Story {
     }
 
     /// Reads linearizably, or else from one replica with the token of an earlier outcome.
-    async fn read(&mut self, mut op: Value, after: &Value) -> Value {
+    pub async fn read(&mut self, mut op: Value, after: &Value) -> Value {
         if self.rng.bool() {
             op["consistency"] = "local".into();
             op["after"] = Value::from_iter(after["token"].as_str().filter(|_| is_final(after)));

@@ -11,11 +11,11 @@ use tokio::time::sleep;
 
 use crate::load::{AMPLE, RESERVE, ample_booking, read_pool};
 use crate::session::{Session, is_final};
-use crate::target::{Endpoint, ledgers_of};
+use crate::target::{Endpoint, entries, ledgers_of, named};
 
 /// Progress that takes longer than this is a stall.
 pub const STALL: Duration = Duration::from_secs(30);
-const POLL: Duration = Duration::from_millis(100);
+pub const POLL: Duration = Duration::from_millis(100);
 
 /// Repeats `op` at one process until it has a final answer.
 async fn demand(session: &Session, at: &Endpoint, op: &Value) -> Result<Value> {
@@ -30,10 +30,30 @@ async fn demand(session: &Session, at: &Endpoint, op: &Value) -> Result<Value> {
     }
 }
 
-async fn insist(session: &Session, op: &Value, rng: &mut Rng) -> Result<Value> {
+pub async fn insist(session: &Session, op: &Value, rng: &mut Rng) -> Result<Value> {
     let outcome = session.insist(op, "probe", STALL, rng).await;
     ensure!(is_final(&outcome), "stall: for {STALL:?}, no gateway answered {op}: {outcome}");
     Ok(outcome)
+}
+
+/// An operator's operation, under a fresh key, which must commit.
+pub async fn decree(session: &Session, mut op: Value, rng: &mut Rng) -> Result<()> {
+    op["key"] = session.fresh_key().into();
+    let outcome = insist(session, &op, rng).await?;
+    ensure!(outcome["status"] == "committed", "{op} got {outcome}");
+    Ok(())
+}
+
+/// Asks again and again until there is an answer.
+pub async fn wait_for<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        if let Some(answer) = ask().await {
+            return Ok(answer);
+        }
+        ensure!(started.elapsed() < STALL, "stall: for {STALL:?}, the run waited for {what}");
+        sleep(POLL).await;
+    }
 }
 
 /// Some gateway books in each of `partitions`.
@@ -87,6 +107,16 @@ pub async fn catch_up_first(session: &Session, names: &[String], certified: &BTr
         certified.iter().filter(|(partition, _)| at.serves(partition)).map(|(name, floor)| read(at, name, *floor))
     });
     try_join_all(reads).await.map(drop)
+}
+
+/// A validator that contradicts its earlier votes is dropped from its ledgers, so these must still be in theirs.
+pub async fn still_members(session: &Session, names: &[String]) -> Result<()> {
+    let target = session.target();
+    let status = wait_for("a status", async || session.status(&target.gateways[0]).await.ok()).await?;
+    let is_member = |name: &&String| entries(&status["ledgers"]).any(|l| !named(&l["validators"], name).is_null());
+    let dropped: Vec<_> = names.iter().filter(|name| !is_member(name)).collect();
+    ensure!(dropped.is_empty(), "double signing: {dropped:?} were dropped from their ledgers");
+    Ok(())
 }
 
 /// The ledger brings a free unit home from the partition, and sells it there.

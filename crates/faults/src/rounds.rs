@@ -1,5 +1,6 @@
 //! One round: a fault strikes, lasts and is undone, and the network must recover.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,61 +9,95 @@ use fastrand::Rng;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::faults::{Fault, Kind, Striker};
+use crate::faults::{Fault, Kind, Striker, name_of};
 use crate::probes;
 use crate::summary::Round;
 use crate::target::{Target, ledgers_of};
 
 const CALM: Duration = Duration::from_secs(1);
 
-/// Runs a round. What it measures goes into `round`, even if it then fails.
-pub async fn run(
-    striker: &mut Striker<'_>,
-    kinds: &[Kind],
-    lasts: Duration,
-    round: &mut Round,
-    rng: &mut Rng,
-) -> Result<()> {
-    let session = striker.session;
-    sleep(CALM).await;
-    let certified = probes::certified_heights(session);
-    let mut faults = Vec::<Fault>::new();
-    let mut victims = Vec::new();
-    for kind in kinds {
-        let mut fault = striker.aim(*kind, &victims, rng).await?;
-        fault.victims.retain(|name| !victims.contains(name));
-        if faults.is_empty() {
-            round.start_ms = session.now_ms();
+/// A round that is under way. What it measures goes into `round`, even if it then fails.
+pub struct Scene<'a, 'b> {
+    pub striker: &'a mut Striker<'b>,
+    pub round: &'a mut Round,
+    pub lasts: Duration,
+    pub rng: Rng,
+    certified: BTreeMap<String, u64>,
+    kinds: Vec<Kind>,
+    victims: Vec<String>,
+    restarting: Vec<String>,
+}
+
+impl<'a, 'b> Scene<'a, 'b> {
+    pub async fn open(striker: &'a mut Striker<'b>, round: &'a mut Round, lasts: Duration, rng: Rng) -> Self {
+        sleep(CALM).await;
+        let certified = probes::certified_heights(striker.session);
+        round.start_ms = striker.session.now_ms();
+        let (kinds, victims, restarting) = Default::default();
+        Self { striker, round, lasts, rng, certified, kinds, victims, restarting }
+    }
+
+    /// A plain round of one fault, or of several together.
+    pub async fn play(mut self, kinds: &[Kind]) -> Result<()> {
+        let mut first_victims = None;
+        for kind in kinds {
+            let mut fault = self.striker.aim(*kind, &self.victims, &mut self.rng).await?;
+            fault.victims.retain(|name| !self.victims.contains(name));
+            self.strike(*kind, &fault).await?;
+            first_victims.get_or_insert(fault.victims);
         }
-        round.describe(*kind, &fault);
-        victims.extend(fault.victims.iter().cloned());
-        striker.strike(*kind, &fault, rng).await?;
-        session.retarget(Target { victims: victims.clone(), ..Target::from(&striker.cluster.localnet.manifest()?) });
-        faults.push(fault);
+        self.endure(async { Ok(()) }).await?;
+        self.undo().await?;
+        if let (Kind::Wipe | Kind::Rollback, Some(victims)) = (kinds[0], first_victims) {
+            vote_again(self.striker, &victims, self.round, &mut self.rng).await?;
+            probes::still_members(self.striker.session, &victims).await?;
+        }
+        if kinds[0] == Kind::Rollback {
+            self.striker.prepare_rollback(&mut self.rng).await?;
+        }
+        Ok(())
     }
-    let (during, ()) = tokio::join!(endure(striker, kinds, &victims, round, rng), sleep(lasts));
-    during?;
 
-    striker.cluster.ensure_alive(&victims)?;
-    round.undone_ms = session.now_ms();
-    striker.cluster.mend().await?;
-    let restarted: Vec<_> =
-        faults.iter().filter(|fault| fault.restarts).flat_map(|fault| fault.victims.clone()).collect();
-    tokio::try_join!(probes::catch_up_first(session, &restarted, &certified), probes::recover(session))?;
-    round.end_ms = session.now_ms();
-    round.recovered_ms = Some(round.end_ms - round.undone_ms);
+    pub async fn strike(&mut self, kind: Kind, fault: &Fault) -> Result<()> {
+        let Striker { session, cluster, .. } = *self.striker;
+        if self.kinds.is_empty() {
+            self.round.start_ms = session.now_ms();
+        }
+        self.round.describe(name_of(kind), fault);
+        self.kinds.push(kind);
+        self.victims.extend(fault.victims.iter().cloned());
+        self.restarting.extend(fault.victims.iter().filter(|_| fault.restarts).cloned());
+        self.striker.strike(kind, fault, &mut self.rng).await?;
+        session.retarget(Target { victims: self.victims.clone(), ..Target::from(&cluster.localnet.manifest()?) });
+        Ok(())
+    }
 
-    if matches!(kinds[0], Kind::Wipe | Kind::Rollback) {
-        vote_again(striker, &faults[0].victims, round, rng).await?;
+    /// Lets the faults last, and at least until `meanwhile` is done.
+    pub async fn endure<T>(&mut self, meanwhile: impl Future<Output = Result<T>>) -> Result<T> {
+        let progress = make_progress(self.striker, &self.kinds, &self.victims, self.round, &mut self.rng);
+        let (progress, meanwhile, ()) = tokio::join!(progress, meanwhile, sleep(self.lasts));
+        progress?;
+        self.striker.cluster.ensure_alive(&self.victims)?;
+        self.round.undone_ms = self.striker.session.now_ms();
+        meanwhile
     }
-    if kinds[0] == Kind::Rollback {
-        striker.prepare_rollback(rng).await?;
+
+    pub async fn undo(&mut self) -> Result<()> {
+        let session = self.striker.session;
+        self.striker.cluster.mend().await?;
+        tokio::try_join!(probes::catch_up_first(session, &self.restarting, &self.certified), probes::recover(session))?;
+        self.round.end_ms = session.now_ms();
+        self.round.recovered_ms = Some(self.round.end_ms - self.round.undone_ms);
+        Ok(())
     }
-    Ok(())
+
+    pub fn note(&mut self, what: &'static str, count: usize) {
+        self.round.notes.insert(what, count as f64);
+    }
 }
 
 /// While the fault lasts, ledgers with a quorum keep committing, and can bring their units home from the others.
-async fn endure(
+async fn make_progress(
     striker: &Striker<'_>,
     kinds: &[Kind],
     victims: &[String],

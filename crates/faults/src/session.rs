@@ -1,6 +1,6 @@
 //! Sends attempts, verifies their certificates, and records each in the history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -38,13 +38,18 @@ pub struct Session {
     pub partitions: Vec<String>,
     /// Keeps this run's pools and keys apart from any other's.
     pub run_id: String,
+    /// The account that the token stands for, if that is known.
+    pub account: Option<String>,
+    pub network: Arc<Network>,
     http: reqwest::Client,
     verifier: Verifier,
     started: Instant,
     keys: AtomicU64,
     target: Mutex<Arc<Target>>,
+    /// The keys that are known to sign, by gateway and by the operator's ledger, or `None` for the account.
+    signers: Mutex<BTreeMap<(String, Option<String>), String>>,
 
-    history: Mutex<io::Result<BufWriter<File>>>,
+    history: Arc<Mutex<io::Result<BufWriter<File>>>>,
     samples: Mutex<Vec<Sample>>,
     /// By key: every write that may have taken effect, and whether its final, full answer is known.
     writes: Mutex<BTreeMap<String, (Value, bool)>>,
@@ -72,7 +77,11 @@ impl Session {
         let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
         let roots = reqwest::Certificate::from_pem_bundle(ca_pem)?;
         let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let accounts: BTreeSet<_> =
+            network.genesis().ledgers.iter().flat_map(|ledger| ledger.accounts.keys()).collect();
         Ok(Arc::new(Self {
+            account: accounts.first().filter(|_| accounts.len() == 1).map(|name| name.to_string()),
+            network: network.clone(),
             partitions: network.partitions().map(|partition| network.partition_name(partition).into()).collect(),
             run_id: format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()),
             http: http.tls_certs_only(roots).timeout(PATIENCE).build()?,
@@ -80,11 +89,40 @@ impl Session {
             started: Instant::now(),
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
-
-            history: Mutex::new(Ok(BufWriter::new(file))),
+            signers: Mutex::default(),
+            history: Arc::new(Mutex::new(Ok(BufWriter::new(file)))),
             samples: Mutex::default(),
             writes: Mutex::default(),
         }))
+    }
+
+    /// Another account's session, with the same history, clock and pools. It uses the same keys, which must not clash.
+    pub fn beside(&self, account: &str, target: Target) -> Arc<Self> {
+        Arc::new(Self {
+            partitions: self.partitions.clone(),
+            run_id: self.run_id.clone(),
+            account: Some(account.into()),
+            network: self.network.clone(),
+            http: self.http.clone(),
+            verifier: Verifier::new(self.network.clone()),
+            started: self.started,
+            keys: AtomicU64::new(0),
+            target: Mutex::new(Arc::new(target)),
+            signers: Mutex::default(),
+            history: self.history.clone(),
+            samples: Mutex::default(),
+            writes: Mutex::default(),
+        })
+    }
+
+    /// To change a gateway's key, call this while the gateway is down.
+    pub fn note_signer(&self, gateway: &str, ledger: Option<&str>, identity: &str) {
+        lock(&self.signers).insert((gateway.into(), ledger.map(Into::into)), identity.into());
+    }
+
+    fn signer(&self, at: &Endpoint, op: &Value) -> Option<String> {
+        op["key"].as_str()?;
+        lock(&self.signers).get(&(at.name.clone(), op["ledger"].as_str().map(Into::into))).cloned()
     }
 
     pub fn now_ms(&self) -> f64 {
@@ -123,9 +161,18 @@ impl Session {
         self.partitions.iter().filter(|partition| !partition.contains('+'))
     }
 
+    /// Each ledger with each of its partitions.
+    pub fn sides(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.ledgers().flat_map(|ledger| self.partitions_of(ledger).map(move |partition| (ledger, partition)))
+    }
+
     pub async fn get(&self, at: &Endpoint, path: &str) -> Result<Vec<u8>> {
         let request = self.http.get(format!("{}{path}", at.url)).bearer_auth(&self.target().token);
         Ok(request.send().await?.error_for_status()?.bytes().await?.into())
+    }
+
+    pub async fn status(&self, at: &Endpoint) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.get(at, "/v1/status").await?)?)
     }
 
     /// Repeats `op` through one gateway after another until it has a final answer or `limit` has passed.
@@ -145,9 +192,11 @@ impl Session {
     pub async fn attempt(&self, at: &Endpoint, op: &Value, tag: &str) -> Value {
         let mut op = op.clone();
         op["wait_ms"] = WAIT_MS.into();
+        let signer = self.signer(at, &op);
         let sent_ms = self.now_ms();
         let answer = self.post(at, &op).await;
         let done_ms = self.now_ms();
+        let signer = signer.filter(|signer| self.signer(at, &op).as_ref() == Some(signer));
         let mut outcome =
             answer.unwrap_or_else(|error| json!({"status": "pending", "lost": error.root_cause().to_string()}));
         if op["key"].is_string()
@@ -164,13 +213,13 @@ impl Session {
         }
         self.remember(&op, &outcome, sent_ms, done_ms);
         self.record(&json!({"op": op, "tag": tag, "region": at.name, "due_ms": sent_ms, "sent_ms": sent_ms,
-                            "done_ms": done_ms, "outcome": outcome}));
+                            "done_ms": done_ms, "outcome": outcome, "account": self.account, "signer": signer}));
         outcome
     }
 
     async fn post(&self, at: &Endpoint, op: &Value) -> Result<Value> {
         let target = self.target();
-        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string());
+        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || op["op"] == "feed");
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
         let request = self.http.post(format!("{}/v1/ops", at.url)).header("content-type", "application/json");
         let body = request.bearer_auth(token).body(op.to_string()).send().await?.bytes().await?;

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::faults::{Fault, Kind};
+use crate::faults::Fault;
 use crate::session::Sample;
 
 /// Fields that say when are on the history's clock.
@@ -21,6 +21,8 @@ pub struct Round {
     pub voted_ms: Option<f64>,
     /// From the start until each ledger had sold a unit that it brought home from each partition with a dark ledger.
     pub sold_at_home_ms: Option<f64>,
+    /// What a drill counted and timed.
+    pub notes: BTreeMap<&'static str, f64>,
     pub partitions: BTreeMap<String, Figures>,
 }
 
@@ -45,8 +47,8 @@ pub struct Figures {
 }
 
 impl Round {
-    pub fn describe(&mut self, kind: Kind, fault: &Fault) {
-        self.faults.push(Described { kind: kind.name(), aim: fault.aim.clone(), victims: fault.victims.clone() });
+    pub fn describe(&mut self, kind: String, fault: &Fault) {
+        self.faults.push(Described { kind, aim: fault.aim.clone(), victims: fault.victims.clone() });
     }
 
     pub fn measure(&mut self, partitions: &[String], samples: &[Sample]) {
@@ -89,7 +91,8 @@ impl fmt::Display for Round {
         times
             .iter()
             .filter_map(|(what, ms)| Some((what, (*ms)?)))
-            .try_for_each(|(what, ms)| write!(f, ", {what} in {ms:.0} ms"))
+            .try_for_each(|(what, ms)| write!(f, ", {what} in {ms:.0} ms"))?;
+        self.notes.iter().try_for_each(|(what, figure)| write!(f, ", {what} {figure:.0}"))
     }
 }
 

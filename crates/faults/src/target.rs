@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_localnet::Manifest;
+use serde_json::Value;
 
 #[derive(Clone, Debug)]
 pub struct Endpoint {
@@ -34,13 +35,13 @@ pub struct Target {
 
 impl From<&Manifest> for Target {
     fn from(manifest: &Manifest) -> Self {
-        let named = |name: &str, url: &str, ledgers| Endpoint { name: name.into(), ledgers, ..Endpoint::at(url) };
+        let endpoint = |name: &str, url: &str, ledgers| Endpoint { name: name.into(), ledgers, ..Endpoint::at(url) };
         let members = manifest.validators.iter().filter(|validator| !validator.weights.is_empty());
         Self {
             token: manifest.token.clone(),
             operator_tokens: manifest.operator_tokens.clone(),
-            gateways: manifest.gateways.iter().map(|gateway| named(&gateway.name, &gateway.url, None)).collect(),
-            validators: members.map(|v| named(&v.name, &v.url, Some(v.weights.keys().cloned().collect()))).collect(),
+            gateways: manifest.gateways.iter().map(|gateway| endpoint(&gateway.name, &gateway.url, None)).collect(),
+            validators: members.map(|v| endpoint(&v.name, &v.url, Some(v.weights.keys().cloned().collect()))).collect(),
             victims: Vec::new(),
         }
     }
@@ -59,6 +60,15 @@ impl Target {
         let among = if kind == 1 && !hit.is_empty() { hit } else { [hit, spared].concat() };
         rng.choice(among).cloned().unwrap_or_else(|| self.any_gateway(rng))
     }
+}
+
+/// The entry of that name in one of a status's lists.
+pub fn named<'a>(list: &'a Value, name: &str) -> &'a Value {
+    entries(list).find(|entry| entry["name"] == name).unwrap_or(&Value::Null)
+}
+
+pub fn entries(list: &Value) -> impl Iterator<Item = &Value> {
+    list.as_array().into_iter().flatten()
 }
 
 pub fn ledgers_of(partition: &str) -> impl Iterator<Item = &str> {

@@ -1,0 +1,134 @@
+//! A ledger goes dark with many bundles in flight.
+
+use std::cell::Cell;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use futures_util::future::{ready, try_join_all};
+use futures_util::stream::{self, StreamExt};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use super::{RUSH_BEFORE_FAULT, rush};
+use crate::faults::{Fault, Kind};
+use crate::load::ample_booking;
+use crate::probes::{self, POLL, STALL};
+use crate::rounds::Scene;
+use crate::session::{Session, is_final};
+use crate::target::{Endpoint, entries, ledgers_of, named};
+
+const BUNDLES: usize = 900;
+/// The validators that are asked, besides the gateways, whether a partition has gone solo.
+const WATCHED_VALIDATORS: usize = 3;
+
+/// How a bundle of the rush stood when the ledger came back.
+#[derive(Clone, Copy, PartialEq)]
+enum Answer {
+    Full,
+    Overlap,
+    Pending,
+    TurnedAway,
+}
+
+pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
+    let (session, members) = (scene.striker.session, scene.striker.members()?);
+    let fault = Fault { aim: Some(ledger.into()), victims: members.quorum_breakers(ledger), restarts: false };
+    let has_lit_ledger = |name: &&String| ledgers_of(name).any(|own| members.keeps_quorum(own, &fault.victims));
+    let split: Vec<_> = session.partitions_of(ledger).filter(has_lit_ledger).collect();
+    ensure!(!split.is_empty(), "no partner of {ledger} keeps its quorum when it goes dark");
+    let status = session.status(&session.target().gateways[0]).await?;
+
+    let (is_over, seed) = (Cell::new(false), scene.rng.u64(..));
+    let book = async |n: usize| book(session, split[n % split.len()], &is_over, Rng::with_seed(seed ^ n as u64)).await;
+    let darken = async {
+        sleep(RUSH_BEFORE_FAULT).await;
+        scene.strike(Kind::Dark, &fault).await?;
+        let watches = try_join_all(split.iter().map(|partition| watch(session, partition, &fault.victims)));
+        scene.endure(watches).await
+    };
+    let (answers, watched) = tokio::join!(rush(BUNDLES, book), async {
+        let watched = darken.await;
+        is_over.set(true);
+        watched
+    });
+    // The clients' last attempts have kept the ledger dark a little longer.
+    scene.round.undone_ms = session.now_ms();
+    let (solo_ms, lag_ms) = watched?.into_iter().fold((0.0_f64, 0.0_f64), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+    scene
+        .round
+        .notes
+        .extend([("solo after ms", solo_ms - scene.round.start_ms), ("unavailable after solo ms", lag_ms)]);
+    let count = |kind, has_margin: Option<bool>| {
+        let fits = |partition| has_margin.is_none_or(|has| has == has_connected_ledger(&status, partition));
+        split.iter().cycle().zip(&answers).filter(|(partition, answer)| **answer == kind && fits(partition)).count()
+    };
+    scene.note("full", count(Answer::Full, None));
+    scene.note("overlap", count(Answer::Overlap, None));
+    scene.note("pending with margin", count(Answer::Pending, Some(true)));
+    scene.note("pending without", count(Answer::Pending, Some(false)));
+    scene.note("turned away", count(Answer::TurnedAway, None));
+    ensure!(count(Answer::Overlap, Some(false)) == 0, "a partition with no margin gave an overlap answer");
+    scene.undo().await
+}
+
+async fn book(session: &Session, partition: &str, is_over: &Cell<bool>, mut rng: Rng) -> Answer {
+    let mut op = ample_booking(session, partition);
+    op["assurance"] = "overlap".into();
+    let gateway = session.target().any_gateway(&mut rng);
+    let mut answer = Answer::TurnedAway;
+    while !is_over.get() {
+        let outcome = session.attempt(&gateway, &op, "rush").await;
+        if is_final(&outcome) {
+            return if outcome["assurance"] == "overlap" { Answer::Overlap } else { Answer::Full };
+        } else if outcome["status"] == "pending" {
+            answer = Answer::Pending;
+        } else if answer == Answer::TurnedAway {
+            break;
+        }
+        sleep(10 * POLL).await;
+    }
+    answer
+}
+
+/// Whether one of the partition's ledgers is connected to all the others.
+fn has_connected_ledger(status: &Value, partition: &str) -> bool {
+    let margins = &named(&status["partitions"], partition)["margins"];
+    ledgers_of(partition).any(|own| entries(margins).filter(|m| m["ledger"] == own).all(|m| m["connected"] == true))
+}
+
+/// When a process first called the partition solo, and how much later the last gateway first turned a new bundle away.
+async fn watch(session: &Session, partition: &str, dark: &[String]) -> Result<(f64, f64)> {
+    let target = session.target();
+    let lit =
+        target.validators.iter().filter(|validator| validator.serves(partition) && !dark.contains(&validator.name));
+    let watched: Vec<_> = lit.take(WATCHED_VALIDATORS).chain(&target.gateways).collect();
+    let is_solo = async |at| {
+        let status = session.status(at).await.unwrap_or_default();
+        (named(&status["partitions"], partition)["mode"] == "solo").then(|| session.now_ms())
+    };
+    let solo = probes::wait_for("a partition to go solo", async || {
+        futures_util::future::join_all(watched.iter().map(|at| is_solo(at)))
+            .await
+            .into_iter()
+            .flatten()
+            .reduce(f64::min)
+    });
+    let refusals = try_join_all(target.gateways.iter().map(|gateway| first_refusal(session, gateway, partition)));
+    let (solo_ms, refused_ms) = tokio::join!(solo, refusals);
+    let solo_ms = solo_ms?;
+    Ok((solo_ms, refused_ms?.into_iter().fold(solo_ms, f64::max) - solo_ms))
+}
+
+/// Sends new bundles, without waiting for the last, until one gets `partition_unavailable`.
+async fn first_refusal(session: &Session, gateway: &Endpoint, partition: &str) -> Result<f64> {
+    let (refused_ms, tries) = (Cell::new(None), STALL.div_duration_f64(POLL) as usize);
+    let ticks = stream::iter(0..tries).then(|_| sleep(POLL)).take_while(|()| ready(refused_ms.get().is_none()));
+    let attempt = async |()| {
+        let outcome = session.attempt(gateway, &ample_booking(session, partition), "probe").await;
+        if outcome["error"]["code"] == "partition_unavailable" {
+            refused_ms.set(refused_ms.get().or(Some(session.now_ms())));
+        }
+    };
+    ticks.for_each_concurrent(None, attempt).await;
+    refused_ms.get().ok_or_else(|| anyhow::anyhow!("stall: {} turned nothing away in {partition}", gateway.name))
+}
