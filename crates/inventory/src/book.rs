@@ -8,8 +8,9 @@ use chimera_ops::codec::Var;
 use chimera_types::Height;
 
 use crate::Config;
-use crate::records::{Answer, Head, Ordinal, Records, Role, head_of};
-use crate::storage::{BlobReader, Chunk, Probe};
+use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Role, head_of};
+use crate::storage::{BlobReader, Probe};
+use crate::sweep::Sweep;
 use crate::track::Rewind;
 
 /// The small part of the book, which every block copies.
@@ -22,22 +23,13 @@ pub struct BookSummary {
     pub accounts: Arc<BTreeMap<String, u32>>,
     /// The units that bookings hold, by account and then by the ledger's position in the partition.
     pub units_held: Vec<u64>,
-    /// The next chunk of records to prune, and when.
-    pub sweep_chunk: u64,
-    pub sweep_after_ms: u64,
-    pub records_pruned: u64,
+    pub sweep: Sweep,
     pub work_since_snapshot: u64,
 }
 
 pub struct BookMark {
     pub summary: BookSummary,
-    pub records: Ordinal,
-    swaps: u64,
-}
-
-pub struct BookStash {
-    pub records: Vec<Vec<u8>>,
-    swaps: Vec<(usize, Chunk)>,
+    pub records: RecordsMark,
 }
 
 pub struct Book {
@@ -45,15 +37,12 @@ pub struct Book {
     pub records: Records,
     /// The deadline and ordinal of each open hold. It follows from the records.
     pub holds: BTreeSet<(u64, Ordinal)>,
-    /// Chunks as they were before recent blocks pruned them.
-    swaps: Vec<(usize, Chunk)>,
-    swaps_forgotten: u64,
 }
 
 impl Book {
     pub fn new(config: &Config) -> Book {
         let (summary, holds) = Default::default();
-        Book { summary, records: Records::new(config), holds, swaps: Vec::new(), swaps_forgotten: 0 }
+        Book { summary, records: Records::new(config), holds }
     }
 
     pub fn account_number(&mut self, name: &str, ledgers: usize) -> Var {
@@ -69,11 +58,6 @@ impl Book {
     pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) {
         follow_holds(&mut self.holds, self.records.len(), head, true);
         self.records.append(probe, head, answer, self.summary.time_ms);
-    }
-
-    pub fn swap_chunk(&mut self, number: usize, mut chunk: Chunk) {
-        self.records.swap_chunk(number, &mut chunk);
-        self.swaps.push((number, chunk));
     }
 
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
@@ -103,31 +87,28 @@ fn heads(records: &[Vec<u8>], first: Ordinal) -> impl DoubleEndedIterator<Item =
 
 impl Rewind for Book {
     type Mark = BookMark;
-    type Stash = BookStash;
+    type Stash = RecordsStash;
 
     fn mark(&self) -> BookMark {
-        let swaps = self.swaps_forgotten + self.swaps.len() as u64;
-        BookMark { summary: self.summary.clone(), records: self.records.len(), swaps }
+        BookMark { summary: self.summary.clone(), records: self.records.mark() }
     }
 
-    fn rewind(&mut self, to: &BookMark) -> BookStash {
-        let records = self.records.rewind(to.records);
-        heads(&records, to.records).rev().for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, false));
-        let mut swaps = self.swaps.split_off((to.swaps - self.swaps_forgotten) as usize);
-        swaps.iter_mut().rev().for_each(|(number, chunk)| self.records.swap_chunk(*number, chunk));
+    fn rewind(&mut self, to: &BookMark) -> RecordsStash {
+        let stash = self.records.rewind(to.records);
+        let undone = heads(&stash.appended, to.records.end).rev();
+        undone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, false));
         self.summary = to.summary.clone();
-        BookStash { records, swaps }
+        stash
     }
 
-    fn replay(&mut self, stash: BookStash, to: &BookMark) {
-        stash.swaps.into_iter().for_each(|(number, chunk)| self.swap_chunk(number, chunk));
-        heads(&stash.records, self.records.len()).for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, true));
-        self.records.replay(&stash.records, to.summary.time_ms);
+    fn replay(&mut self, stash: RecordsStash, to: &BookMark) {
+        let redone = heads(&stash.appended, self.records.len());
+        redone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, true));
+        self.records.replay(stash, to.summary.time_ms);
         self.summary = to.summary.clone();
     }
 
     fn forget(&mut self, root: &BookMark) {
-        self.swaps.drain(..(root.swaps - self.swaps_forgotten) as usize);
-        self.swaps_forgotten = root.swaps;
+        self.records.forget(root.records);
     }
 }

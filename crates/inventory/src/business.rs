@@ -1,6 +1,7 @@
 //! What an operator does to its own side.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
@@ -18,6 +19,7 @@ use crate::validators;
 pub const ACCOUNTS_MAX: usize = 4_096;
 /// One move stops at the pool that would take it past this many separate ranges of units.
 pub const MOVE_RANGES_MAX: usize = 1 << 16;
+const PAGE_POOLS: u32 = POOLS_PER_OPERATION_MAX as u32;
 
 /// The state that a block gives one ledger's own business.
 pub struct Office<'a> {
@@ -51,12 +53,41 @@ impl Office<'_> {
                 answer.verdict.reason = self.apply(body, &mut report).err();
                 answer.verdict.business = Some(Box::new(report.business));
                 answer.holds.extend(report.holds);
-                let head = Head { name, height: Var(self.height), hold_until: Var(0), role: Role::Business };
+                answer
+                    .others
+                    .extend(self.named_pools(body).into_iter().map(|pool| (self.side.ledger, Var(pool.into()))));
+                let role = match *body {
+                    Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
+                    Body::Withdraw { .. } => Role::Release(None),
+                    _ => Role::Business,
+                };
+                let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
                 self.side.keys.append(probe, &head, Some(&answer), self.side.pools.time_ms);
                 (head.height, answer)
             });
             leaves.push((author, key, &operation), height, &answer, |_, pool| self.side.pools.get(pool).digest);
         }
+    }
+
+    /// The pools until whose retirement the operation's key is kept.
+    fn named_pools(&self, body: &Body) -> Vec<u32> {
+        let pools = &self.side.pools;
+        match body {
+            Body::Stock { pools: names, .. } => {
+                names.iter().filter_map(|name| pools.find(&PoolDigest::of(name))).collect()
+            }
+            Body::Move { pools: digests, .. }
+            | Body::Withdraw { pools: digests, .. }
+            | Body::Retire { pools: digests } => digests.iter().filter_map(|digest| pools.find(digest)).collect(),
+            Body::MoveAll { page, .. } => self.page(*page).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The pools of one page of a move of all.
+    fn page(&self, page: u32) -> Range<u32> {
+        let start = page.saturating_mul(PAGE_POOLS);
+        start..self.side.pools.mark().count.min(start.saturating_add(PAGE_POOLS))
     }
 
     fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {
@@ -197,12 +228,10 @@ impl Office<'_> {
     }
 
     fn move_all(&mut self, page: u32, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
-        let (count, size) = (self.side.pools.mark().count, POOLS_PER_OPERATION_MAX as u32);
-        let start = page.saturating_mul(size);
-        self.release(start..count.min(start.saturating_add(size)), |movable| movable, (to, Item::Units), report);
+        self.release(self.page(page), |movable| movable, (to, Item::Units), report);
         let lot = |held: Held<Var>| Lot { pool: self.side.pools.name_text(held.pool.0 as u32), units: held.units };
         report.business.moved = report.holds.drain(..).map(lot).collect();
-        report.business.pages = Some(count.div_ceil(size));
+        report.business.pages = Some(self.side.pools.mark().count.div_ceil(PAGE_POOLS));
         if report.business.moved.is_empty() { Err(Reason::SoldOut) } else { Ok(()) }
     }
 }

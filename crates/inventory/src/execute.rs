@@ -98,6 +98,7 @@ impl Inventory {
             part.journal = side.pools.mark().journal;
         }
         if trades {
+            self.sides.iter_mut().for_each(|side| side.state.sweep(draft.time_ms));
             let mut market = self.market(draft);
             market.sweep();
             market.expire();

@@ -9,6 +9,7 @@ mod catalog;
 mod channel;
 mod entries;
 mod execute;
+mod feed;
 mod import;
 mod market;
 mod packed;
@@ -40,15 +41,16 @@ use chimera_types::{
 use crate::book::Book;
 use crate::catalog::Catalog;
 use crate::channel::Heads;
+pub use crate::feed::{Audience, FeedPage};
 pub use crate::import::Export;
 pub use crate::pools::PoolView;
 use crate::prepare::Scratch;
-pub use crate::reads::{Audience, Counts, FeedPage, SearchPage, View};
+pub use crate::reads::{Counts, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
 use crate::signatures::Signatures;
 pub use crate::storage::ColdStorage;
-pub use crate::sweep::RETENTION_MS;
+pub use crate::sweep::{PREEMPTION_MS, RETENTION_MS};
 use crate::track::Track;
 
 /// About 1.2 million ordinary bookings, which a restart replays in a few seconds.
@@ -185,7 +187,9 @@ impl Application for Inventory {
     fn due_ms(&self) -> Option<u64> {
         let book = &self.book.state;
         let expiry = book.holds.first().map(|&(deadline, _)| deadline);
-        [self.after_merge.then_some(0), expiry, book.sweep_due_ms()].into_iter().flatten().min()
+        let keys = self.sides.iter().map(|side| side.state.summary.sweep.due_ms(&side.state.keys));
+        let sweeps = keys.chain([book.summary.sweep.due_ms(&book.records)]);
+        sweeps.chain([self.after_merge.then_some(0), expiry]).flatten().min()
     }
 
     fn may_follow(&self, identity: &Identity) -> bool {

@@ -9,16 +9,16 @@ use std::sync::Arc;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Booking, BookingState, Change, Held, Hold, Place, PoolCounts, Search};
+use chimera_ops::{Author, Booking, BookingState, Held, Hold, Place, PoolCounts, Search};
 use chimera_types::{Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
-use crate::records::{Head, Name, Ordinal, Role, first_state, head_of};
+use crate::records::{Name, head_of};
 use crate::side::{Side, SideMark};
 use crate::track::Track;
 use crate::{Inventory, PoolView, Receipts, validators};
 
 /// One page of a search or a feed looks at no more pools or records than this, and so may be short.
-const PAGE_SCAN_MAX: usize = 16_384;
+pub const PAGE_SCAN_MAX: usize = 16_384;
 
 /// The block as of which a side is read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,22 +43,6 @@ pub struct Counts {
 pub struct SearchPage {
     pub pools: Vec<PoolCounts>,
     pub next: Option<String>,
-}
-
-/// Whose changes a feed shows.
-#[derive(Debug, Clone, Copy)]
-pub enum Audience<'a> {
-    Account(&'a str),
-    /// Every account's, with only this ledger's holds.
-    Ledger(LedgerId),
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct FeedPage {
-    pub changes: Vec<Change>,
-    /// The next page's `start`, on any replica.
-    pub next: u64,
-    pub more: bool,
 }
 
 impl Inventory {
@@ -172,7 +156,7 @@ impl Inventory {
         }
         let (committed, records) = (self.book.decided(), &self.book.state.records);
         let Some(&number) = committed.summary.accounts.get(account) else { return only(BookingState::Unknown) };
-        match records.find(&Name { account: Var(number.into()), key }, committed.records).booking(records) {
+        match records.find(&Name { account: Var(number.into()), key }, committed.records.end).booking(records) {
             Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
@@ -185,58 +169,20 @@ impl Inventory {
 
     /// Whether a block up to `tip` that isn't committed has a record under this key.
     fn awaits_verdict(&self, tip: Hash, account: &str, key: &Key) -> bool {
-        let committed = self.book.decided().records;
+        let committed = self.book.decided().records.end;
         let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(self.book.decided_height()));
         let Some(&number) = mark.and_then(|mark| mark.summary.accounts.get(account)) else { return false };
         let Some((stashes, applied)) = self.book.branch(tip) else { return false };
         let name = Name { account: Var(number.into()), key: key.clone() };
-        let mut stashed = stashes.iter().flat_map(|stash| &stash.records).filter_map(|record| head_of(record));
-        self.book.state.records.find(&name, applied.records).newest.is_some_and(|newest| newest >= committed)
+        let mut stashed = stashes.iter().flat_map(|stash| &stash.appended).filter_map(|record| head_of(record));
+        self.book.state.records.find(&name, applied.records.end).newest.is_some_and(|newest| newest >= committed)
             || stashed.any(|head| head.name == name)
     }
 
-    fn hold(&self, held: &Held<Var>) -> Hold {
+    pub(crate) fn hold(&self, held: &Held<Var>) -> Hold {
         let pool = self.side(held.ledger).map(|side| side.state.pools.name_text(held.pool.0 as u32));
         let ledger = self.network.ledger(held.ledger).name.clone();
         Hold { leg: held.leg, ledger, pool: pool.unwrap_or_default(), units: held.units.iter().collect() }
-    }
-
-    /// Up to `limit` committed changes, from position `start` on. Refusals change nothing, and aren't among them.
-    pub fn feed(&self, audience: Audience, start: u64, limit: usize) -> FeedPage {
-        let committed = self.book.decided();
-        let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
-        let accounts: BTreeMap<Var, &str> =
-            numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
-        let start = if start == u64::MAX { committed.records } else { start };
-        let end = committed.records.min(start.saturating_add(PAGE_SCAN_MAX as u64));
-        let mut page = FeedPage { next: start, ..FeedPage::default() };
-        while page.next < end && page.changes.len() < limit {
-            if let Some(head) = self.book.state.records.head(page.next)
-                && let Some(account) = accounts.get(&head.name.account)
-            {
-                page.changes.extend(self.change(page.next, &head, account, audience));
-            }
-            page.next += 1;
-        }
-        page.more = page.next < committed.records;
-        page
-    }
-
-    fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
-        let (state, booking) = match head.role {
-            Role::Booking => (None, ordinal),
-            Role::Status(state, booking) => (Some(state), booking.0),
-            _ => return None,
-        };
-        let answer = self.book.state.records.answer(booking).filter(|answer| !answer.holds.is_empty())?;
-        let shown = answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
-        Some(Change {
-            height: head.height.0,
-            account: account.into(),
-            booking: head.name.key.to_string(),
-            state: state.unwrap_or_else(|| first_state(&answer)),
-            holds: shown.map(|held| self.hold(held)).collect(),
-        })
     }
 }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, append};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Held, Verdict};
-use chimera_types::{Hash, LedgerId, Piece};
+use chimera_types::{Hash, LedgerId, PartitionId, Piece};
 
 use crate::Config;
 use crate::storage::{BlobReader, CHUNK_ITEMS, Chunk, Chunks, Entries, Full, Index, POSITION_BITS, Probe};
@@ -30,12 +30,14 @@ pub enum Role {
     Booking,
     /// A cancellation or a confirmation, and the booking that it found.
     Amendment(Option<Var>),
-    /// An operator's operation.
+    /// An operator's operation that is no [`Role::Release`].
     Business,
     /// The booking at this ordinal has a new state.
     Status(BookingState, Var),
     /// The key was cancelled before it arrived.
     Preempted,
+    /// An operator's move to this partition, or else its withdrawal. An [`Answer`] follows.
+    Release(Option<PartitionId>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -54,7 +56,7 @@ pub struct Answer {
     pub index: Var,
     pub verdict: Verdict,
     pub holds: List<Held<Var>, 12>,
-    /// The pools that a booking named and didn't take. Its key is kept until these are retired too.
+    /// The pools that the operation named and didn't take. Its key is kept until these are retired too.
     pub others: List<(LedgerId, Var), 12>,
 }
 
@@ -93,14 +95,34 @@ pub fn head_of(mut record: &[u8]) -> Option<Head> {
     if record.is_empty() { None } else { Head::deserialize(&mut record).ok() }
 }
 
+#[derive(Clone, Copy)]
+pub struct RecordsMark {
+    pub end: Ordinal,
+    swaps: u64,
+}
+
+pub struct RecordsStash {
+    /// Oldest first.
+    pub appended: Vec<Vec<u8>>,
+    swaps: Vec<(usize, Chunk)>,
+}
+
 pub struct Records {
     chunks: Chunks,
     index: Index,
+    /// Chunks as they were before recent blocks pruned them.
+    swaps: Vec<(usize, Chunk)>,
+    swaps_forgotten: u64,
 }
 
 impl Records {
     pub fn new(config: &Config) -> Records {
-        Records { chunks: Chunks::new(config.cold.clone()), index: Index::new(&config.seed) }
+        let (chunks, index) = (Chunks::new(config.cold.clone()), Index::new(&config.seed));
+        Records { chunks, index, swaps: Vec::new(), swaps_forgotten: 0 }
+    }
+
+    pub fn mark(&self) -> RecordsMark {
+        RecordsMark { end: self.len(), swaps: self.swaps_forgotten + self.swaps.len() as u64 }
     }
 
     pub fn len(&self) -> Ordinal {
@@ -159,22 +181,30 @@ impl Records {
         });
     }
 
-    /// Removes the records from `end` on, and returns them, oldest first.
-    pub fn rewind(&mut self, end: Ordinal) -> Vec<Vec<u8>> {
-        let mut records = Vec::new();
-        while self.len() > end {
+    pub fn rewind(&mut self, to: RecordsMark) -> RecordsStash {
+        let mut appended = Vec::new();
+        while self.len() > to.end {
             self.unindex(self.len() - 1);
-            records.push(self.chunks.pop());
+            appended.push(self.chunks.pop());
         }
-        records.reverse();
-        records
+        appended.reverse();
+        let mut swaps = self.swaps.split_off((to.swaps - self.swaps_forgotten) as usize);
+        swaps.iter_mut().rev().for_each(|(number, chunk)| self.swap_chunk(*number, chunk));
+        RecordsStash { appended, swaps }
     }
 
-    pub fn replay(&mut self, records: &[Vec<u8>], time_ms: u64) {
-        for record in records {
-            self.chunks.push(time_ms, |bytes| bytes.extend_from_slice(record));
+    pub fn replay(&mut self, stash: RecordsStash, time_ms: u64) {
+        stash.swaps.into_iter().for_each(|(number, chunk)| self.replace_chunk(number, chunk));
+        for record in stash.appended {
+            self.chunks.push(time_ms, |bytes| bytes.extend(record));
             self.reindex(self.len() - 1);
         }
+    }
+
+    /// They will never be rewound beyond `root`.
+    pub fn forget(&mut self, root: RecordsMark) {
+        self.swaps.drain(..(root.swaps - self.swaps_forgotten) as usize);
+        self.swaps_forgotten = root.swaps;
     }
 
     fn unindex(&mut self, ordinal: Ordinal) {
@@ -197,8 +227,13 @@ impl Records {
         self.chunks.load(number)
     }
 
+    pub fn replace_chunk(&mut self, number: usize, mut chunk: Chunk) {
+        self.swap_chunk(number, &mut chunk);
+        self.swaps.push((number, chunk));
+    }
+
     /// Exchanges a full chunk for one with more or fewer of its records. Doing it again undoes it.
-    pub fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
+    fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
         let own = self.chunks.load(number);
         for (slot, ordinal) in (0..CHUNK_ITEMS as usize).zip(number as u64 * CHUNK_ITEMS..) {
             match (head_of(own.get(slot)), head_of(other.get(slot))) {

@@ -10,7 +10,8 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Vali
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
 use crate::pools::{Pools, PoolsMark, PoolsStash};
-use crate::records::{Ordinal, Records};
+use crate::records::{Records, RecordsMark, RecordsStash};
+use crate::sweep::Sweep;
 use crate::track::Rewind;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,12 +49,14 @@ pub struct SideSummary {
     pub set: Arc<ValidatorSet>,
     /// One for each of the ledger's other partitions.
     pub channels: BTreeMap<PartitionId, Channel>,
+    /// Of the operator's keys.
+    pub sweep: Sweep,
 }
 
 pub struct SideMark {
     pub summary: SideSummary,
     pub pools: PoolsMark,
-    keys: Ordinal,
+    pub keys: RecordsMark,
     time_ms: u64,
 }
 
@@ -92,6 +95,7 @@ impl Side {
             authority: Arc::new(Authority { operators: vec![genesis.operator], accounts }),
             set: genesis.set.clone(),
             channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
+            sweep: Sweep::default(),
         };
         let pools = Pools::new(&config.seed, network.base_chain(ledger) == partition);
         Side { ledger, summary, pools, keys: Records::new(config), sending: BTreeMap::new() }
@@ -137,11 +141,11 @@ impl Side {
 
 impl Rewind for Side {
     type Mark = SideMark;
-    type Stash = (PoolsStash, Vec<Vec<u8>>);
+    type Stash = (PoolsStash, RecordsStash);
 
     fn mark(&self) -> SideMark {
         let summary = self.summary.clone();
-        SideMark { summary, pools: self.pools.mark(), keys: self.keys.len(), time_ms: self.pools.time_ms }
+        SideMark { summary, pools: self.pools.mark(), keys: self.keys.mark(), time_ms: self.pools.time_ms }
     }
 
     fn rewind(&mut self, to: &SideMark) -> Self::Stash {
@@ -154,10 +158,11 @@ impl Rewind for Side {
         self.summary = to.summary.clone();
         self.pools.time_ms = to.time_ms;
         self.pools.replay(pools);
-        self.keys.replay(&keys, to.time_ms);
+        self.keys.replay(keys, to.time_ms);
     }
 
     fn forget(&mut self, root: &SideMark) {
         self.pools.forget(root.summary.unsettled_above(0).unwrap_or(root.pools.journal));
+        self.keys.forget(root.keys);
     }
 }

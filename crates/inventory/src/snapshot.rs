@@ -15,6 +15,7 @@ use crate::channel::{ChannelHead, Transfer};
 use crate::pools::Change;
 use crate::side::{Authority, Side, Unsettled};
 use crate::storage::{Blob, BlobReader, Pieces};
+use crate::sweep::Sweep;
 
 const SNAPSHOT_FORMAT: u32 = 1;
 
@@ -49,6 +50,7 @@ struct SavedSide {
     authority: Arc<Authority>,
     set: Arc<ValidatorSet>,
     channels: Vec<(ChannelHead, Arc<VecDeque<Transfer>>)>,
+    sweep: Sweep,
 }
 
 impl Inventory {
@@ -56,7 +58,7 @@ impl Inventory {
     pub(crate) fn is_snapshot_due(&self) -> bool {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
         let book = &self.book.state;
-        let size = 2 * pools + (book.records.len() - book.summary.records_pruned) / 64;
+        let size = 2 * pools + (book.records.len() - book.summary.sweep.pruned) / 64;
         book.summary.work_since_snapshot >= self.config.snapshot_work.max(size)
     }
 
@@ -101,6 +103,7 @@ impl Side {
             authority: summary.authority.clone(),
             set: summary.set.clone(),
             channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
+            sweep: summary.sweep.clone(),
         };
         parts.push(Box::new(self.pools.freeze()));
         parts.push(part(self.keys.freeze()));
@@ -112,8 +115,9 @@ impl Side {
     fn restore(&mut self, root: Hash, reader: &mut BlobReader) -> Result<(), String> {
         self.pools.restore(reader)?;
         self.keys.restore(reader, |_, _| {})?;
-        let SavedSide { settled, unsettled, authority, set, channels } = reader.value()?;
+        let SavedSide { settled, unsettled, authority, set, channels, sweep } = reader.value()?;
         let summary = &mut self.summary;
+        summary.sweep = sweep;
         (summary.book, summary.settled, summary.authority, summary.set) = (root, settled, authority, set);
         for (height, freed) in unsettled {
             let start = self.pools.mark();

@@ -1,82 +1,129 @@
 //! Pruning the bookings and keys of retired pools, one chunk of records in a block.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 
-use crate::book::Book;
 use crate::market::Market;
-use crate::records::{Head, Ordinal, Role};
-use crate::storage::CHUNK_ITEMS;
+use crate::pools::Pools;
+use crate::records::{Answer, Head, Ordinal, Records, Role, head_of};
+use crate::side::Side;
+use crate::storage::{CHUNK_ITEMS, Chunk};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How long a key outlives its own operation, and the retirement of its last pool.
 pub const RETENTION_MS: u64 = 7 * DAY_MS;
+/// How long a cancellation waits for a booking that doesn't arrive, and whose pools are therefore unknown.
+pub const PREEMPTION_MS: u64 = 366 * DAY_MS;
 
-impl Book {
-    /// When [`Market::sweep`] next has something to do.
-    pub fn sweep_due_ms(&self) -> Option<u64> {
-        let oldest = self.records.full_chunks().first()?;
-        Some(self.summary.sweep_after_ms.max(oldest.time_ms.saturating_add(RETENTION_MS)))
+/// How far the passes over some records have come. They are a day apart.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Sweep {
+    /// The next chunk to look at, and when.
+    chunk: u64,
+    after_ms: u64,
+    pub pruned: u64,
+}
+
+/// A chunk that is old enough to be pruned.
+struct Old {
+    number: usize,
+    chunk: Chunk,
+}
+
+fn is_old(time_ms: u64, now: u64) -> bool {
+    time_ms.saturating_add(RETENTION_MS) <= now
+}
+
+impl Sweep {
+    pub fn due_ms(&self, records: &Records) -> Option<u64> {
+        let oldest = records.full_chunks().first()?;
+        Some(self.after_ms.max(oldest.time_ms.saturating_add(RETENTION_MS)))
+    }
+
+    fn step(&mut self, records: &Records, now: u64) -> Option<Old> {
+        self.due_ms(records).filter(|&due| due <= now)?;
+        let (chunks, number) = (records.full_chunks(), self.chunk as usize);
+        if !chunks.get(number).is_some_and(|chunk| is_old(chunk.time_ms, now)) {
+            (self.chunk, self.after_ms) = (0, now.saturating_add(DAY_MS));
+            return None;
+        }
+        self.chunk += 1 + chunks[number + 1..].iter().take_while(|chunk| chunk.count == 0).count() as u64;
+        Some(Old { number, chunk: records.load_chunk(number) })
+    }
+
+    fn prune(&mut self, records: &mut Records, old: &Old, kept: &[bool]) {
+        let pruned = (0..kept.len()).filter(|&slot| !kept[slot] && !old.chunk.get(slot).is_empty()).count();
+        if pruned > 0 {
+            self.pruned += pruned as u64;
+            records.replace_chunk(old.number, old.chunk.retaining(kept));
+        }
+    }
+}
+
+impl Old {
+    fn first(&self) -> Ordinal {
+        self.number as u64 * CHUNK_ITEMS
+    }
+
+    /// Which records stay. `keep` is also told that of the records before this one.
+    fn sift(&self, mut keep: impl FnMut(Ordinal, Head, &[bool]) -> bool) -> Vec<bool> {
+        let mut kept = Vec::new();
+        for (slot, ordinal) in (0..self.chunk.count()).zip(self.first()..) {
+            kept.push(head_of(self.chunk.get(slot)).is_some_and(|head| keep(ordinal, head, &kept)));
+        }
+        kept
+    }
+}
+
+/// Whether all the pools that an answer names have long been retired.
+fn is_past<'a>(answer: &Answer, pools: impl Fn(u8) -> &'a Pools, now: u64) -> bool {
+    let mut named = answer.holds.iter().map(|held| (held.ledger, held.pool)).chain(answer.others.iter().copied());
+    named.all(|(ledger, pool)| pools(ledger).retired_ms(pool.0 as u32).is_some_and(|time_ms| is_old(time_ms, now)))
+}
+
+impl Side {
+    /// Takes one step of a pass over the operator's keys.
+    pub fn sweep(&mut self, now: u64) {
+        let Some(old) = self.summary.sweep.step(&self.keys, now) else { return };
+        let is_past = |answer: Answer| is_past(&answer, |_| &self.pools, now);
+        let kept = old.sift(|ordinal, _, _| !self.keys.answer(ordinal).is_some_and(is_past));
+        self.summary.sweep.prune(&mut self.keys, &old, &kept);
     }
 }
 
 impl Market<'_> {
-    /// Takes one step of a pass over the old chunks. Passes are a day apart.
+    /// Takes one step of a pass over the accounts' records.
     pub fn sweep(&mut self) {
-        let (now, number) = (self.book.summary.time_ms, self.book.summary.sweep_chunk as usize);
-        if self.book.sweep_due_ms().is_none_or(|due| now < due) {
-            return;
-        }
-        let chunks = self.book.records.full_chunks();
-        let Some(chunk) = chunks.get(number).filter(|chunk| self.is_old(chunk.time_ms)) else {
-            (self.book.summary.sweep_chunk, self.book.summary.sweep_after_ms) = (0, now.saturating_add(DAY_MS));
-            return;
-        };
-        let emptied = chunks[number + 1..].iter().take_while(|chunk| chunk.count == 0).count();
-        let count = chunk.count as u64;
-        self.book.summary.sweep_chunk += 1 + emptied as u64;
-
-        let (first, mut kept, mut pruned) = (number as u64 * CHUNK_ITEMS, Vec::new(), 0);
-        for ordinal in first..first + count {
-            let Some(head) = self.book.records.head(ordinal) else {
-                kept.push(false);
-                continue;
-            };
-            let remains = |booking: Var| match booking.0.checked_sub(first) {
+        let now = self.book.summary.time_ms;
+        let Some(old) = self.book.summary.sweep.step(&self.book.records, now) else { return };
+        let kept = old.sift(|ordinal, head, kept| {
+            let records = &self.book.records;
+            let remains = |booking: Var| match booking.0.checked_sub(old.first()) {
                 Some(slot) => kept.get(slot as usize).copied().unwrap_or(true),
-                None => self.book.records.head(booking.0).is_some(),
+                None => records.head(booking.0).is_some(),
             };
-            let keep = match head.role {
+            match head.role {
                 Role::Booking => !self.write_off(ordinal, &head),
                 Role::Amendment(Some(booking)) | Role::Status(_, booking) => remains(booking),
-                Role::Amendment(None) => false,
-                // The booking that it preempts may yet arrive, and name any pool.
-                Role::Preempted | Role::Business => true,
-            };
-            pruned += u64::from(!keep);
-            kept.push(keep);
-        }
-        if pruned > 0 {
-            self.book.summary.records_pruned += pruned;
-            self.book.swap_chunk(number, self.book.records.load_chunk(number).retaining(&kept));
-        }
-    }
-
-    fn is_old(&self, time_ms: u64) -> bool {
-        time_ms.saturating_add(RETENTION_MS) <= self.book.summary.time_ms
+                Role::Amendment(None) | Role::Business | Role::Release(_) => false,
+                // Once the booking has arrived, its own record has the refusal.
+                Role::Preempted => {
+                    now < old.chunk.time_ms().saturating_add(PREEMPTION_MS)
+                        && records.find(&head.name, Ordinal::MAX).booking(records).is_none()
+                }
+            }
+        });
+        self.book.summary.sweep.prune(&mut self.book.records, &old, &kept);
     }
 
     /// Says whether a booking can go, and if so stops counting its units against its account.
     fn write_off(&mut self, ordinal: Ordinal, head: &Head) -> bool {
-        let Some(answer) = self.book.records.answer(ordinal) else { return false };
-        let mut pools = answer.holds.iter().map(|held| (held.ledger, held.pool)).chain(answer.others.iter().copied());
-        let long_retired = |(ledger, pool): (_, Var)| {
-            self.pools(ledger).retired_ms(pool.0 as u32).is_some_and(|time_ms| self.is_old(time_ms))
-        };
-        if !pools.all(long_retired) {
+        let (records, now) = (&self.book.records, self.book.summary.time_ms);
+        let Some(answer) = records.answer(ordinal).filter(|answer| is_past(answer, |ledger| self.pools(ledger), now))
+        else {
             return false;
-        }
-        let records = &self.book.records;
+        };
         match records.find(&head.name, Ordinal::MAX).booking(records).map(|(.., state)| state) {
             Some(BookingState::Held) => return false,
             Some(BookingState::Booked) => self.count(head.name.account, &answer.holds, u64::saturating_sub),

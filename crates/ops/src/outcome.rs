@@ -138,6 +138,16 @@ parts! {
         pub state: BookingState,
         pub holds: Vec<Hold>,
     }
+
+    /// In a ledger's feed: its operator took free units out of the partition.
+    pub struct Movement {
+        pub height: u64,
+        pub key: String,
+        /// The partition that they go to. A withdrawal has none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub to: Option<String>,
+        pub moved: Vec<Lot>,
+    }
 }
 
 /// Which units, or only how many.
@@ -203,6 +213,9 @@ pub struct Outcome {
     pub pools: Option<Vec<PoolCounts>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes: Option<Vec<Change>>,
+    /// In a ledger's feed, beside `changes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moves: Option<Vec<Movement>>,
     /// The `cursor` of the next page. A search has none on its last page, and a feed always has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next: Option<String>,

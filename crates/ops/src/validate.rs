@@ -56,14 +56,14 @@ impl Feed {
     /// The cursor that skips every change so far.
     pub const NOW: &str = "now";
 
-    /// The position in the partition's records that `cursor` names, where `u64::MAX` is their end.
-    pub fn start(&self) -> Result<u64, OpError> {
-        match self.cursor.as_deref().unwrap_or("0") {
-            Feed::NOW => Ok(u64::MAX),
-            cursor => {
-                cursor.parse().map_err(|_| OpError::invalid("cursor", "must be `now` or an earlier page's `next`"))
-            }
+    pub fn start(&self) -> Result<FeedCursor, OpError> {
+        let cursor = self.cursor.as_deref().unwrap_or("0");
+        if cursor == Feed::NOW {
+            return Ok(FeedCursor { changes: FeedCursor::END, moves: FeedCursor::END });
         }
+        let (changes, moves) = cursor.split_once('.').unwrap_or((cursor, "0"));
+        let parsed = changes.parse().ok().zip(moves.parse().ok()).map(|(changes, moves)| FeedCursor { changes, moves });
+        parsed.ok_or_else(|| OpError::invalid("cursor", "must be `now` or an earlier page's `next`"))
     }
 }
 

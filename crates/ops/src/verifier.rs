@@ -142,6 +142,7 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             booking: None,
             pools: None,
             changes: None,
+            moves: None,
             next: None,
             more: None,
             ..

@@ -146,6 +146,7 @@ impl Read {
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
                 (outcome.changes, outcome.next, outcome.more) =
                     (Some(page.changes), Some(page.next.to_string()), Some(page.more));
+                outcome.moves = ledger.map(|_| page.moves);
             }
             _ => unreachable!("only reads are given to a read"),
         }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS, View};
-use chimera_ops::{BookingState, Search};
+use chimera_ops::{BookingState, FeedCursor, Search};
 use chimera_store::{Directory, Durability, MemoryDirectory, Store};
 use chimera_types::{Application, Block, Disk, Hash, Height, PIECE_BYTES_MAX, Piece};
 use serde_json::json;
@@ -73,7 +73,9 @@ impl Frugal {
     }
 
     fn assert_same_feed(&self, chain: &Chain) {
-        let feed = |app: &Inventory, start| app.feed(Audience::Account(ACCOUNT), start, usize::MAX);
+        let feed = |app: &Inventory, changes| {
+            app.feed(Audience::Account(ACCOUNT), FeedCursor { changes, moves: 0 }, usize::MAX)
+        };
         assert!([0, 16_000].into_iter().all(|start| feed(&self.app, start) == feed(&chain.app, start)));
     }
 }
@@ -192,7 +194,9 @@ fn a_damaged_or_missing_piece_stops_the_replica() {
             let flip = |bytes: &mut [u8]| bytes[bytes.len() / 2] ^= 1;
             if remove { frugal.directory.remove(&name) } else { frugal.directory.tamper(&name, flip) }.unwrap();
         }
-        let read = catch_unwind(AssertUnwindSafe(|| frugal.app.feed(Audience::Account(ACCOUNT), 0, usize::MAX)));
+        let read = catch_unwind(AssertUnwindSafe(|| {
+            frugal.app.feed(Audience::Account(ACCOUNT), FeedCursor::default(), usize::MAX)
+        }));
         assert!(read.unwrap_err().downcast::<String>().unwrap().starts_with("cannot read old records"));
     }
 }

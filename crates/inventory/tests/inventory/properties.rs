@@ -83,7 +83,7 @@ fn reads(app: &Inventory) -> impl PartialEq + std::fmt::Debug + use<> {
     let pools = [View::Decided, View::Committed]
         .map(|view| ALL.map(|ledger| ["p", "q", "new"].map(|pool| app.read_pool(view, ledger, pool))));
     let bookings: Vec<_> = (0..KEYS).map(|n| app.read_booking(ACCOUNT, &format!("k{n}"))).collect();
-    (pools, bookings, app.feed(Audience::Account(ACCOUNT), 0, 10_000), app.era())
+    (pools, bookings, app.feed(Audience::Account(ACCOUNT), Default::default(), 10_000), app.era())
 }
 
 impl Trial {

@@ -79,7 +79,44 @@ fn a_feed_resumes_where_it_stopped_and_shows_each_audience_its_own_part() {
         );
     }
     assert_eq!(seen, ["a Held 2", "a Booked 2", "a Replaced 2", "b Booked 2", "b Cancelled 2"]);
-    assert_eq!(chain.app.feed(Audience::Account("rival"), 0, 100).changes, []);
-    let rails = chain.app.feed(Audience::Ledger(RAIL), 0, 100).changes;
+    assert_eq!(chain.app.feed(Audience::Account("rival"), FeedCursor::default(), 100).changes, []);
+    let rails = chain.app.feed(Audience::Ledger(RAIL), FeedCursor::default(), 100).changes;
     assert_eq!(rails.iter().flat_map(|change| &change.holds).map(|hold| &*hold.pool).collect::<Vec<_>>(), ["seat"; 5]);
+}
+
+#[test]
+fn a_ledgers_feed_has_its_operators_decided_moves_and_withdrawals() {
+    let mut world = World::stocked();
+    world.send(move_rooms("move", 2, "hotel+rail", "air+hotel"));
+    world.send(json!({"op": "withdraw", "key": "out", "ledger": "hotel", "partition": "hotel+rail", "pools": ["room"], "count": 1}));
+    world.send(trip("a", 1));
+    world
+        .send(json!({"op": "move", "key": "all", "ledger": "hotel", "all": true, "from": "hotel+rail", "to": "hotel"}));
+    assert_eq!(world.send(move_rooms("refused", 2, "hotel+rail", "hotel")).status, Status::Refused);
+    world.stock("hotel", "room", "10-19", "hotel+rail");
+    let chain = world.main();
+    let undecided = chain.joint(vec![chain.batch(&[move_rooms("later", 1, "hotel+rail", "hotel")])]);
+
+    let mut query = Feed { partition: "hotel+rail".into(), ledger: None, cursor: None, limit: None };
+    let now = Feed { cursor: Some(Feed::NOW.into()), ..query.clone() }.start().unwrap();
+    let mut read_on = |chain: &Chain| {
+        let (mut seen, mut more) = (Vec::new(), true);
+        while more {
+            let page = chain.app.feed(Audience::Ledger(HOTEL), query.start().unwrap(), 1);
+            assert!(page.moves.len() <= 1);
+            seen.extend(page.moves.iter().map(|one| json!([one.key, one.to, one.moved[0].pool, one.moved[0].units])));
+            (query.cursor, more) = (Some(page.next.to_string()), page.more);
+        }
+        Value::from(seen)
+    };
+    let moves =
+        json!([["move", "air+hotel", "room", "0-1"], ["out", null, "room", "2"], ["all", "hotel", "room", "4-9"]]);
+    assert_eq!(read_on(chain), moves);
+    let now = chain.app.feed(Audience::Ledger(HOTEL), now, 9).next;
+    chain.decide(&[HOTEL], undecided);
+    assert_eq!(read_on(chain), json!([["later", "hotel", "room", "10"]]));
+    assert_eq!(chain.app.feed(Audience::Ledger(HOTEL), now, 9).moves.len(), 1);
+    for other in [Audience::Ledger(RAIL), Audience::Account(ACCOUNT)] {
+        assert_eq!(chain.app.feed(other, FeedCursor::default(), 9).moves, []);
+    }
 }

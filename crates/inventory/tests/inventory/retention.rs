@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use chimera_inventory::RETENTION_MS;
+use chimera_inventory::{PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
 use chimera_types::{Application, Hash, PIECE_BYTES_MAX};
 use serde_json::json;
@@ -92,6 +92,49 @@ fn keys_are_pruned_seven_days_after_the_last_of_their_pools_is_retired() {
     assert_eq!(chain.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
     assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::UnknownPool));
     assert_eq!(world.send(trip("late", 1)).reason, Some(Reason::Cancelled));
+}
+
+#[test]
+fn a_preemption_waits_a_year_for_its_booking_and_then_lives_as_long_as_that() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    for batch in 0..5 {
+        let cancel = |n| amend("cancel", &format!("undo-{batch}-{n}"), &format!("{batch}-{n}"));
+        chain.commit(vec![chain.batch(&(0..1_000).map(cancel).collect::<Vec<_>>())]);
+    }
+    wait(chain, PREEMPTION_MS - 60_000);
+    assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::Cancelled));
+    wait(world.main(), RETENTION_MS);
+    assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::Cancelled));
+    assert_eq!(world.send(trip("0-1", 1)).status, Status::Committed);
+}
+
+#[test]
+fn an_operators_keys_are_pruned_seven_days_after_their_pools_are_retired() {
+    let mut world = World::new(1);
+    let stock = |key: &str, pool: &str| json!({"op": "stock", "key": key, "ledger": "hotel", "pool": pool, "units": "0-9", "partition": "hotel"});
+    let [room, future] = ["room", "future"].map(|pool| world.send(stock(pool, pool)).height);
+    let chain = world.chain("hotel");
+    for batch in 0..17 {
+        chain.commit(vec![chain.batch(&(0..500).map(|n| stock(&format!("{batch}-{n}"), "room")).collect::<Vec<_>>())]);
+    }
+    wait(chain, 2 * RETENTION_MS);
+    world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["room"]}));
+    wait(world.chain("hotel"), RETENTION_MS - 60_000);
+    assert_eq!(world.send(stock("room", "room")).height, room);
+
+    // A pruning block that is dropped must leave no trace.
+    let chain = world.chain("hotel");
+    let (tips, time_ms) = (chain.tips.clone(), chain.time_ms);
+    chain.time_ms += RETENTION_MS;
+    let dropped = chain.joint(vec![]);
+    chain.app.discard(&dropped);
+    (chain.tips, chain.time_ms) = (tips, time_ms);
+    assert_eq!(world.send(stock("room", "room")).height, room);
+
+    wait(world.chain("hotel"), RETENTION_MS / 7);
+    assert_eq!(world.send(stock("room", "room")).reason, Some(Reason::Retired));
+    assert_eq!(world.send(stock("future", "future")).height, future);
 }
 
 #[test]
