@@ -19,6 +19,7 @@ mod output;
 mod placement;
 mod record;
 mod replica;
+mod reserve;
 mod snapshot;
 mod tally;
 mod tree;

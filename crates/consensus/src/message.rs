@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId, Signature,
-    Vote,
+    Statement, Vote,
 };
 
 use crate::Manifest;
@@ -80,6 +80,8 @@ pub enum Message {
         handover: Arc<Handover>,
         line: Hash,
     },
+    /// Tells a hub that its sum of the signatures on this statement is wrong.
+    Spoiled(Statement),
 }
 
 impl Message {
@@ -106,7 +108,7 @@ pub struct Proposal {
     pub hubs: Vec<Identity>,
     /// The leader promises another block soon, so that its silence is noticed at once.
     pub more: bool,
-    /// How many of the lightest validators need not vote.
+    /// How many of the reserves need not vote.
     pub resting: u16,
     /// By the leader, over all of the above.
     pub signature: Signature,

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Committee, Hash, Identity, Network, PartitionId, SealKeys};
 
-use crate::replica::lightest;
+use crate::reserve::Room;
 
 /// With more regions than this, the leader serves the rest itself.
 pub(crate) const HUBS_MAX: usize = 8;
@@ -27,8 +27,11 @@ pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
-    /// The seats of those who may rest, lightest first.
-    pub lightest: Vec<usize>,
+    /// The weight that may go without voting.
+    pub room: Room,
+    /// The seats of those who may rest, in the order in which they do, and each one's place in that order.
+    pub reserves: Vec<usize>,
+    turns_to_rest: BTreeMap<Identity, usize>,
     /// This replica's keys with each member, made when it first votes.
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
@@ -56,7 +59,10 @@ impl Placement {
         };
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
-        Placement { lightest: lightest(&committee), committee, regions, seal_keys: OnceLock::new() }
+        let room = Room::new(network, &committee, &regions);
+        let reserves = room.reserves(&committee);
+        let turns_to_rest = reserves.iter().map(|&seat| committee.members()[seat].card.identity).zip(0..).collect();
+        Placement { room, reserves, turns_to_rest, committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -81,9 +87,9 @@ impl Placement {
         *candidates[nth % candidates.len()]
     }
 
-    /// Whether a member is among the `count` lightest.
+    /// Whether a member is among the first `count` reserves.
     pub fn rests(&self, member: &Identity, count: u16) -> bool {
-        self.lightest.iter().take(count.into()).any(|&seat| self.committee.members()[seat].card.identity == *member)
+        self.turns_to_rest.get(member).is_some_and(|&turn| turn < count.into())
     }
 
     /// The rank of a member's region.

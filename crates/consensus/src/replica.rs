@@ -3,6 +3,7 @@
 mod catch_up;
 mod deciding;
 mod executing;
+mod gathering;
 mod gossip;
 mod guests;
 mod hubs;
@@ -12,7 +13,7 @@ mod proposals;
 mod reads;
 mod recovery;
 mod relay;
-mod reserve;
+mod resting;
 mod rivals;
 mod seals;
 mod snapshots;
@@ -31,7 +32,6 @@ use chimera_types::{
 };
 
 pub use self::pending::Refusal;
-pub(crate) use self::reserve::lightest;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::archive::Archive;
@@ -74,7 +74,7 @@ struct Side {
     /// Proposals that await this replica's 1b, oldest first.
     offers: VecDeque<Statement>,
     hubs: Vec<Identity>,
-    /// How many of the lightest validators the newest proposal lets rest.
+    /// How many of the reserves the newest proposal lets rest.
     resting: u16,
     pace: views::Pace,
 }
@@ -171,6 +171,7 @@ pub struct Replica<A, D> {
     pending: pending::Pending,
     gossip: gossip::Gossip,
     relaying: relay::Relaying,
+    backlogs: resting::Backlogs,
     fetching: catch_up::Fetching,
     snapshots: snapshots::Snapshots,
     reads: reads::Reads,
@@ -192,6 +193,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
             Message::SealedPolka { polka, seal } => self.on_sealed_polka(from, polka, seal),
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
+            Message::Spoiled(statement) => self.on_spoiled(&statement),
             Message::Submit(entry) => self.on_submit(from, entry),
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, *status),
@@ -241,9 +243,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.now = now;
         self.finish_proposal();
         self.prune();
-        for (quorum, ledgers) in self.tallies.overdue(&self.sets, now.monotonic) {
-            self.learn(quorum, ledgers);
-        }
+        self.audit_due();
         self.execute_wanted();
         self.vote_on_offers();
         self.lead();
@@ -255,6 +255,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.watch_ballots();
             self.keep_in_touch();
             self.download_pieces();
+            self.send_backlogs(&[]);
             self.tallies.sweep(self.tree.root().height(), now.monotonic);
             self.next_step = now.monotonic + IDLE_STEP;
         }
@@ -268,7 +269,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let relaxed = self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
-        let step = if relaxed { self.next_step.max(self.now.monotonic + RELAXED_STEP) } else { self.next_step };
+        let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
+        let step = if relaxed { self.next_step.max(self.now.monotonic + pause()) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)
     }
 

@@ -12,6 +12,7 @@ use chimera_types::{
 const OPENED_PER_VOTER_MAX: usize = 512;
 /// How long one ledger's 2a quorum waits for the others', so that in good times there is one quorum to verify.
 const PARTIAL_DELAY: Duration = Duration::from_millis(150);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 fn lifetime(kind: Kind) -> Duration {
     match kind {
@@ -29,29 +30,42 @@ struct Tally {
     seals: BTreeMap<usize, Vec<Seal>>,
     /// The ledgers whose quorum was already given out.
     formed: Vec<LedgerId>,
+    /// An unchecked sum was given out, and no bad share has been found since.
+    passed_on: bool,
+    audited: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Tallies {
     open: BTreeMap<Statement, Tally>,
     opened: BTreeMap<Identity, usize>,
-    /// Statements with a quorum of some of their ledgers, and when to stop waiting for the rest.
-    partial: BTreeMap<Statement, Duration>,
+    /// When statements are to be audited.
+    due: BTreeMap<Statement, Duration>,
     /// Voters that sent a bad share over their own connection.
     liars: BTreeSet<Identity>,
+    swept_at: Duration,
 }
 
 impl Tallies {
-    /// Counts a vote, and returns the verified quorum of all the ballot's ledgers that it completes.
-    pub fn add(
-        &mut self,
-        voter: Identity,
-        vote: &Vote,
-        seals: Option<Vec<Seal>>,
-        sets: &Sets,
-        now: Duration,
-    ) -> Option<(Quorum, Vec<LedgerId>)> {
+    /// Counts a vote, and returns whether that leaves a quorum of all the ballot's ledgers to give out.
+    pub fn add(&mut self, voter: Identity, vote: &Vote, seals: Option<Vec<Seal>>, sets: &Sets, now: Duration) -> bool {
         let statement = &vote.statement;
+        let Some(tally) = self.tally_for(voter, statement, sets) else { return false };
+        let Some(member) = tally.committee.index_of(&voter) else { return false };
+        tally.shares.insert(member, (vote.share, now));
+        let all = statement.ballot.sets.len();
+        if tally.formed.len() == all || tally.passed_on {
+            return false;
+        }
+        tally.seals.extend(seals.map(|seals| (member, seals)));
+        let quorate = tally.committee.quorate(tally.shares.keys().copied()).len();
+        if statement.kind == Kind::TwoA && (tally.formed.len() + 1..all).contains(&quorate) {
+            self.audit_at(statement, now + PARTIAL_DELAY);
+        }
+        quorate == all
+    }
+
+    fn tally_for(&mut self, voter: Identity, statement: &Statement, sets: &Sets) -> Option<&mut Tally> {
         if self.liars.contains(&voter) {
             return None;
         }
@@ -63,26 +77,25 @@ impl Tallies {
                 return None;
             }
             *opened += 1;
-            let tally =
-                Tally { committee, opener: voter, shares: BTreeMap::new(), seals: BTreeMap::new(), formed: Vec::new() };
+            let (shares, seals, formed) = Default::default();
+            let tally = Tally { committee, opener: voter, shares, seals, formed, passed_on: false, audited: false };
             self.open.insert(statement.clone(), tally);
         }
-        let tally = self.open.get_mut(statement)?;
-        let member = tally.committee.index_of(&voter)?;
-        tally.shares.insert(member, (vote.share, now));
-        let all = statement.ballot.sets.len();
-        if tally.formed.len() == all {
-            return None;
-        }
-        tally.seals.extend(seals.map(|seals| (member, seals)));
-        let quorate = tally.committee.quorate(tally.shares.keys().copied()).len();
-        if quorate == all {
-            return self.form(statement, sets);
-        }
-        if statement.kind == Kind::TwoA && quorate > tally.formed.len() && !self.partial.contains_key(statement) {
-            self.partial.insert(statement.clone(), now + PARTIAL_DELAY);
-        }
-        None
+        self.open.get_mut(statement)
+    }
+
+    /// The sum of a complete tally's shares, unchecked. There is none once the tally has been audited.
+    pub fn pass_on(&mut self, statement: &Statement, sets: &Sets) -> Option<Quorum> {
+        let tally = self.open.get_mut(statement).filter(|tally| !tally.audited)?;
+        let quorum = tally.sum(statement, &tally.listed(), sets)?;
+        sets.weigh(&quorum).ok().filter(|ledgers| ledgers.len() == statement.ballot.sets.len())?;
+        tally.passed_on = true;
+        self.due.remove(statement);
+        Some(quorum)
+    }
+
+    pub fn was_passed_on(&self, statement: &Statement) -> bool {
+        self.open.get(statement).is_some_and(|tally| tally.passed_on)
     }
 
     /// For each validator of this hub's region, the sum of the seals of a polka's signers, if they all sent theirs.
@@ -96,34 +109,40 @@ impl Tallies {
         })
     }
 
+    pub fn audit_at(&mut self, statement: &Statement, at: Duration) {
+        self.due.entry(statement.clone()).and_modify(|due| *due = at.min(*due)).or_insert(at);
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
-        self.partial.values().min().copied()
+        self.due.values().min().copied()
     }
 
-    /// The verified decisions of ledgers that have waited long enough for their partners.
-    pub fn overdue(&mut self, sets: &Sets, now: Duration) -> Vec<(Quorum, Vec<LedgerId>)> {
-        let due: Vec<_> = self.partial.extract_if(.., |_, at| *at <= now).collect();
-        due.iter().filter_map(|(statement, _)| self.form(statement, sets)).collect()
+    pub fn take_due(&mut self, now: Duration) -> Vec<Statement> {
+        self.due.extract_if(.., |_, at| *at <= now).map(|(statement, _)| statement).collect()
     }
 
-    fn form(&mut self, statement: &Statement, sets: &Sets) -> Option<(Quorum, Vec<LedgerId>)> {
+    /// Checks a tally's sum and drops any bad shares. Returns the quorum that is left, if that is news.
+    pub fn audit(&mut self, statement: &Statement, sets: &Sets) -> Option<(Quorum, Vec<LedgerId>)> {
         let tally = self.open.get_mut(statement)?;
-        let mut shares: Vec<_> = tally.shares.iter().map(|(&member, &(share, _))| (member, share)).collect();
-        let quorum = match tally.sum(statement, &shares, sets) {
+        if tally.committee.quorate(tally.shares.keys().copied()).len() <= tally.formed.len() {
+            return None;
+        }
+        tally.audited = true;
+        let quorum = match tally.checked_sum(statement, &tally.listed(), sets) {
             Some(quorum) => quorum,
             None => {
-                for member in tally.culprits(statement, &shares, sets) {
+                tally.passed_on = false;
+                for member in tally.culprits(statement, &tally.listed(), sets) {
                     self.liars.insert(tally.committee.members()[member].card.identity);
                     tally.shares.remove(&member);
                 }
-                shares.retain(|(member, _)| tally.shares.contains_key(member));
-                tally.sum(statement, &shares, sets)?
+                tally.checked_sum(statement, &tally.listed(), sets)?
             }
         };
         let ledgers = sets.weigh(&quorum).ok().filter(|ledgers| ledgers.len() > tally.formed.len())?;
         let complete = ledgers.len() == statement.ballot.sets.len();
         if complete {
-            self.partial.remove(statement);
+            self.due.remove(statement);
         } else if statement.kind != Kind::TwoA {
             return None;
         }
@@ -150,6 +169,10 @@ impl Tallies {
 
     /// Forgets old shares, and votes on blocks below `root`.
     pub fn sweep(&mut self, root: Height, now: Duration) {
+        if now < self.swept_at + SWEEP_INTERVAL {
+            return;
+        }
+        self.swept_at = now;
         self.open.retain(|statement, tally| {
             tally.shares.retain(|_, (_, at)| now < *at + lifetime(statement.kind));
             let passed = matches!(statement.kind, Kind::OneB | Kind::TwoA) && statement.height < root;
@@ -163,12 +186,20 @@ impl Tallies {
 }
 
 impl Tally {
+    fn listed(&self) -> Vec<(usize, Share)> {
+        self.shares.iter().map(|(&member, &(share, _))| (member, share)).collect()
+    }
+
     fn sum(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Option<Quorum> {
         let signature = sets.network().scheme().aggregate(shares.iter().map(|(_, share)| share))?;
         let mut signers = Signers::none(self.committee.members().len());
         shares.iter().for_each(|&(member, _)| signers.insert(member));
-        let signed = self.committee.signed(&signers, &statement.digest(sets.network(), sets.partition()), &signature);
-        signed.then(|| Quorum::new(statement.clone(), signers, signature))
+        Some(Quorum::new(statement.clone(), signers, signature))
+    }
+
+    fn checked_sum(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Option<Quorum> {
+        let digest = statement.digest(sets.network(), sets.partition());
+        self.sum(statement, shares, sets).filter(|sum| self.committee.signed(&sum.signers, &digest, &sum.signature))
     }
 
     /// The members with bad shares, by bisection of shares whose sum is bad.
@@ -177,7 +208,7 @@ impl Tally {
             return shares.iter().map(|&(member, _)| member).collect();
         }
         let (left, right) = shares.split_at(shares.len() / 2);
-        let bad = [left, right].into_iter().filter(|half| self.sum(statement, half, sets).is_none());
+        let bad = [left, right].into_iter().filter(|half| self.checked_sum(statement, half, sets).is_none());
         bad.flat_map(|half| self.culprits(statement, half, sets)).collect()
     }
 }

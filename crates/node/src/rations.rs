@@ -89,7 +89,11 @@ fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer
         let asks = is_fetch(message)
             || matches!(
                 message,
-                Message::Complain(_) | Message::Status(_) | Message::Handovers(_) | Message::Line { .. }
+                Message::Complain(_)
+                    | Message::Spoiled(_)
+                    | Message::Status(_)
+                    | Message::Handovers(_)
+                    | Message::Line { .. }
             );
         return [peer.filter(|_| asks), None];
     }

@@ -22,8 +22,8 @@ use crate::interrupt::Interrupt;
 use crate::setup::genesis::Policy;
 use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
 
-/// The block interval that one validator adds when it has a core to itself: 145 on 32 cores come to 57 ms.
-const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 12_500;
+/// The block interval that one validator adds when it has a core to itself: 145 on 32 cores come to 32 ms.
+const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 7_000;
 const BLOCK_INTERVAL_MS_MIN: u64 = 5;
 const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 

@@ -66,10 +66,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if quorum.statement.kind != Kind::TwoA && !self.is_of_every_ledger(&quorum) {
             return;
         }
-        if self.is_news(&quorum.statement, &ledgers) && self.sets.verify(&quorum).is_ok() {
-            self.fetching.hint(from);
-            self.learn(quorum, ledgers);
+        if !self.is_news(&quorum.statement, &ledgers) {
+            return;
         }
+        if self.sets.verify(&quorum).is_err() {
+            return self.send([from], Message::Spoiled(quorum.statement));
+        }
+        self.fetching.hint(from);
+        self.learn(quorum, ledgers);
     }
 
     /// Whether the signers are a quorum of all the ballot's sets, even of one that has since handed over below that height.
@@ -111,11 +115,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
         self.enter_view(&quorum, &ledgers);
-        self.announce(&quorum, &ledgers);
-        let now = self.now.monotonic;
-        if statement.kind == Kind::OneB {
-            self.time_polka(statement);
+        if !self.tallies.was_passed_on(statement) {
+            self.announce(&quorum, &ledgers);
         }
+        let now = self.now.monotonic;
         for &ledger in &ledgers {
             let raises = Mark::of(statement, ledger) > self.best(ledger);
             let side = self.side_mut(ledger);
@@ -143,7 +146,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Passes a polka or decision on to subscribers and, from a hub, to its region.
-    fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+    pub(super) fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
         let statement = &quorum.statement;
         let node = self.tree.get(&statement.block);
         let (followed, polka) = node.map_or((false, None), |node| (node.followed, node.joint_polka.clone()));
@@ -160,6 +163,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         if statement.kind == Kind::OneB {
+            self.time_polka(statement);
             self.send_sealed(quorum, &mut to);
         } else {
             to.extend(self.gossip.subscribers(false));
@@ -199,7 +203,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let current = |&ledger: &LedgerId| {
                 !self.mine.contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
             };
-            if ledgers.iter().all(current) {
+            if ledgers.iter().all(current) && !self.tallies.was_passed_on(&quorum.statement) {
                 self.lock_on(&quorum.statement, Record::Quorum(quorum.clone()));
             }
         } else {

@@ -37,6 +37,10 @@ pub(super) struct Gossip {
 }
 
 impl Gossip {
+    pub fn is_subscriber(&self, peer: &Identity) -> bool {
+        self.subscribers.contains_key(peer)
+    }
+
     pub fn subscribers(&self, to_proposals: bool) -> impl Iterator<Item = Identity> + '_ {
         self.subscribers.iter().filter(move |(_, (_, proposals))| *proposals || !to_proposals).map(|(peer, _)| *peer)
     }
@@ -203,6 +207,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let lease = if self.validators.contains(&from) && !proposals { READER_LEASE } else { LEASE };
             subscribers.insert(from, (self.now.monotonic + lease, proposals));
         }
+        self.send_backlogs(&[from]);
         self.send_status([from], false);
     }
 

@@ -17,9 +17,9 @@ use crate::tree::Node;
 use crate::{Message, Note, Proposal, SideStatus};
 
 /// Undecided blocks that a leader allows itself, in sixteenths of the window. With [`SETTLE_SIXTEENTHS`], it is less.
-const IN_FLIGHT_SIXTEENTHS: Height = 11;
+const IN_FLIGHT_SIXTEENTHS: Height = 8;
 /// Validators verify a decision, and record it, after this much of the window or this long.
-const SETTLE_SIXTEENTHS: Height = 4;
+const SETTLE_SIXTEENTHS: Height = 7;
 pub(super) const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
@@ -205,7 +205,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let timing = &self.config.timing;
-        let paced = lead.proposed_at + timing.block_interval + lead.tempo.pause(&last.block).min(timing.timeout / 4);
+        let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);
@@ -362,6 +362,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + patience {
             return;
         }
+        self.prove_sealed();
+        let Some(lead) = self.leads.get(ballot) else { return };
         let others =
             self.placement(ballot).members().filter(|member| *member != self.me).collect::<Vec<_>>().into_iter();
         match lead.last.clone() {

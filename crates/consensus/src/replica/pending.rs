@@ -416,7 +416,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
             let shared =
                 !matches!(item.entry, Entry::Marker { .. }) && owner.is_some_and(|owner| self.mine.contains(&owner));
-            let patience = if shared { 4 * timeout } else { timeout };
+            let patience = if shared { 4 * timeout } else { timeout } + self.lag(ballot.sets[0].ledger);
             if now >= offered_at + patience || (!shared && self.is_down(&self.leader(&ballot))) {
                 complaints.entry((ballot, owner)).or_insert_with(|| item.entry.clone());
             }

@@ -132,6 +132,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             pending: Default::default(),
             gossip: Default::default(),
             relaying: Default::default(),
+            backlogs: Default::default(),
             fetching: Default::default(),
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),

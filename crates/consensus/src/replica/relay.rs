@@ -94,6 +94,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some((place, tree)) = tree.and_then(|tree| Some((tree.place_of(&self.me)?, tree))) {
             to.retain(|member| !tree.members.contains(member));
             to.extend(tree.fed_by(place, &|member| self.is_down(member)));
+        } else if !to.is_empty() {
+            self.hold_back(proposal, &mut to);
         }
         self.relaying.feeds_others = !to.is_empty();
         to.extend(self.gossip.subscribers(true));

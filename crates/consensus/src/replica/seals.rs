@@ -45,9 +45,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_sealed_polka(&mut self, from: Identity, polka: Quorum, seal: Seal) {
-        if !(self.may_skip_pairing(&polka) && self.is_sealed(&polka, seal)) {
-            return self.on_quorum(from, polka);
+        let plain = polka.statement.kind == Kind::OneB && polka.enclosed.is_empty();
+        match plain && self.may_skip_pairing(&polka.statement) && self.is_sealed(&polka, seal) {
+            true => self.believe(polka),
+            false => self.on_quorum(from, polka),
         }
+    }
+
+    /// Locks on a polka whose signers did vote, though its signature may be wrong.
+    pub(super) fn believe(&mut self, polka: Quorum) {
         let now = self.now.monotonic;
         for ledger in polka.statement.ballot.ledgers() {
             let side = self.side_mut(ledger);
@@ -61,8 +67,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Seals serve only for ordinary blocks, and only once a quorum of the same ballot was verified. So every lock has a
     /// provable polka of its own rank below it, which buries all older locks.
-    fn may_skip_pairing(&self, polka: &Quorum) -> bool {
-        let Statement { kind, ballot, height, block } = &polka.statement;
+    pub(super) fn may_skip_pairing(&self, statement: &Statement) -> bool {
+        let Statement { kind, ballot, height, block } = statement;
         let ordinary = self.tree.get(block).is_some_and(|node| {
             node.height() == *height
                 && node.draft().sets() == ballot.sets
@@ -70,11 +76,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && node.next_sets.is_empty()
         });
         let proven = |ledger| self.best(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
-        *kind == Kind::OneB
-            && polka.enclosed.is_empty()
-            && ordinary
-            && self.is_current(ballot)
-            && ballot.ledgers().all(proven)
+        matches!(kind, Kind::OneB | Kind::TwoA) && ordinary && self.is_current(ballot) && ballot.ledgers().all(proven)
     }
 
     fn is_sealed(&self, polka: &Quorum, seal: Seal) -> bool {

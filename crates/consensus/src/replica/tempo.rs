@@ -6,12 +6,13 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Block, Disk, Entry, Height, Statement};
 
 use super::Replica;
+use crate::Timing;
 
 /// Polkas may be this much later than at best before the pace slows.
 const SLACK: Duration = Duration::from_millis(8);
 /// How much of a second the best time is forgotten in each second, so that a lost region doesn't look like load.
 const FORGETTING: u32 = 200;
-const FULL_BLOCK_BYTES: usize = 60_000;
+const FULL_BLOCK_BYTES: usize = 30_000;
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -51,11 +52,12 @@ impl Tempo {
         self.excess.saturating_sub(SLACK)
     }
 
-    /// What to add to the least time before the next block. A small block costs as much as a full one and keeps fewer
-    /// clients waiting, so a quiet partition gives way most.
-    pub fn pause(&self, last: &Block) -> Duration {
+    /// The least time before the next block. A small block costs as much as a full one and keeps fewer clients waiting,
+    /// so a quiet partition gives way most.
+    pub fn gap_after(&self, last: &Block, timing: &Timing) -> Duration {
         let bytes: usize = last.entries.iter().map(Entry::size).sum();
-        self.drag() * (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32 / 10
+        let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
+        timing.block_interval * (tenths + 50) / 60 + (self.drag() * tenths / 10).min(timing.timeout / 4)
     }
 }
 

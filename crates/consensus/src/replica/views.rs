@@ -135,6 +135,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         self.prove_sealed();
+        self.send_backlogs(&self.backlogs.keys().copied().collect::<Vec<_>>());
         self.review_leads();
         let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
@@ -177,8 +178,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn is_flowing(&self, ballot: &Ballot) -> bool {
         let promised = |ledger| {
             let side: &super::Side = &self.sides[&ledger];
-            let lately =
-                side.pace.owed_since.is_some_and(|since| self.now.monotonic < since + self.config.timing.timeout / 2);
+            let lately = side
+                .pace
+                .owed_since
+                .is_some_and(|since| self.now.monotonic < since + self.config.timing.timeout / 2 + self.lag(ledger));
             lately
                 && side
                     .proposed
@@ -205,14 +208,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Why this ledger's ballot has failed, if it has.
     fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
         let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
-        let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger);
+        let lag = self.lag(ledger);
+        let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger) + lag;
         let ignored = self.pending.watched_since(ledger, ballot.is_joint());
         // One that rests sees no polkas, only the decisions that proposals bring now and then.
         let side = &self.sides[&ledger];
-        let unseen = SETTLE_INTERVAL * u32::from(self.rests(&ballot, &self.me, side.resting, &side.hubs));
+        let unseen = SETTLE_INTERVAL * u32::from(!lag.is_zero());
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.config.timing.timeout);
+        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.config.timing.timeout) + lag;
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
@@ -310,7 +314,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
-        wishes.retain(|(ballot, _)| !(needs_solo && ballot.is_joint()) && !self.is_shunned(ballot));
+        wishes.retain(|(ballot, _)| !((needs_solo && ballot.is_joint()) || self.is_shunned(ballot)));
         wishes.sort();
         wishes.dedup_by(|one, other| one.0 == other.0);
         wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));

@@ -1,13 +1,11 @@
-//! Casts this validator's votes, and counts those of others.
+//! Casts this validator's votes.
 
-use chimera_types::{
-    Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Seal, Statement, Vote,
-};
+use chimera_types::{Application, Ballot, Disk, Draft, Height, Kind, LedgerId, Quorum, Statement, Vote};
 
 use super::{Knowledge, Replica};
 use crate::acceptor::Mark;
 use crate::tree::Node;
-use crate::{Message, Note, Output, Record, Standing};
+use crate::{Message, Note, Record, Standing};
 
 /// How far a new block's time may be from this validator's clock. It bounds a leader's power over holds.
 const CLOCK_TOLERANCE_MS: i128 = 30_000;
@@ -186,40 +184,5 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let network = &self.config.network;
         let share = self.config.secret.share(network.scheme(), &statement.digest(network, self.config.partition));
         Vote { statement, share }
-    }
-
-    pub(super) fn on_vote(&mut self, from: Identity, vote: Vote, seals: Vec<Seal>) {
-        let statement = &vote.statement;
-        if statement.ballot.sets.len() > self.ledgers.len() {
-            return;
-        }
-        if statement.ballot.sets.iter().any(|&set| self.sets.get(set).is_none()) {
-            return self.prompt(from);
-        }
-        if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
-            return self.prompt(from);
-        }
-        if statement.kind == Kind::OneB
-            && !self.peers[&from].caught
-            && let Some(evidence) = self.tallies.double_vote(&from, &vote, &self.sets)
-        {
-            self.peers.entry(from).or_default().caught = true;
-            self.emit(Output::Evidence(evidence.into()));
-        }
-        let seals =
-            Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
-        let formed = self.tallies.add(from, &vote, seals, &self.sets, self.now.monotonic);
-        if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
-            self.on_voter_heard(from, statement.height);
-            self.peers.entry(from).or_default().last_vote = Some(vote);
-        }
-        if let Some((quorum, ledgers)) = formed {
-            if quorum.statement.kind == Kind::Wish {
-                let everyone = self.everyone().clone();
-                self.send(everyone.members(), Message::Quorum(quorum.clone()));
-            }
-            self.fetching.hint(from);
-            self.learn(quorum, ledgers);
-        }
     }
 }

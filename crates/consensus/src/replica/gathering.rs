@@ -1,0 +1,97 @@
+//! Counts others' votes, and passes on the quorums that they make.
+//!
+//! A hub knows from its connections who has voted, so for an ordinary block it passes on the sum of the signatures
+//! without a pairing. Validators believe a polka for its seals and followers verify a decision themselves. The hub
+//! *audits* a sum, which finds any voter with a bad signature, when a receiver says that it is spoiled.
+
+use chimera_types::{Application, Disk, Hash, Identity, Kind, Quorum, Seal, Statement, Vote};
+
+use super::Replica;
+use crate::{Message, Output};
+
+/// Good seals can hide a bad signature, so a hub audits one in this many polkas, chosen in secret.
+const POLKAS_PER_AUDIT: u8 = 32;
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn on_vote(&mut self, from: Identity, vote: Vote, seals: Vec<Seal>) {
+        let statement = &vote.statement;
+        if statement.ballot.sets.len() > self.ledgers.len() {
+            return;
+        }
+        if statement.ballot.sets.iter().any(|&set| self.sets.get(set).is_none()) {
+            return self.prompt(from);
+        }
+        if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
+            return self.prompt(from);
+        }
+        if statement.kind == Kind::OneB
+            && !self.peers[&from].caught
+            && let Some(evidence) = self.tallies.double_vote(&from, &vote, &self.sets)
+        {
+            self.peers.entry(from).or_default().caught = true;
+            self.emit(Output::Evidence(evidence.into()));
+        }
+        let seals =
+            Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
+        if self.tallies.add(from, &vote, seals, &self.sets, self.now.monotonic) {
+            self.on_complete(from, statement);
+        }
+        if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
+            self.on_voter_heard(from, statement.height);
+            self.peers.entry(from).or_default().last_vote = Some(vote);
+        }
+    }
+
+    /// A statement has the votes of a quorum of each of its ledgers.
+    fn on_complete(&mut self, last_voter: Identity, statement: &Statement) {
+        let followed = || self.tree.get(&statement.block).is_some_and(|node| node.followed);
+        if self.may_skip_pairing(statement)
+            && followed()
+            && let Some(quorum) = self.tallies.pass_on(statement, &self.sets)
+        {
+            return self.pass_on(quorum);
+        }
+        let Some((quorum, ledgers)) = self.tallies.audit(statement, &self.sets) else { return };
+        if statement.kind == Kind::Wish {
+            let everyone = self.everyone().clone();
+            self.send(everyone.members(), Message::Quorum(quorum.clone()));
+        }
+        self.fetching.hint(last_voter);
+        self.learn(quorum, ledgers);
+    }
+
+    fn pass_on(&mut self, quorum: Quorum) {
+        let (statement, now) = (quorum.statement.clone(), self.now.monotonic);
+        self.announce(&quorum, &statement.ballot.ledgers().collect::<Vec<_>>());
+        let audits = if statement.kind == Kind::OneB {
+            self.believe(quorum);
+            Hash::of("chimera/1/audit", &(self.config.nonce, statement.height)).0[0].is_multiple_of(POLKAS_PER_AUDIT)
+        } else {
+            // Others learn of decisions from later proposals.
+            self.leads.contains_key(&statement.ballot) || self.reads.is_recent(now)
+        };
+        if audits {
+            self.tallies.audit_at(&statement, now);
+        }
+    }
+
+    pub(super) fn on_spoiled(&mut self, statement: &Statement) {
+        if self.tallies.was_passed_on(statement) {
+            self.tallies.audit_at(statement, self.now.monotonic);
+        }
+    }
+
+    /// Audits the sums that were asked for, and the decisions of ledgers that have waited long enough for their partners.
+    pub(super) fn audit_due(&mut self) {
+        for statement in self.tallies.take_due(self.now.monotonic) {
+            let Some((quorum, ledgers)) = self.tallies.audit(&statement, &self.sets) else { continue };
+            // Overlap assurance needs the joint polka too.
+            if ledgers.len() < statement.ballot.sets.len()
+                && let Some((polka, all)) = self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, &self.sets)
+            {
+                self.learn(polka, all);
+            }
+            self.learn(quorum, ledgers);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Lets the reserves rest. They execute and keep every block, but vote only when others are missing, and a hub sends them
+//! several blocks at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Disk, Identity, LedgerId};
+
+use super::Replica;
+use crate::{Message, Proposal};
+
+/// How long a hub holds back blocks from those who rest. Waking for each block costs more than executing it.
+const HOLD: Duration = Duration::from_millis(300);
+const HELD_BYTES_MAX: usize = 512 << 10;
+
+/// The proposals that a hub is holding back from one member.
+pub(super) struct Backlog {
+    due: Duration,
+    bytes: usize,
+    proposals: Vec<Arc<Proposal>>,
+}
+
+pub(super) type Backlogs = BTreeMap<Identity, Backlog>;
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn rests(&self, ballot: &Ballot, member: &Identity, count: u16, hubs: &[Identity]) -> bool {
+        self.placement(ballot).rests(member, count) && !hubs.contains(member)
+    }
+
+    /// How late this validator may be sent a ledger's blocks. It is zero unless it rests.
+    pub(super) fn lag(&self, ledger: LedgerId) -> Duration {
+        let side = &self.sides[&ledger];
+        HOLD * u32::from(side.resting > 0 && self.rests(&self.ballot_of(ledger), &self.me, side.resting, &side.hubs))
+    }
+
+    /// How many of the reserves may rest, given the weight that is down or late.
+    pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
+        let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
+        let mut room = placement.room.clone();
+        for region in placement.regions.iter().filter(|_| !placement.reserves.is_empty()) {
+            let due = self.due_from(ballot, &region.name);
+            let late = |member| self.is_down(member) || due.is_some_and(|due| !lead.hubs.has_voted(member, due));
+            let voters =
+                region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.rests(member, u16::MAX));
+            if !voters.filter(|(_, member)| late(member)).all(|(&seat, _)| room.take(&placement.committee, seat)) {
+                return 0;
+            }
+        }
+        placement.reserves.iter().take_while(|&&seat| room.take(&placement.committee, seat)).count() as u16
+    }
+
+    /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.
+    pub(super) fn hold_back(&mut self, proposal: &Arc<Proposal>, to: &mut Vec<Identity>) {
+        let (placement, now) = (self.placement(&proposal.ballot).clone(), self.now.monotonic);
+        let bytes = proposal.block.entries.iter().map(chimera_types::Entry::size).sum::<usize>();
+        let can_wait =
+            |member: &mut Identity| placement.rests(member, proposal.resting) && !self.gossip.is_subscriber(member);
+        for member in to.extract_if(.., can_wait) {
+            // Each member has its own phase, so that they don't all work at once.
+            let phase = HOLD * u32::from(member.0[0] ^ self.me.0[0]) / 256;
+            let due = now + HOLD - Duration::from_nanos(((now + phase).as_nanos() % HOLD.as_nanos()) as u64);
+            let backlog = self.backlogs.entry(member).or_insert(Backlog { due, bytes: 0, proposals: Vec::new() });
+            backlog.proposals.push(proposal.clone());
+            backlog.bytes += bytes;
+        }
+        self.send_backlogs(to);
+    }
+
+    /// Sends the backlogs that are due or full, and those of `at_once`.
+    pub(super) fn send_backlogs(&mut self, at_once: &[Identity]) {
+        let now = self.now.monotonic;
+        let goes = |member: &Identity, backlog: &mut Backlog| {
+            backlog.due <= now || backlog.bytes >= HELD_BYTES_MAX || at_once.contains(member)
+        };
+        for (member, backlog) in self.backlogs.extract_if(.., goes).collect::<Vec<_>>() {
+            backlog.proposals.into_iter().for_each(|proposal| self.send([member], Message::Proposal(proposal)));
+        }
+    }
+}
