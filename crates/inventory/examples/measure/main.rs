@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK]`
 //!
-//! Times are the thread's CPU time. Snapshots go to the temporary directory, at about 110 bytes a booking.
+//! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
 mod replica;
 mod traffic;
@@ -79,7 +79,7 @@ fn book(
     let signer = |_| BatchSigner::new(joint.network.clone(), JOINT, Author::Account("market".into()), secret());
     let (mut signers, mut bytes): ([_; GATEWAYS], _) = (std::array::from_fn(signer), 0);
     let (per_batch, mut commands) = (BOOKINGS_PER_BATCH_MIN.max(per_block / BATCHES_PER_BLOCK), Vec::new());
-    (joint.busy, joint.longest) = Default::default();
+    (joint.busy, joint.elapsed, joint.longest) = Default::default();
     for _ in 0..blocks {
         let seal = |(batch, first): (usize, usize)| {
             commands.clear();
@@ -115,11 +115,16 @@ fn main() {
         let (each, _) = book(&mut joint, &mut traffic, COLD_BLOCKS, per_block, &mut vec![0; EVICTION_BYTES]);
         println!("booking on cold caches, {per_block} in a block: {each:.2} µs");
     }
+    joint.evict_pieces();
+    let (each, _) = book(&mut joint, &mut traffic, COLD_BLOCKS, per_block, &mut []);
+    let elapsed = micros(joint.elapsed, COLD_BLOCKS * per_block);
+    println!("booking with old records out of the page cache: {each:.2} µs, and {elapsed:.2} µs by the clock");
 
     let (names, start): (Vec<_>, _) = ((0..200_000).map(|_| pool_name(traffic.pool())).collect(), cpu_time());
     names.iter().for_each(|name| drop(black_box(joint.app.read_pool(View::Decided, 0, name))));
     println!("read: {:.2} µs with {UNDECIDED_BLOCKS} blocks undecided", micros(cpu_time() - start, names.len()));
 
+    joint.evict_pieces();
     if let Some((bytes, time, blocks)) = joint.restart() {
         println!(
             "restart: {} MB of snapshot restored in {time:.1?}, with {blocks} blocks to replay",

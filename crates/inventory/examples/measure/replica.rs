@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use chimera_inventory::{ColdStorage, Config, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
 use chimera_store::{Durability, Store};
 use chimera_types::*;
+use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
@@ -48,22 +49,24 @@ pub struct Replica {
     pub app: Inventory,
     /// The time spent on blocks, which leaves out the writing of snapshots.
     pub busy: Duration,
+    /// The same by the clock, so with the waits for the disk.
+    pub elapsed: Duration,
     pub longest: Duration,
     tip: Option<Header>,
     undecided: VecDeque<Hash>,
     frozen: Option<(Header, Box<dyn Frozen>)>,
     snapshot: Option<(Header, Vec<Hash>)>,
     store: Store,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Replica {
     pub fn new(network: &Arc<Network>, partition: PartitionId) -> Replica {
-        let _directory = TempDir::new().unwrap();
-        let store = Store::open(_directory.path(), Durability::Lazy).unwrap();
+        let directory = TempDir::new().unwrap();
+        let store = Store::open(directory.path(), Durability::Lazy).unwrap();
         let (app, network) = (inventory(network, partition, &store), network.clone());
-        let (busy, longest, tip, undecided, frozen, snapshot) = Default::default();
-        Replica { network, partition, app, busy, longest, tip, undecided, frozen, snapshot, store, _directory }
+        let (busy, elapsed, longest, tip, undecided, frozen, snapshot) = Default::default();
+        Replica { network, partition, app, busy, elapsed, longest, tip, undecided, frozen, snapshot, store, directory }
     }
 
     /// Executes a block, and decides all but the last `undecided`.
@@ -74,7 +77,7 @@ impl Replica {
         let links = ledgers.iter().map(|&ledger| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
         let settled = self.app.height(None);
         let draft = Draft { partition, height, links, time_ms: height, settled, body: Hash::ZERO };
-        let start = cpu_time();
+        let (start, began) = (cpu_time(), Instant::now());
         let Execution { results, frozen, .. } = self.app.execute(&draft, entries).unwrap();
         let header = self.tip.insert(Header { draft, results });
         self.undecided.push_back(header.hash());
@@ -85,6 +88,7 @@ impl Replica {
         }
         let spent = cpu_time() - start;
         (self.busy, self.longest) = (self.busy + spent, self.longest.max(spent));
+        self.elapsed += began.elapsed();
         self.frozen = frozen.map(|frozen| (header.clone(), frozen)).or(self.frozen.take());
         if let Some((header, frozen)) = self.frozen.take_if(|(header, _)| header.draft.height <= self.app.height(None))
         {
@@ -101,6 +105,13 @@ impl Replica {
         self.store.keep_pieces(hashes.iter().copied().collect());
         self.store.take_job().map(|job| job.run()).transpose().unwrap();
         self.snapshot = Some((header, hashes));
+    }
+
+    /// Drops the snapshot from the page cache, unless it is on a file system in memory.
+    pub fn evict_pieces(&self) {
+        for entry in std::fs::read_dir(&self.directory).unwrap() {
+            fadvise(std::fs::File::open(entry.unwrap().path()).unwrap(), 0, None, Advice::DontNeed).unwrap();
+        }
     }
 
     /// Restores the last snapshot, if there is one. Returns its bytes, the time taken, and the blocks that were lost.
