@@ -19,6 +19,9 @@ use crate::{Inventory, validators};
 
 /// A replica offers the entries that it carries again and again, and checking one costs a pairing.
 const SCREENED_MAX: usize = 1_024;
+/// Admission doesn't wait for the disk to tell the size of a booking that lies among ordinary ones.
+const ORDINARY_READ_BYTES_MAX: usize = 4_096;
+const READ_BYTES_PER_WORK: usize = 32;
 
 pub enum Opened<'a> {
     Batch(Batch<'a>),
@@ -176,7 +179,12 @@ impl Inventory {
         let (Author::Account(name), book) = (author, &self.book.state) else { return 0 };
         let Some(&number) = book.summary.accounts.get(name) else { return 0 };
         let runs = |key: &Key| {
-            let found = book.records.find(&Name { account: Var(number.into()), key: key.clone() }, Ordinal::MAX);
+            let name = Name { account: Var(number.into()), key: key.clone() };
+            let probe = book.records.probe(name.account, key);
+            if let bytes @ 1..=ORDINARY_READ_BYTES_MAX = book.records.read_ahead(probe) {
+                return Some((bytes / READ_BYTES_PER_WORK) as u64);
+            }
+            let found = book.records.find_at(probe, &name, Ordinal::MAX);
             let (_, _, answer, _) = found.booking(&book.records)?;
             Some(answer.holds.iter().map(|held| held.units.runs().len() as u64).sum::<u64>())
         };

@@ -52,6 +52,7 @@ impl Inventory {
         }
         let result = self.signatures.check_block(self.network.scheme(), &opened).and_then(|()| {
             let mut run = self.begin(draft, entries)?;
+            self.read_ahead(&opened);
             for entry in opened {
                 self.run_entry(&mut run, entry)?;
                 run.leaves.end_entry();

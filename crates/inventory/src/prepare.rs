@@ -1,15 +1,19 @@
 //! Readying a batch for execution. Nearly every pool and key in it is a cache miss, and here those overlap.
 
+use chimera_ops::Author;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command, PoolRef};
-use chimera_types::LedgerId;
+use chimera_types::{BLOCK_WORK_MAX, LedgerId};
 
+use crate::Inventory;
+use crate::entries::Opened;
 use crate::market::Market;
 use crate::receipts::Leaves;
 use crate::storage::Probe;
 
 /// In place of the number of a pool that the side doesn't have.
 pub const UNKNOWN_POOL: u32 = u32::MAX;
+const READS_WORTH_OVERLAPPING: usize = 2;
 
 /// Buffers that one batch leaves to the next.
 #[derive(Default)]
@@ -36,6 +40,32 @@ fn for_each_option(commands: &mut [Command], mut visit: impl FnMut(LedgerId, &mu
     for command in commands {
         if let Body::Book(bundle) = &mut command.body {
             bundle.options_mut().for_each(|(ledger, pools)| visit(ledger, pools));
+        }
+    }
+}
+
+impl Inventory {
+    /// Starts fetching all the old bookings that a block refers to, so that the disk works on them at once.
+    ///
+    /// That decodes the batches twice, so it is done only while blocks do read from the disk.
+    pub(crate) fn read_ahead(&mut self, entries: &[Opened]) {
+        let book = &mut self.book.state;
+        if book.records.take_reads() < READS_WORTH_OVERLAPPING {
+            return;
+        }
+        let mut work = 0;
+        for entry in entries {
+            if let Opened::Batch(batch) = entry
+                && let Author::Account(name) = &batch.head.author
+                && let Some(&account) = book.summary.accounts.get(name)
+                && work <= BLOCK_WORK_MAX
+                && let Some(more) = batch.decode(&self.network, self.partition, &mut self.commands)
+            {
+                work += more;
+                for key in self.commands.iter().filter_map(|command| command.body.booking()) {
+                    book.records.read_ahead(book.records.probe(Var(account.into()), key));
+                }
+            }
         }
     }
 }

@@ -156,11 +156,25 @@ impl Records {
         self.find_at(self.probe(name.account, &name.key), name, end)
     }
 
+    fn candidates(&self, probe: Probe, end: Ordinal) -> impl Iterator<Item = Ordinal> {
+        // The index keeps only the low bits of an ordinal.
+        let ordinals = move |position| (position..end.min(self.len())).step_by(1 << POSITION_BITS);
+        self.index.candidates(probe).flat_map(ordinals)
+    }
+
+    /// Starts fetching those of a name's records that are on the disk, and returns how many bytes that is.
+    pub fn read_ahead(&self, probe: Probe) -> usize {
+        self.candidates(probe, Ordinal::MAX).filter_map(|ordinal| self.chunks.read_ahead(ordinal)).sum()
+    }
+
+    /// How often the disk was read since the last call.
+    pub fn take_reads(&mut self) -> usize {
+        self.chunks.take_reads()
+    }
+
     pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
         let mut found = Found::default();
-        // The index keeps only the low bits of an ordinal.
-        let ordinals = |position| (position..end.min(self.len())).step_by(1 << POSITION_BITS);
-        for ordinal in self.index.candidates(probe).flat_map(ordinals) {
+        for ordinal in self.candidates(probe, end) {
             let Some(head) = self.head(ordinal).filter(|head| head.name == *name) else { continue };
             found.newest = found.newest.max(Some(ordinal));
             match head.role {

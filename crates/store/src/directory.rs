@@ -49,6 +49,9 @@ pub trait File: Send {
     /// Exactly `length` bytes.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// A hint that these bytes will soon be read.
+    fn read_ahead(&self, _offset: u64, _length: usize) {}
+
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Sets disk space aside for the first `length` bytes, where the file system can.

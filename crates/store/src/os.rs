@@ -126,6 +126,12 @@ impl File for OsFile {
         Ok(bytes)
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, offset: u64, length: usize) {
+        let length = std::num::NonZero::new(length.max(1) as u64);
+        let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
+    }
+
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
     }

@@ -152,6 +152,13 @@ impl Shelf for Pieces {
         file.read_at(offset as u64, length)
     }
 
+    fn read_ahead(&self, piece: &Hash, offset: usize, length: usize) {
+        // The read itself will report a failure.
+        if let Ok(file) = self.0.directory.open(&file_name(piece), Access::Read) {
+            file.read_ahead(offset as u64, length);
+        }
+    }
+
     fn workers(&self) -> Workers {
         Workers(|work| {
             let threads = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);

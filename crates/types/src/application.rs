@@ -66,6 +66,9 @@ pub trait Shelf: Send + Sync {
     /// Exactly `length` bytes of a piece, which the caller must check.
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>>;
 
+    /// Starts fetching bytes that will soon be read, without waiting for them.
+    fn read_ahead(&self, piece: &Hash, offset: usize, length: usize);
+
     /// The threads on which to restore a large snapshot.
     fn workers(&self) -> Workers;
 }

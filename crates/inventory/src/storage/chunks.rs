@@ -87,6 +87,17 @@ impl Chunks {
         })
     }
 
+    /// If an item is on the disk, starts fetching it, and returns the bytes of its group.
+    pub fn read_ahead(&self, ordinal: u64) -> Option<usize> {
+        let Place::Cold(address) = &self.full.get((ordinal / CHUNK_ITEMS) as usize)?.place else { return None };
+        Some(self.reader().read_ahead(address, (ordinal % CHUNK_ITEMS) as usize))
+    }
+
+    /// How often the disk was read since the last call.
+    pub fn take_reads(&mut self) -> usize {
+        self.cold.as_mut().map_or(0, |cold| std::mem::take(cold.reads.get_mut()))
+    }
+
     fn open_item(&self, slot: usize) -> &[u8] {
         &self.data[slot.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[slot] as usize]
     }

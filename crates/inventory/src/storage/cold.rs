@@ -3,6 +3,7 @@
 //! Every read is checked. One that fails panics, which stops the node: execution has no other correct way to go on.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use chimera_types::{Hash, PIECE_BYTES_MAX, Shelf};
@@ -47,6 +48,16 @@ impl Address {
     fn span_of(&self, group: usize) -> Range<usize> {
         self.groups[group].start as usize..self.groups.get(group + 1).map_or(self.length, |next| next.start as usize)
     }
+
+    /// The piece, the offset and the length of each part of a span of the blob.
+    fn parts(&self, mut span: Range<usize>) -> impl Iterator<Item = (&Hash, usize, usize)> {
+        std::iter::from_fn(move || {
+            let (piece, offset) = (span.start / PIECE_BYTES_MAX, span.start % PIECE_BYTES_MAX);
+            let length = span.len().min(PIECE_BYTES_MAX - offset);
+            span.start += length;
+            (length > 0).then(|| (&self.pieces[piece], offset, length))
+        })
+    }
 }
 
 struct ReadGroup {
@@ -59,11 +70,13 @@ pub struct ColdReader {
     pub storage: ColdStorage,
     /// A record is often read twice in a row.
     last: Mutex<Option<ReadGroup>>,
+    /// Counts the groups that were read.
+    pub reads: AtomicUsize,
 }
 
 impl ColdReader {
     pub fn new(storage: ColdStorage) -> ColdReader {
-        ColdReader { storage, last: Mutex::default() }
+        ColdReader { storage, last: Mutex::default(), reads: AtomicUsize::new(0) }
     }
 
     pub fn item(&self, address: &Arc<Address>, slot: usize) -> Vec<u8> {
@@ -75,7 +88,16 @@ impl ColdReader {
         item_in(&last.get_or_insert_with(|| self.group(address, number)).bytes, slot).to_vec()
     }
 
+    /// Starts fetching an item, and returns the bytes of its group.
+    pub fn read_ahead(&self, address: &Address, slot: usize) -> usize {
+        let span = if slot < address.count { address.span_of(slot / GROUP_ITEMS) } else { 0..0 };
+        let parts = address.parts(span.clone());
+        parts.for_each(|(piece, offset, length)| self.storage.shelf.read_ahead(piece, offset, length));
+        span.len()
+    }
+
     fn group(&self, address: &Arc<Address>, number: usize) -> ReadGroup {
+        self.reads.fetch_add(1, Ordering::Relaxed);
         let bytes = self.read(address, address.span_of(number));
         if crc32c(&bytes) != address.groups[number].checksum {
             lost(address, "it is damaged");
@@ -91,17 +113,14 @@ impl ColdReader {
         Chunk(Blob::from_whole(bytes.into()))
     }
 
-    fn read(&self, address: &Address, mut span: Range<usize>) -> Vec<u8> {
+    fn read(&self, address: &Address, span: Range<usize>) -> Vec<u8> {
         let mut bytes = Vec::new();
-        while !span.is_empty() {
-            let (piece, offset) = (&address.pieces[span.start / PIECE_BYTES_MAX], span.start % PIECE_BYTES_MAX);
-            let length = span.len().min(PIECE_BYTES_MAX - offset);
+        for (piece, offset, length) in address.parts(span) {
             match self.storage.shelf.read(piece, offset, length) {
                 Ok(part) if bytes.is_empty() => bytes = part,
                 Ok(part) => bytes.extend(part),
                 Err(error) => lost(address, &error.to_string()),
             }
-            span.start += length;
         }
         bytes
     }
