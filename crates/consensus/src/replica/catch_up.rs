@@ -10,9 +10,13 @@ use super::Replica;
 use crate::Message;
 use crate::archive::{FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 use crate::orphans::{Lineage, Whole};
+use crate::tree::Node;
 
 /// A quorum often overtakes its block by a moment.
 const GRACE: Duration = Duration::from_millis(10);
+/// While proposals are coming, the next few are probably queued, and fetching them would only lengthen the queue.
+const FEED_PATIENCE: Duration = Duration::from_millis(150);
+const FEED_LAG_MAX: Height = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
 /// The pause after an answer that didn't help.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -29,6 +33,10 @@ pub(super) struct Fetching {
     next_at: Option<Duration>,
     /// The block whose ancestry is being fetched.
     target: Option<Hash>,
+    /// The newest proposal that could be executed, and when.
+    pub fed: Option<(Height, Duration)>,
+    /// An answer didn't help, so what is missing may fork below the blocks that were executed.
+    from_root: bool,
     turn: u64,
     peer_turn: usize,
     /// Peers that were asked in vain. They aren't asked again until all the others have been.
@@ -59,6 +67,16 @@ impl Fetching {
 
     pub fn finish(&mut self) {
         (self.asked, self.helper, self.cursor, self.next_at) = (None, None, 0, None);
+        self.from_root = false;
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.asked.or(self.helper).is_some()
+    }
+
+    fn are_on_their_way(&self, wanted: &[(Height, Hash)], now: Duration) -> bool {
+        let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
+        self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
     }
 
     pub fn was_asked(&self, peer: &Identity) -> bool {
@@ -87,11 +105,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if wanted.is_empty() {
             return self.fetching.finish();
         }
-        if now < *self.fetching.next_at.get_or_insert(now + GRACE) || self.snapshots.is_downloading() {
+        if now < *self.fetching.next_at.get_or_insert(now + GRACE)
+            || self.snapshots.is_downloading()
+            || self.fetching.are_on_their_way(&wanted, now)
+        {
             return;
         }
         if let Some(peer) = self.fetching.asked.take() {
             self.fetching.pass_over(peer);
+            self.fetching.from_root = true;
             (self.fetching.helper, self.fetching.hint, self.fetching.cursor) = (None, None, 0);
         }
         let target = self.choose_target(&wanted);
@@ -101,7 +123,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let hint = self.fetching.hint.take().filter(|peer| *peer != self.me && !self.fetching.unhelpful.contains(peer));
         let peer = self.fetching.helper.or(hint).unwrap_or_else(|| self.next_peer());
-        let above = self.fetching.cursor.max(self.tree.root().height());
+        let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
+        let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
+        let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
         (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
         self.send([peer], Message::Fetch { above, block });
         self.bypass_relays();
@@ -145,7 +169,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Some(self.archive.read_above(above, &mut self.disk))
         } else {
             let (mut blocks, mut bytes) = (Vec::new(), 0);
-            let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry(&block, self.tree.root().height()));
+            let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry(&block, above));
             for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
                 blocks.push(node.block.clone());
                 bytes += borsh::object_length(&node.block).unwrap_or(FETCH_BYTES_MAX);

@@ -216,7 +216,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn sources(&self) -> BTreeMap<Identity, bool> {
         let mut sources = BTreeMap::new();
         // Decisions that come without their blocks show a hub's silence soonest.
-        let patience = if self.is_behind() { FOLLOW_INTERVAL / 5 } else { 2 * FOLLOW_INTERVAL };
+        let patience = if self.fetching.has_begun() { FOLLOW_INTERVAL / 5 } else { 2 * FOLLOW_INTERVAL };
         let silent = |peer: &Identity| {
             self.gossip.sources.contains_key(peer) && self.silence_of(peer).is_some_and(|silence| silence > patience)
         };

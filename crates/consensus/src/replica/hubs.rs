@@ -6,15 +6,30 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Disk, Height, Identity};
 
 use super::Replica;
+use crate::Proposal;
 use crate::placement::HUBS_MAX;
 
 /// How much longer than the round trip a region's votes may take.
 const LATE_BY: Duration = Duration::from_millis(120);
+/// The round trips that a new hub has for making its connections and opening their windows. If it were judged sooner,
+/// each of a far region's members would fail in turn.
+const WARMING_TRIPS: u32 = 5;
+/// How long the leader itself feeds a hub that was late while another hub fed it.
+const DIRECT_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Default)]
+struct Hub {
+    /// The first height that it answers for.
+    first: Height,
+    warm_at: Duration,
+    direct_until: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Hubs {
-    /// Each hub, and the first height that went through it.
-    chosen: BTreeMap<Identity, Height>,
+    chosen: BTreeMap<Identity, Hub>,
+    /// Those to which the leader didn't send its last proposal, since another hub passes it on.
+    indirect: Vec<Identity>,
     /// The highest block that each member has voted on.
     voted: BTreeMap<Identity, Height>,
 }
@@ -22,7 +37,7 @@ pub(super) struct Hubs {
 impl Hubs {
     /// Starts from the last leader's hubs, to which everyone is already connected.
     pub fn new(earlier: &[Identity]) -> Hubs {
-        Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, 0)).collect(), ..Hubs::default() }
+        Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, Hub::default())).collect(), ..Hubs::default() }
     }
 
     pub fn has_voted(&self, member: &Identity, height: Height) -> bool {
@@ -31,7 +46,7 @@ impl Hubs {
 
     /// Whether a hub and a fair part of its region's voters have voted on the block at `due`, if that went through it.
     fn has_served(&self, hub: &Identity, voters: &[Identity], due: Option<Height>) -> bool {
-        let Some(due) = due.filter(|&due| due >= self.chosen[hub]) else { return true };
+        let Some(due) = due.filter(|&due| due >= self.chosen[hub].first) else { return true };
         let prompt = |member: &&Identity| self.has_voted(member, due);
         // A hub that votes and doesn't relay shows in its region's silence.
         prompt(&hub) && voters.iter().filter(prompt).count() * 3 >= voters.len()
@@ -57,16 +72,38 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let due = self.due_from(ballot, &region.name);
             let voters: Vec<_> = members.iter().copied().filter(|member| !placement.rests(member, u16::MAX)).collect();
             let old = members.iter().position(|member| state.chosen.contains_key(member));
-            let start = old.map_or(0, |old| old + usize::from(!state.has_served(&members[old], &voters, due)));
+            let late = old
+                .map(|old| members[old])
+                .filter(|hub| now >= state.chosen[hub].warm_at && !state.has_served(hub, &voters, due));
+            // The fault may be that of the hub which fed it.
+            let failed = late.is_some_and(|hub| !state.indirect.contains(&hub));
+            let start = old.map_or(0, |old| old + usize::from(failed));
             let hub = members.iter().cycle().skip(start).take(members.len()).find(|member| !self.is_down(member));
-            chosen.extend(hub.map(|&hub| (hub, state.chosen.get(&hub).copied().unwrap_or(height))));
+            let warm_at = now + WARMING_TRIPS * self.round_trip_to(&region.name);
+            let record = |hub: Identity| match state.chosen.get(&hub) {
+                None => Hub { first: height, warm_at, direct_until: warm_at },
+                Some(&old) if late == Some(hub) => Hub { first: height, direct_until: now + DIRECT_FOR, ..old },
+                Some(&old) if now < old.warm_at => Hub { first: height, ..old },
+                Some(&old) => old,
+            };
+            chosen.extend(hub.map(|&hub| (hub, record(hub))));
         }
-        let hubs = [self.me].into_iter().chain(chosen.keys().copied()).collect();
+        let hubs: Vec<_> = [self.me].into_iter().chain(chosen.keys().copied()).collect();
+        let is_fed = |hub: &Identity| {
+            let feeder = self.feeder_of(&placement, &hubs, hub);
+            now >= chosen[hub].direct_until && feeder.is_some_and(|feeder| now >= chosen[&feeder].warm_at)
+        };
+        let indirect = chosen.keys().copied().filter(is_fed).collect();
         if let Some(lead) = self.leads.get_mut(ballot) {
-            lead.hubs.chosen = chosen;
+            (lead.hubs.chosen, lead.hubs.indirect) = (chosen, indirect);
             lead.tempo.on_proposal(height, now);
         }
         hubs
+    }
+
+    pub(super) fn hubs_fed_directly(&self, proposal: &Proposal) -> Vec<Identity> {
+        let indirect = self.leads.get(&proposal.ballot).map_or(&[][..], |lead| &lead.hubs.indirect);
+        proposal.hubs[1..].iter().copied().filter(|hub| !indirect.contains(hub)).collect()
     }
 
     /// The highest block that a region should have voted on by now.

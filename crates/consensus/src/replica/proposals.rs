@@ -67,6 +67,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.execute_wanted();
         if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
             node.followed = proposal.more;
+            self.fetching.fed = Some((node.height(), self.now.monotonic));
         }
         if !proposal.ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));

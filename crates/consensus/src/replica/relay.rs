@@ -1,4 +1,4 @@
-//! Spreads a block within a region along a binary tree under the hub, so that nobody sends many copies of it.
+//! Spreads a block from hub to hub, and along a binary tree in each region, so that nobody sends many copies of it.
 //!
 //! Every replica derives the tree from the sets and the proposal's hubs. Relays aren't trusted: the sender goes around
 //! one that is down, and whoever has had to fetch a block takes the next ones from the hub for a while.
@@ -16,6 +16,8 @@ use crate::{Message, Proposal};
 const FANOUT: usize = 2;
 /// A hub serves a region with no more other members than this by itself.
 const DIRECT_MAX: usize = 3;
+/// How much longer than the direct way from the leader a way through another hub may be.
+const DETOUR_PERCENT_MAX: u64 = 10;
 /// How long the hub serves a replica that went without a block. It doubles if that happens again soon, so that a relay
 /// gains little by working now and then.
 const BYPASS_MIN: Duration = Duration::from_secs(2);
@@ -50,11 +52,13 @@ impl RelayTree {
             return None;
         }
         let place = hubs.iter().position(|hub| members.contains(hub))?;
-        // The first members lead and are hubs, here or in other partitions, so they are the leaves.
-        let others = members.iter().rev().filter(|member| !hubs.contains(member));
+        // Another hub brings other relays. Those who vote get the block first.
+        let after_hub = members.iter().cycle().skip_while(|member| **member != hubs[place]).take(members.len());
+        let mut others: Vec<_> = after_hub.filter(|member| !hubs.contains(member)).copied().collect();
+        others.sort_by_cached_key(|member| placement.rests(member, u16::MAX));
         // The leader has the other hubs to feed as well.
         let trunks = if place == 0 && hubs.len() > FANOUT { 1 } else { FANOUT };
-        Some(RelayTree { members: [hubs[place]].into_iter().chain(others.copied()).collect(), trunks })
+        Some(RelayTree { members: [hubs[place]].into_iter().chain(others).collect(), trunks })
     }
 
     fn place_of(&self, member: &Identity) -> Option<usize> {
@@ -72,10 +76,10 @@ impl RelayTree {
         self.children(place).flat_map(|child| [self.members[child]].into_iter().chain(below(child))).collect()
     }
 
-    /// The leaf from which a follower takes its blocks. Followers spread over those least likely to lead elsewhere.
+    /// The leaf from which a follower takes its blocks.
     fn leaf_for(&self, follower: &Identity) -> Option<Identity> {
         let leaves: Vec<_> = (1..self.members.len()).filter(|&place| self.children(place).is_empty()).collect();
-        leaves.get(usize::from(follower.0[0]) % (leaves.len() / 2).max(1)).map(|&place| self.members[place])
+        leaves.get(usize::from(follower.0[0]) % leaves.len().max(1)).map(|&place| self.members[place])
     }
 }
 
@@ -86,7 +90,7 @@ fn is_on_one_host(placement: &Placement) -> bool {
 }
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    /// Passes a proposal on, before executing it: down the tree or to this hub's region, and to subscribers.
+    /// Passes a proposal on, before executing it: down the tree or to this hub's region, to further hubs, and to subscribers.
     pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
         let placement = self.placement(&proposal.ballot);
         let mut to = placement.audience(&proposal.hubs, &self.me);
@@ -97,9 +101,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         } else if !to.is_empty() {
             self.hold_back(proposal, &mut to);
         }
+        if proposal.hubs.contains(&self.me) {
+            let (placement, hubs) = (self.placement(&proposal.ballot), &proposal.hubs);
+            to.extend(hubs.iter().filter(|hub| self.feeder_of(placement, hubs, hub) == Some(self.me)));
+        }
         self.relaying.feeds_others = !to.is_empty();
         to.extend(self.gossip.subscribers(true));
         self.send(to, Message::Proposal(proposal.clone()));
+    }
+
+    /// The hub that lies on the way from the leader to `hub`, if any does, and so passes proposals on to it.
+    pub(super) fn feeder_of(&self, placement: &Placement, hubs: &[Identity], hub: &Identity) -> Option<Identity> {
+        let region = |member| Some(&placement.regions[placement.region_of(member)?].name);
+        let trip = |from, to| self.config.network.round_trip_ms(region(from)?, region(to)?).map(u64::from);
+        let (leader, others) = hubs.split_first().filter(|_| !is_on_one_host(placement))?;
+        let direct = trip(leader, hub)?;
+        let through = |other| Some((trip(leader, other).filter(|&first| first < direct)? + trip(other, hub)?, *other));
+        let (length, feeder) = others.iter().filter_map(through).min()?;
+        (length * 100 <= direct * (100 + DETOUR_PERCENT_MAX)).then_some(feeder)
     }
 
     /// Whom to ask for the proposals of a ballot whose hubs are `hubs`, if anyone. A voter is sent them unasked.

@@ -54,6 +54,14 @@ pub fn secret(index: usize) -> Secret {
 
 impl Cluster {
     pub fn new(a: impl IntoIterator<Item = usize>, b: impl IntoIterator<Item = usize>) -> Cluster {
+        Cluster::placed(a, b, BTreeMap::new())
+    }
+
+    pub fn placed(
+        a: impl IntoIterator<Item = usize>,
+        b: impl IntoIterator<Item = usize>,
+        round_trips_ms: BTreeMap<String, BTreeMap<String, u32>>,
+    ) -> Cluster {
         let ledger = |name: &str, set| Ledger {
             name: name.into(),
             operator: ACCOUNT.identity(),
@@ -65,7 +73,7 @@ impl Cluster {
             name: "scenarios".into(),
             ledgers: vec![ledger("a", set(A, 0, a)), ledger("b", set(B, 0, b))],
             partitions: vec![vec![A], vec![B], vec![A, B]],
-            round_trips_ms: BTreeMap::new(),
+            round_trips_ms,
         };
         let mut cluster = Cluster {
             network: Network::with_scheme(genesis, Scheme::Simulated).unwrap(),

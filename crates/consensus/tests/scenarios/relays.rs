@@ -32,3 +32,23 @@ fn relays_that_vote_and_pass_nothing_on_are_bypassed() {
     let decided = cluster.replica(GATEWAY).decided(A);
     assert!((0..GATEWAY).all(|index| cluster.replica(index).decided(A) == decided));
 }
+
+#[test]
+fn a_hub_feeds_the_one_beyond_it_until_it_fails_to() {
+    // Clients make r0 the best place for a leader, and r1 lies on its way to r2.
+    let places = [("clients", 0u32), ("r0", 60), ("r1", 100), ("r2", 140)];
+    let from = |here: u32| places.iter().map(|&(name, there)| (name.into(), here.abs_diff(there))).collect();
+    let trips = places.iter().map(|&(name, at)| (name.into(), from(at))).collect();
+    let mut cluster = Cluster::placed(0..GATEWAY, 0..GATEWAY, trips);
+    cluster.load(1_000, |_, _| {});
+    let (leader, before) = (cluster.leader(), cluster.replica(GATEWAY).decided(A).0);
+    cluster.proposals_sent.clear();
+    cluster.load(500, |_, _| {});
+    let blocks = (cluster.replica(GATEWAY).decided(A).0 - before) as usize;
+    assert_eq!(cluster.proposals_sent[&leader], 2 * blocks, "one copy for r1's hub, and one for its own region");
+
+    cluster.withholding = (1..GATEWAY).step_by(3).filter(|&index| cluster.is_hub(index)).collect();
+    assert_eq!(cluster.withholding.len(), 1);
+    assert!(cluster.load(2_000, |_, _| {}) < 600);
+    assert_eq!(cluster.leader(), leader);
+}
