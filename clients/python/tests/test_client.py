@@ -10,7 +10,7 @@ from typing import TypeAlias
 import pytest
 from vectors import CASES, VECTORS
 
-from chimera_client import Client, UnknownSetError, UnreachableError, VerifyError
+from chimera_client import ChimeraError, Client, UnknownSetError, UnreachableError, VerifyError
 from chimera_client.shapes import Json
 
 BUNDLE, LATE = CASES["bundle"], CASES["after two handovers"]
@@ -37,7 +37,8 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         assert self.headers["Authorization"] == "Bearer secret"
         answers, received = self.server.answers, self.server.received
-        received.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        requests = list(map(json.loads, self.rfile.read(int(self.headers["Content-Length"])).splitlines()))
+        received.append(requests if self.path == "/v1/stream?share_proofs=true" else requests[0])
         answer = answers[min(len(received), len(answers)) - 1]
         if answer is HANG:
             self.server.closing.wait()
@@ -48,7 +49,7 @@ class Handler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.send_header("Retry-After", "1")
         self.end_headers()
-        self.wfile.write(json.dumps(answer).encode())
+        self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
 
 
 Start: TypeAlias = Callable[..., Gateway]
@@ -106,6 +107,11 @@ def test_an_error_after_a_pending_attempt_is_reported_as_pending(start: Start) -
     assert sender.send(BUNDLE["op"]) == error("overloaded")
 
 
+def test_a_gateway_that_lacks_the_token_does_not_end_the_doubt(start: Start) -> None:
+    with pytest.raises(ChimeraError, match="may take effect"):
+        client(start({"status": "pending"}), start(error("unauthorized"))).send(BUNDLE["op"])
+
+
 def test_no_answer_raises(start: Start) -> None:
     with pytest.raises(UnreachableError):
         client(start(DROP), patience_s=0).send(BUNDLE["op"])
@@ -144,3 +150,25 @@ def test_new_validators_are_believed_only_with_their_handovers(start: Start) -> 
         sender.send(LATE["op"])
     gateway.sets = "true"
     assert sender.send(LATE["op"]) == LATE["outcome"]
+
+
+def lines(*answers: tuple[int, Json]) -> bytes:
+    return b"".join(json.dumps({"line": line, **answer}).encode() + b"\n" for line, answer in answers)
+
+
+def test_a_stream_repeats_only_the_lines_without_a_proven_answer(start: Start) -> None:
+    whole, ops = BUNDLE["outcome"], [BUNDLE["op"] | {"wait_ms": wait_ms} for wait_ms in range(6)]
+    bare = whole | {"certificate": {name: part for name, part in whole["certificate"].items() if name != "proof"}}
+    broken = lines((3, whole), (0, bare), (1, bare | {"holds": []}), (2, error("behind")), (4, error("invalid")))
+    first, second = start(broken + b'{"line":5,"sta'), start(lines((2, whole), (1, bare), (0, bare)))
+    assert list(client(first, second).send_all(ops)) == [whole, whole, whole, whole, error("invalid"), whole]
+    assert (first.received, second.received) == ([ops], [[ops[1], ops[2], ops[5]]])
+
+
+def test_a_stream_reports_each_doubt(start: Start) -> None:
+    ops, busy = [BUNDLE["op"]] * 3, error("overloaded")
+    gateway = start(lines((0, {"status": "pending"}), (1, busy)), lines((0, busy), (1, busy)))
+    doubted, turned_away, lost = client(gateway, patience_s=1).send_all(ops)
+    assert (doubted, turned_away) == ({"status": "pending", "key": "order-81"}, busy)
+    assert isinstance(lost, UnreachableError)
+    assert list(client(start(error("unauthorized"))).send_all(ops)) == [error("unauthorized")] * 3

@@ -4,9 +4,17 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { json } from "node:stream/consumers";
+import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
-import { Client, type ClientOptions, UnknownSetError, UnreachableError, VerifyError } from "../src/index.js";
+import {
+  Client,
+  type ClientOptions,
+  type Operation,
+  type Result,
+  UnknownSetError,
+  UnreachableError,
+  VerifyError,
+} from "../src/index.js";
 import { caseNamed, setsNamed, vectors } from "./vectors.js";
 
 const [bundle, late] = [caseNamed("bundle"), caseNamed("after two handovers")];
@@ -25,9 +33,12 @@ async function start(context: TestContext, ...answers: unknown[]): Promise<Gatew
     assert.equal(request.headers.authorization, "Bearer secret");
     let answer: unknown = setsNamed(gateway.sets);
     if (request.url !== "/v1/sets?partition=hotel%2Brail") {
-      answer = answers[Math.min(gateway.received.push(await json(request)), answers.length) - 1];
+      const requests = (await text(request)).split("\n").map((line) => JSON.parse(line));
+      const count = gateway.received.push(request.url === "/v1/stream?share_proofs=true" ? requests : requests[0]);
+      answer = answers[Math.min(count, answers.length) - 1];
     }
     if (answer === DROP) response.destroy();
+    else if (typeof answer === "string") response.end(answer);
     else if (answer !== HANG) response.setHeader("retry-after", "1").end(JSON.stringify(answer));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -71,6 +82,11 @@ test("an error after a pending attempt is reported as pending", async (context) 
   assert.deepEqual(await sender.send(bundle.op), error("overloaded"));
 });
 
+test("a gateway that lacks the token does not end the doubt", async (context) => {
+  const sender = client([await start(context, { status: "pending" }), await start(context, error("unauthorized"))]);
+  await assert.rejects(sender.send(bundle.op), /may take effect/);
+});
+
 test("no answer throws", async (context) => {
   await assert.rejects(client([await start(context, DROP)], { patienceMs: 0 }).send(bundle.op), UnreachableError);
 });
@@ -110,4 +126,33 @@ test("new validators are believed only with their handovers", async (context) =>
   await assert.rejects(sender.send(late.op), /handover is not decided/);
   gateway.sets = "true";
   assert.deepEqual(await sender.send(late.op), late.outcome);
+});
+
+const lines = (...answers: [number, object][]): string =>
+  answers.map(([line, answer]) => `${JSON.stringify({ line, ...answer })}\n`).join("");
+
+async function sendAll(sender: Client, ops: Operation[]): Promise<Result[]> {
+  const results = [];
+  for await (const result of sender.sendAll(ops)) results.push(result);
+  return results;
+}
+
+test("a stream repeats only the lines without a proven answer", async (context) => {
+  const [whole, ops] = [bundle.outcome, [0, 1, 2, 3, 4, 5].map((wait_ms) => ({ ...bundle.op, wait_ms }))];
+  const bare = { ...whole, certificate: { ...whole.certificate, proof: undefined } };
+  const broken = lines([3, whole], [0, bare], [1, { ...bare, holds: [] }], [2, error("behind")], [4, error("invalid")]);
+  const first = await start(context, `${broken}{"line":5,"sta`);
+  const second = await start(context, lines([2, whole], [1, bare], [0, bare]));
+  assert.deepEqual(await sendAll(client([first, second]), ops), [whole, whole, whole, whole, error("invalid"), whole]);
+  assert.deepEqual([first.received, second.received], [[ops], [[ops[1], ops[2], ops[5]]]]);
+});
+
+test("a stream reports each doubt", async (context) => {
+  const [ops, busy] = [Array(3).fill(bundle.op), error("overloaded")];
+  const gateway = await start(context, lines([0, { status: "pending" }], [1, busy]), lines([0, busy], [1, busy]));
+  const [doubted, turnedAway, lost] = await sendAll(client([gateway], { patienceMs: 1_000 }), ops);
+  assert.deepEqual([doubted, turnedAway], [{ status: "pending", key: "order-81" }, busy]);
+  assert(lost instanceof UnreachableError);
+  const stranger = client([await start(context, error("unauthorized"))]);
+  assert.deepEqual(await sendAll(stranger, ops), Array(3).fill(error("unauthorized")));
 });
