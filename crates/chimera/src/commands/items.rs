@@ -10,8 +10,9 @@ use chimera_ops::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::output::{print_json, show};
-use super::target::{Connection, Key, Operator, POOLS_PER_CHUNK_MAX, Target};
+use super::target::{Connection, Key, Operator, Target};
 use crate::files::{self, PUBLIC};
 
 const RECORD_FORMAT: u32 = 1;
@@ -163,7 +164,7 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
 
 /// A refusal only says that nothing was free, and is no failure.
 pub async fn send_moves(connection: &Connection, moves: Vec<Move>, done: impl FnMut(Outcome)) -> Result<()> {
-    connection.write_all("Moving", moves.into_iter().map(Operation::Move).collect(), done).await
+    bulk::write(connection, "Moving", moves.into_iter().map(Operation::Move).collect(), done).await
 }
 
 fn report_moved(Move { ledger, from, to, .. }: &Move, pools: usize, units: usize, json: bool) -> Result<ExitCode> {

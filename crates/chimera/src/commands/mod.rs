@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod bookings;
+pub mod bulk;
 pub mod feed;
 pub mod items;
 pub mod output;

@@ -9,8 +9,9 @@ use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 
+use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::output::{headline, print_json, printable, show, succeeded};
-use super::target::{Connection, Operator, POOLS_PER_CHUNK_MAX};
+use super::target::{Connection, Operator};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +76,7 @@ async fn retire(connection: &Connection, ledger: &str, key: &str, pools: &[Strin
     };
     let (operations, mut refusals) = (pools.chunks(POOLS_PER_CHUNK_MAX).map(operation).collect(), Vec::new());
     let note = |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
-    connection.write_all("Retiring", operations, note).await?;
+    bulk::write(connection, "Retiring", operations, note).await?;
     ensure!(refusals.is_empty(), headline(&refusals[0]));
     Ok(())
 }

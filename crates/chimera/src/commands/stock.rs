@@ -12,13 +12,13 @@ use chimera_ops::{Operation, Outcome, ReadPool, Reason, Status, Stock, Units};
 use chimera_types::{Hash, LedgerId, Network};
 use serde::Serialize;
 
+use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::output::{headline, print_json, succeeded};
 use super::pools::units_in;
-use super::target::{Connection, OPERATIONS_IN_FLIGHT_MAX, POOLS_PER_CHUNK_MAX, Target};
+use super::target::{Connection, Target};
 use crate::progress::{self, Progress};
 use crate::tables::{Source, StockRow, parse_inventory};
 
-const ROWS_IN_FLIGHT_MAX: usize = 4_096;
 const FAILURES_SHOWN_MAX: usize = 100;
 
 #[derive(clap::Subcommand)]
@@ -90,12 +90,12 @@ struct Import<'a> {
 
 impl Import<'_> {
     async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow]) {
-        let mixed = self.stock(ledger, chunks(rows), OPERATIONS_IN_FLIGHT_MAX).await;
+        let mixed = self.stock(ledger, chunks(rows)).await;
         let network = self.connection.network.clone();
         let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
         let not_in_place = self.drop_present(ledger, mixed, own_partition).await;
         let singly = not_in_place.into_iter().map(|(row, _)| vec![row]).collect();
-        let refused = self.stock(ledger, singly, ROWS_IN_FLIGHT_MAX).await;
+        let refused = self.stock(ledger, singly).await;
         let everywhere = self.connection.partitions_of(ledger);
         for (row, missing) in self.drop_present(ledger, refused, |_| everywhere.clone()).await {
             let why = format!("the ledger has these units but for {missing}; to add those, give them their own row");
@@ -104,12 +104,12 @@ impl Import<'_> {
     }
 
     /// Returns the rows of each chunk that was refused because the ledger has some of its units.
-    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, window: usize) -> Rows<'r> {
+    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>) -> Rows<'r> {
         let Connection { network, .. } = self.connection;
         let client = self.connection.operator(&network.ledger(ledger).name);
         let mut mixed = Vec::new();
         let operations = chunks.iter().map(|chunk| operation(network, chunk));
-        let sent = client.send_all(operations, window, |index, answer| {
+        let sent = bulk::send(client, operations, |index, answer| {
             let chunk = &chunks[index];
             match answer {
                 Ok(outcome) if outcome.status == Status::Committed => self.succeed(chunk.len(), !is_repeat(&outcome)),
@@ -140,7 +140,7 @@ impl Import<'_> {
             Operation::ReadPool(ReadPool { partition, ledger, pool, counts: false })
         });
         let mut lacking: Vec<Result<Units>> = rows.iter().map(|row| Ok(row.units.clone())).collect();
-        let read = self.connection.operator(ledger).send_all(reads, ROWS_IN_FLIGHT_MAX, |index, answer| {
+        let read = bulk::send(self.connection.operator(ledger), reads, |index, answer| {
             self.bar.inc(0);
             let lacks = &mut lacking[places[index].0];
             match (answer.map_err(anyhow::Error::from).and_then(succeeded), lacks.as_mut()) {

@@ -5,20 +5,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use chimera_client::{Client, Config};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Operation, Outcome, Request};
+use chimera_ops::{Outcome, Request};
 use chimera_types::{LedgerId, Network, PartitionId, Sets};
 
-use super::output::headline;
+use crate::files;
 use crate::tables::{ledger_named, partition_named};
-use crate::{files, progress};
 
-/// This many of the longest names, with every byte escaped, fit in an operation.
-pub const POOLS_PER_CHUNK_MAX: usize = 256;
-pub const OPERATIONS_IN_FLIGHT_MAX: usize = 128;
 const PATIENCE_S_DEFAULT: u64 = 30;
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -133,28 +129,6 @@ impl Connection {
             Some(key) => format!("the outcome is unknown; to learn it, repeat the command with the key {key}"),
             None => "the read failed".into(),
         })
-    }
-
-    /// Sends one operator's writes side by side, and fails unless each is committed or refused.
-    pub async fn write_all(
-        &self,
-        title: &'static str,
-        writes: Vec<Operation>,
-        mut done: impl FnMut(Outcome),
-    ) -> Result<()> {
-        let Some(ledger) = writes.first().and_then(Operation::operator) else { return Ok(()) };
-        let (client, bar, mut result) = (self.operator(ledger), progress::bar(title, writes.len()), Ok(()));
-        let sent = client.send_all(writes, OPERATIONS_IN_FLIGHT_MAX, |_, answer| {
-            bar.inc(1);
-            match answer {
-                Ok(outcome) if outcome.is_final() => done(outcome),
-                Ok(outcome) if outcome.error.is_none() => result = Err(anyhow!("a part is still pending")),
-                Ok(outcome) => result = Err(anyhow!(headline(&outcome))),
-                Err(error) => result = Err(error.into()),
-            }
-        });
-        sent.await;
-        result
     }
 
     /// The status from whichever gateway sees the most of the network, since one may be cut off.

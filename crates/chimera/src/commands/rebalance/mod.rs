@@ -16,9 +16,10 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use self::demand::{Shelf, Transfer, transfers};
+use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
 use super::output::{printable, succeeded};
-use super::target::{Connection, POOLS_PER_CHUNK_MAX, Target, random_key};
+use super::target::{Connection, Target, random_key};
 use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);

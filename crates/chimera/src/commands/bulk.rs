@@ -1,0 +1,70 @@
+//! Sends many of an operator's operations side by side.
+
+use anyhow::{Result, anyhow};
+use chimera_client::{Client, Error};
+use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
+use chimera_ops::{Move, Operation, Outcome, Retire, Stock};
+
+use super::output::headline;
+use super::target::Connection;
+use crate::progress;
+
+/// This many of the longest names, with every byte escaped, fit in an operation.
+pub const POOLS_PER_CHUNK_MAX: usize = 256;
+/// A little less than a gateway admits. Counting operations would leave the network idle when they are small.
+const POOLS_IN_FLIGHT_MAX: usize = 32_768;
+
+/// One more than the pools that it touches, for the operation itself.
+fn size(operation: &Operation) -> usize {
+    1 + match operation {
+        Operation::Move(Move { all: true, .. }) => POOLS_PER_OPERATION_MAX,
+        Operation::Stock(Stock { pools, .. })
+        | Operation::Move(Move { pools, .. })
+        | Operation::Retire(Retire { pools, .. }) => pools.len(),
+        _ => 1,
+    }
+}
+
+/// Reports each operation by its position as it ends.
+pub async fn send(
+    client: &Client,
+    operations: impl IntoIterator<Item = Operation>,
+    mut ended: impl FnMut(usize, Result<Outcome, Error>),
+) {
+    let (mut stream, mut operations, mut in_flight) = (client.stream(), operations.into_iter().enumerate(), 0);
+    loop {
+        while in_flight < POOLS_IN_FLIGHT_MAX
+            && let Some((position, operation)) = operations.next()
+        {
+            in_flight += size(&operation);
+            stream.submit(operation.into(), position).expect("the window is within a stream's limit");
+        }
+        let Some(attempt) = stream.next().await else { return };
+        if attempt.last {
+            in_flight -= size(&attempt.call.request.op);
+            ended(attempt.call.context, attempt.conclusion());
+        }
+    }
+}
+
+/// Shows progress, and fails unless each write is committed or refused.
+pub async fn write(
+    connection: &Connection,
+    title: &'static str,
+    writes: Vec<Operation>,
+    mut done: impl FnMut(Outcome),
+) -> Result<()> {
+    let Some(ledger) = writes.first().and_then(Operation::operator) else { return Ok(()) };
+    let (client, bar, mut result) = (connection.operator(ledger), progress::bar(title, writes.len()), Ok(()));
+    let sent = send(client, writes, |_, answer| {
+        bar.inc(1);
+        match answer {
+            Ok(outcome) if outcome.is_final() => done(outcome),
+            Ok(outcome) if outcome.error.is_none() => result = Err(anyhow!("a part is still pending")),
+            Ok(outcome) => result = Err(anyhow!(headline(&outcome))),
+            Err(error) => result = Err(error.into()),
+        }
+    });
+    sent.await;
+    result
+}
