@@ -89,10 +89,10 @@ def anonymous_gib(pid: int) -> float:
 
 
 @contextmanager
-def running(chimera: Path, directory: Path, flags: list[str]) -> Iterator[Localnet]:
+def running(chimera: Path, directory: Path, flags: list[str], wan: bool = True) -> Iterator[Localnet]:
     log = directory.with_suffix(".log")
     with log.open("w") as output:
-        command = [str(chimera), "localnet", "up", "--dir", str(directory), "--wan", *flags]
+        command = [str(chimera), "localnet", "up", "--dir", str(directory), *["--wan"] * wan, *flags]
         supervisor = subprocess.Popen(command, stdout=output, stderr=output)
     try:
         deadline = time.monotonic() + START_TIMEOUT_S

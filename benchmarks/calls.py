@@ -1,0 +1,106 @@
+"""One call of each feature, with what it needs beforehand and what its answer must say."""
+
+import random
+import uuid
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from interfaces import Http
+from localnet import PARTITION, Json, Localnet
+
+STREAMED_BOOKINGS = 8_192
+
+
+@dataclass
+class Call:
+    ops: list[Json]
+    is_right: Callable[[Json], object]
+    token: str
+
+
+def write(op: str, **fields: object) -> Json:
+    return {"op": op, "key": str(uuid.uuid4()), **fields}
+
+
+def holds(count: int, units: int) -> Callable[[Json], bool]:
+    return lambda outcome: [len(hold["units"]) for hold in outcome["holds"]] == [units] * count
+
+
+class Calls:
+    """Every call gets pools of its own, so none can profit from the one before."""
+
+    def __init__(self, net: Localnet) -> None:
+        self.net, manifest = net, net.manifest()
+        self.account, self.operators = manifest["token"], manifest["operator_tokens"]
+
+    def prepare(self, op: Json) -> Json:
+        token = self.operators[op["ledger"]] if "ledger" in op else self.account
+        [outcome] = Http(self.net).send(token, [op])[1]
+        assert outcome["status"] == "committed", outcome
+        return op
+
+    def pools(self, ledger: str, count: int, units: int = 40) -> list[str]:
+        names = [f"Zürich/{uuid.uuid4().hex[:8]}/Doppelzimmer/night-{night}" for night in range(count)]
+        self.prepare(write("stock", ledger=ledger, pools=names, units=f"1-{units}", partition=PARTITION))
+        return names
+
+    def trip(self, nights: int = 3, units: int = 40, **fields: object) -> Json:
+        seat = {"ledger": "rail", "pools": self.pools("rail", 1, units), "count": 1}
+        room = {"ledger": "hotel", "pools": self.pools("hotel", nights, units), "count": 1}
+        return write("book", legs=[seat, room], traveler="t-204", **fields)
+
+    def book(self) -> Call:
+        return Call([self.trip()], holds(4, 1), self.account)
+
+    def hold(self) -> Call:
+        return Call([self.trip(hold_ms=600_000)], lambda outcome: outcome["expires_ms"], self.account)
+
+    def amend(self, op: str, effect: str) -> Call:
+        amend = write(op, partition=PARTITION, booking=self.prepare(self.trip(hold_ms=600_000))["key"])
+        return Call([amend], lambda outcome: outcome["effect"] == effect, self.account)
+
+    def replace(self) -> Call:
+        old = self.prepare(self.trip(units=1))
+        return Call([write("book", legs=old["legs"], replaces=old["key"])], holds(4, 1), self.account)
+
+    def same_units(self) -> Call:
+        """Each night has lost other rooms, so few are free throughout."""
+        trip = self.trip(nights=31, units=2_000)
+        room = trip["legs"][1] | {"same_units": True}
+        for night in random.sample(room["pools"], 4):
+            gone = random.sample(range(1, 2_000), 1_000)
+            self.prepare(write("withdraw", ledger="hotel", partition=PARTITION, pools=[night], units=gone))
+        trip["legs"][1] = room
+        return Call([trip], lambda outcome: len({hold["units"][0] for hold in outcome["holds"][1:]}) == 1, self.account)
+
+    def largest(self) -> Call:
+        """Eight legs of 31 pools and 16 units, each after 15 options that are too small."""
+        legs = []
+        for ledger, pools in ((ledger, self.pools(ledger, 4 * 32, 16)) for ledger in ("rail", "hotel")):
+            short = self.pools(ledger, 1, 15)
+            for nights in (pools[at : at + 31] for at in range(0, len(pools), 32)):
+                options = [{"pools": nights[:30] + short, "count": 16}] * 15 + [{"pools": nights, "count": 16}]
+                legs.append({"ledger": ledger, "any_of": options})
+        return Call([write("book", legs=legs)], holds(8 * 31, 16), self.account)
+
+    def stream(self) -> Call:
+        legs = self.trip(units=STREAMED_BOOKINGS)["legs"]
+        return Call([write("book", legs=legs) for _ in range(STREAMED_BOOKINGS)], holds(4, 1), self.account)
+
+    def search(self, prefix: str, count: int) -> Call:
+        op = {"op": "search", "partition": "hotel", "ledger": "hotel", "prefix": prefix, "limit": count}
+        op["consistency"] = "local"
+        return Call([op], lambda page: len(page["pools"]) == count, self.account)
+
+    def feed(self, count: int) -> Call:
+        op = {"op": "feed", "partition": PARTITION, "limit": count}
+        return Call([op], lambda page: len(page["changes"]) == count, self.account)
+
+    def operate(self, op: str, pools: int, **fields: object) -> Call:
+        is_right = bool if op == "retire" else holds(pools, 10)
+        operation = write(op, ledger="hotel", pools=self.pools("hotel", pools), **fields)
+        return Call([operation], is_right, self.operators["hotel"])
+
+    def limit_account(self) -> Call:
+        op = write("limit_account", ledger="hotel", account="marketplace", max_units=random.randrange(10**8, 10**9))
+        return Call([op], bool, self.operators["hotel"])
