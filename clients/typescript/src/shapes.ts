@@ -109,6 +109,8 @@ export interface ReadOutcome {
   booking?: { state: BookingState; holds: Hold[]; expires_ms?: number };
   pools?: { pool: string; free: number; booked: number; pending: number; elsewhere?: Record<string, number> }[];
   changes?: { height: number; account: string; booking: string; state: BookingState; holds: Hold[] }[];
+  /** Without `to`, a withdrawal. */
+  moves?: { height: number; key: string; to?: string; moved: { pool: string; units: string }[] }[];
   next?: string;
   more?: boolean;
 }

@@ -7,7 +7,18 @@ import { Sets } from "./sets.js";
 import type { FinalOutcome, Operation, Outcome } from "./shapes.js";
 
 const PROOFS_REMEMBERED_MAX = 1_024;
-const UNPROVABLE_FIELDS = ["error", "free", "booked", "pending", "booking", "pools", "changes", "next", "more"];
+const UNPROVABLE_FIELDS = [
+  "error",
+  "free",
+  "booked",
+  "pending",
+  "booking",
+  "pools",
+  "changes",
+  "moves",
+  "next",
+  "more",
+];
 
 /** Verifies outcomes offline. A proof that it has seen lately costs no second pairing. */
 export class Verifier {

@@ -110,6 +110,12 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     let states: Vec<_> =
         feed["changes"].as_array().unwrap().iter().filter_map(|change| change["state"].as_str()).collect();
     assert_eq!((states.len(), &states[..2], states[4]), (5, &["held", "booked"][..], "cancelled"));
+    assert!(
+        net.run("feed --partition hotel --ledger hotel", &[])
+            .ok()
+            .out
+            .contains(&format!("withdrew these\n  {ROOM}, units 98-99"))
+    );
     for cursor in [feed["next"].as_str().unwrap(), "now"] {
         assert!(net.run("feed --partition hotel --cursor", &[cursor]).ok().out.starts_with("To continue"));
     }

@@ -210,6 +210,15 @@ class Change(TypedDict):
     holds: list[Hold]
 
 
+class Movement(TypedDict):
+    """Without `to`, it is a withdrawal."""
+
+    height: int
+    key: str
+    to: NotRequired[str]
+    moved: list[Lot]
+
+
 class Outcome(TypedDict, total=False):
     """Which fields there are depends on the operation and on `status`."""
 
@@ -234,6 +243,7 @@ class Outcome(TypedDict, total=False):
     booking: Booking
     pools: list[PoolCounts]
     changes: list[Change]
+    moves: list[Movement]
     next: str
     more: bool
     token: str

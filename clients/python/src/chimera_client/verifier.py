@@ -13,7 +13,7 @@ from .errors import require, untrusted
 from .shapes import Json, Operation, Outcome
 
 _PROOFS_REMEMBERED_MAX = 1_024
-_UNPROVABLE_FIELDS = ("error", "free", "booked", "pending", "booking", "pools", "changes", "next", "more")
+_UNPROVABLE_FIELDS = ("error", "free", "booked", "pending", "booking", "pools", "changes", "moves", "next", "more")
 
 
 class Verifier:

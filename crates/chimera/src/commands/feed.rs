@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Change, Consistency, Feed, Operation, Request};
+use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation, Request};
 
 use super::output::{hold_line, print_json, printable, succeeded, words};
 use super::target::Target;
@@ -34,7 +34,10 @@ pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()>
         let page = succeeded(client.send(request).await?)?;
         match target.json {
             true => print_json(&page)?,
-            false => print!("{}", page.changes.iter().flatten().map(describe).collect::<String>()),
+            false => {
+                let changes = page.changes.iter().flatten().map(describe_change);
+                print!("{}", changes.chain(page.moves.iter().flatten().map(describe_move)).collect::<String>());
+            }
         }
         (feed.cursor, consistency) = (page.next, Consistency::Local);
         if page.more != Some(true) {
@@ -47,7 +50,14 @@ pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()>
     Ok(())
 }
 
-fn describe(Change { height, account, booking, state, holds, .. }: &Change) -> String {
+fn describe_change(Change { height, account, booking, state, holds, .. }: &Change) -> String {
     let holds: String = holds.iter().map(|hold| hold_line(hold) + "\n").collect();
     format!("Height {height}: {} of {} is {}\n{holds}", printable(booking), printable(account), words(state))
+}
+
+fn describe_move(Movement { height, key, to, moved }: &Movement) -> String {
+    let lots: String =
+        moved.iter().map(|Lot { pool, units }| format!("  {}, units {units}\n", printable(pool))).collect();
+    let deed = to.as_ref().map_or("withdrew these".into(), |to| format!("moved these to {}", printable(to)));
+    format!("Height {height}: {} {deed}\n{lots}", printable(key))
 }
