@@ -5,7 +5,9 @@ use std::io::{self, BufRead, BufReader, Read as _};
 use anyhow::{Result, anyhow};
 use rayon::prelude::*;
 
-use crate::json::{Booking, Chain, Change, Hold, Kind, Line, Listing, Lot, Outcome, Request, Row, Status, Unit};
+use crate::json::{
+    Booking, Chain, Change, Hold, Kind, Line, Listing, Lot, Movement, Outcome, Request, Row, Status, Unit,
+};
 use crate::name::{Name, Token};
 use crate::report::{Promise, Report};
 
@@ -82,6 +84,7 @@ pub struct FeedPage {
     pub cursor: Option<Name>,
     pub limit: usize,
     pub changes: Box<[Change]>,
+    pub moves: Box<[Movement]>,
     pub next: Name,
     pub more: bool,
 }
@@ -234,8 +237,8 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
         }
         Kind::Feed => {
             let ledger = Some(op.ledger).filter(|ledger| !ledger.as_str().is_empty());
-            let (changes, next, more) = (outcome.changes?, next?, outcome.more);
-            View::Feed(Box::new(FeedPage { ledger, account, cursor, limit, changes, next, more }))
+            let (changes, moves, next, more) = (outcome.changes?, outcome.moves, next?, outcome.more);
+            View::Feed(Box::new(FeedPage { ledger, account, cursor, limit, changes, moves, next, more }))
         }
         _ => {
             let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));

@@ -206,6 +206,8 @@ pub struct Outcome {
     pub expires_ms: Option<u64>,
     pub pools: Option<Box<[Row]>>,
     pub changes: Option<Box<[Change]>>,
+    #[serde(default)]
+    pub moves: Box<[Movement]>,
     pub next: Option<Name>,
     #[serde(default)]
     pub more: bool,
@@ -275,7 +277,16 @@ pub struct Hold {
     pub units: Box<[Unit]>,
 }
 
-#[derive(Debug, Deserialize)]
+/// A move or a withdrawal in a ledger's feed.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Movement {
+    pub height: u64,
+    pub key: Box<str>,
+    pub to: Option<Name>,
+    pub moved: Box<[Lot]>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
 pub struct Lot {
     pub pool: Name,
     pub units: Units,

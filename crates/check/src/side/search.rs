@@ -93,7 +93,8 @@ impl<'a> Side<'a> {
         let is_other = |name: &Name| *name != self.partition && name.ledgers().any(|own| own == self.ledger);
         let holds = counted <= most && row.elsewhere.keys().all(is_other);
         self.replay.report.require(Promise::CountedOnce, holds, self.line, || {
-            format!("{} has {most} units, but {counted} are counted here and in {:?}", row.pool, row.elsewhere.keys())
+            let others: Vec<_> = row.elsewhere.keys().map(|name| name.as_str()).collect();
+            format!("{} has {most} units, but {counted} are counted here and in {others:?}", row.pool)
         });
     }
 }

@@ -134,3 +134,23 @@ fn a_feed_keeps_to_its_account_or_ledger() {
     breaks(Promise::TrueFeeds, &then(hotels(&[&whole, &foreign])));
     breaks(Promise::TrueFeeds, &then(feed(2, None, &[&whole, &foreign], "x", false)));
 }
+
+#[test]
+fn a_ledgers_feed_has_its_moves() {
+    let shown = |height: u64, units| json!({"height": height, "key": format!("move-{height}"), "to": "hotel", "moved": [{"pool": "room", "units": units}]});
+    let then = |moves: &[&Value]| {
+        let page =
+            with(feed(1, None, &[], "x", false), json!({"op": {"ledger": "hotel"}, "outcome": {"moves": moves}}));
+        [move_rooms(1, JOINT, "hotel", 1, &[0]), move_rooms(2, JOINT, "hotel", 1, &[1]), page]
+    };
+    let (first, second) = (shown(1, "0-0"), shown(2, "1-1"));
+    passes(&then(&[&first, &second]));
+    let wrong: [&[&Value]; 5] = [
+        &[&first],
+        &[&second, &first],
+        &[&first, &second, &second],
+        &[&first, &shown(2, "2-2")],
+        &[&first, &second, &shown(3, "2-2")],
+    ];
+    wrong.into_iter().for_each(|moves| breaks(Promise::TrueFeeds, &then(moves)));
+}
