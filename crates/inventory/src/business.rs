@@ -11,6 +11,7 @@ use chimera_types::{Height, Network, PartitionId, ValidatorSet};
 
 use crate::channel::Item;
 use crate::pools::Change;
+use crate::prepare::UNKNOWN_POOL;
 use crate::receipts::{Leaves, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::{Account, Side};
@@ -74,12 +75,18 @@ impl Office<'_> {
         let pools = &self.side.pools;
         match body {
             Body::Stock { pools: names, .. } => {
-                names.iter().filter_map(|name| pools.find(&PoolDigest::of(name))).collect()
+                names.iter().map(|name| pools.find(&PoolDigest::of(name)).unwrap_or(UNKNOWN_POOL)).collect()
             }
             Body::Move { pools: digests, .. }
             | Body::Withdraw { pools: digests, .. }
-            | Body::Retire { pools: digests } => digests.iter().filter_map(|digest| pools.find(digest)).collect(),
-            Body::MoveAll { page, .. } => self.page(*page).collect(),
+            | Body::Retire { pools: digests } => {
+                digests.iter().map(|digest| pools.find(digest).unwrap_or(UNKNOWN_POOL)).collect()
+            }
+            Body::MoveAll { page, .. } => {
+                let page = self.page(*page);
+                let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
+                page.chain(yet_to_come).collect()
+            }
             _ => Vec::new(),
         }
     }

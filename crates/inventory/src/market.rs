@@ -11,7 +11,7 @@ use crate::prepare::Scratch;
 use crate::receipts::{Leaves, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::Side;
-use crate::taking::known;
+use crate::taking::named;
 use crate::track::Track;
 
 /// One block expires holds until it has released units of this many pools. The rest wait for the next.
@@ -110,7 +110,7 @@ impl Market<'_> {
             for choice in bundle.choices.iter() {
                 answer
                     .others
-                    .extend(known(choice.ledger, rest.split_off(..usize::from(choice.pools)).unwrap_or_default()));
+                    .extend(named(choice.ledger, rest.split_off(..usize::from(choice.pools)).unwrap_or_default()));
             }
         } else if bundle.hold_ms.0 > 0 {
             answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));

@@ -6,6 +6,7 @@ use chimera_ops::codec::Var;
 
 use crate::market::Market;
 use crate::pools::Pools;
+use crate::prepare::UNKNOWN_POOL;
 use crate::records::{Answer, Head, Ordinal, Records, Role, head_of};
 use crate::side::Side;
 use crate::storage::{CHUNK_ITEMS, Chunk};
@@ -76,17 +77,21 @@ impl Old {
     }
 }
 
-/// Whether all the pools that an answer names have long been retired.
+/// Whether all the pools that an answer names have long been retired. One that didn't exist may be on sale by now.
 fn is_past<'a>(answer: &Answer, pools: impl Fn(u8) -> &'a Pools, now: u64) -> bool {
     let mut named = answer.holds.iter().map(|held| (held.ledger, held.pool)).chain(answer.others.iter().copied());
-    named.all(|(ledger, pool)| pools(ledger).retired_ms(pool.0 as u32).is_some_and(|time_ms| is_old(time_ms, now)))
+    named.all(|(ledger, pool)| {
+        pool.0 != u64::from(UNKNOWN_POOL)
+            && pools(ledger).retired_ms(pool.0 as u32).is_some_and(|time_ms| is_old(time_ms, now))
+    })
 }
 
 impl Side {
     /// Takes one step of a pass over the operator's keys.
     pub fn sweep(&mut self, now: u64) {
         let Some(old) = self.summary.sweep.step(&self.keys, now) else { return };
-        let is_past = |answer: Answer| is_past(&answer, |_| &self.pools, now);
+        // Anybody can send an old batch again, so a change of accounts, keys or validators must never be forgotten.
+        let is_past = |answer: Answer| !answer.others.is_empty() && is_past(&answer, |_| &self.pools, now);
         let kept = old.sift(|ordinal, _, _| !self.keys.answer(ordinal).is_some_and(is_past));
         self.summary.sweep.prune(&mut self.keys, &old, &kept);
     }

@@ -27,7 +27,7 @@ impl Market<'_> {
                         continue;
                     }
                 }
-                answer.others.extend(known(choice.ledger, own));
+                answer.others.extend(named(choice.ledger, own));
             }
             if let Some(reason) = refusal {
                 return Err((reason, options[0].leg));
@@ -37,8 +37,9 @@ impl Market<'_> {
     }
 }
 
-pub fn known(ledger: u8, numbers: &[u32]) -> impl Iterator<Item = (u8, Var)> {
-    numbers.iter().filter(|&&number| number != UNKNOWN_POOL).map(move |&number| (ledger, Var(number.into())))
+/// A pool that doesn't exist yet is among them, as [`UNKNOWN_POOL`].
+pub fn named(ledger: u8, numbers: &[u32]) -> impl Iterator<Item = (u8, Var)> {
+    numbers.iter().map(move |&number| (ledger, Var(number.into())))
 }
 
 fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut Answer) -> Result<(), Reason> {

@@ -114,6 +114,10 @@ fn an_operators_keys_are_pruned_seven_days_after_their_pools_are_retired() {
     let mut world = World::new(1);
     let stock = |key: &str, pool: &str| json!({"op": "stock", "key": key, "ledger": "hotel", "pool": pool, "units": "0-9", "partition": "hotel"});
     let [room, future] = ["room", "future"].map(|pool| world.send(stock(pool, pool)).height);
+    let suspend =
+        json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": ACCOUNT, "suspended": true});
+    let early = json!({"op": "retire", "key": "early", "ledger": "hotel", "pools": ["room", "not yet"]});
+    let lasting = [suspend, early].map(|op| (world.send(op.clone()).height, op));
     let chain = world.chain("hotel");
     for batch in 0..17 {
         chain.commit(vec![chain.batch(&(0..500).map(|n| stock(&format!("{batch}-{n}"), "room")).collect::<Vec<_>>())]);
@@ -135,6 +139,7 @@ fn an_operators_keys_are_pruned_seven_days_after_their_pools_are_retired() {
     wait(world.chain("hotel"), RETENTION_MS / 7);
     assert_eq!(world.send(stock("room", "room")).reason, Some(Reason::Retired));
     assert_eq!(world.send(stock("future", "future")).height, future);
+    lasting.into_iter().for_each(|(height, op)| assert_eq!(world.send(op).height, height));
 }
 
 #[test]
