@@ -8,6 +8,7 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,7 +19,8 @@ Json = dict[str, Any]
 PARTITION = "hotel+rail"
 START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
-FAULTS = ["kill-leader", "pause-leader", "cut-region", "kill-other", "wipe-other"]
+THROTTLE_TIMEOUT_S = 15
+FAULTS = ["kill-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
 
 
 @dataclass
@@ -62,8 +64,24 @@ class Localnet:
             command: list[str | Path] = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
             subprocess.run(command, check=True, capture_output=True)
             return str(victim["region"])
+        if fault == "slow-leader":
+            return self.throttle(victim)
         os.kill(victim["pid"], signal.SIGSTOP if fault == "pause-leader" else signal.SIGKILL)
         return self.restart_wiped(victim) if fault == "wipe-other" else str(victim["name"])
+
+    def throttle(self, victim: Json) -> str:
+        """Lets a leader run for a tenth of the time, in spells too short for any timeout, until it is replaced."""
+        began, replaced = time.monotonic(), None
+        with ThreadPoolExecutor() as pool:
+            leaders = pool.submit(self.leaders)
+            while replaced is None and time.monotonic() < began + THROTTLE_TIMEOUT_S:
+                for action, seconds in [(signal.SIGSTOP, 0.18), (signal.SIGCONT, 0.02)]:
+                    os.kill(victim["pid"], action)
+                    time.sleep(seconds)
+                if leaders.done():
+                    replaced = time.monotonic() - began if leaders.result()[PARTITION] != victim["name"] else None
+                    leaders = pool.submit(self.leaders)
+        return f"{victim['name']} " + ("was not replaced" if replaced is None else f"replaced after {replaced:.1f}s")
 
     def restart_wiped(self, victim: Json) -> str:
         """Empties a killed validator's disk before the supervisor restarts it, and times its return to voting."""
