@@ -35,6 +35,8 @@ pub struct Sets {
     partition: PartitionId,
     /// For each ledger, the handover to epoch 1, then to epoch 2, and so on.
     handovers: BTreeMap<LedgerId, Vec<Arc<Handover>>>,
+    /// All of them, in the order of their adoption. Heights won't do: a Byzantine ledger can name any.
+    history: Vec<Arc<Handover>>,
     /// For each adopted set, a digest of its ledger's handovers up to it.
     lines: BTreeMap<SetId, Hash>,
     committees: Arc<Mutex<BTreeMap<Vec<SetId>, Arc<Committee>>>>,
@@ -43,7 +45,7 @@ pub struct Sets {
 impl Sets {
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
         let handovers = network.ledgers_of(partition).iter().map(|&ledger| (ledger, Vec::new())).collect();
-        Sets { network, partition, handovers, lines: BTreeMap::new(), committees: Arc::default() }
+        Sets { network, partition, handovers, history: Vec::new(), lines: BTreeMap::new(), committees: Arc::default() }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -81,9 +83,7 @@ impl Sets {
 
     /// Every handover, in an order in which [`Sets::adopt`] takes them.
     pub fn history(&self) -> Vec<Arc<Handover>> {
-        let mut all: Vec<_> = self.handovers.values().flatten().cloned().collect();
-        all.sort_by_key(|handover| handover.header.draft.height);
-        all
+        self.history.clone()
     }
 
     /// The handover that brought in a set.
@@ -115,6 +115,7 @@ impl Sets {
         let before = self.line(self.latest(set.id.ledger).id);
         self.lines.insert(set.id, Hash::of("chimera/1/line", &(before, handover.digest())));
         self.handovers.entry(set.id.ledger).or_default().push(handover.clone());
+        self.history.push(handover.clone());
         Ok(true)
     }
 

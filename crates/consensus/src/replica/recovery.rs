@@ -78,7 +78,6 @@ fn survey(disk: &mut impl Disk) -> Survey {
             None => survey.unreadable = true,
         }
     }
-    survey.handovers.sort_by_key(|handover| handover.header.draft.height);
     survey
 }
 
