@@ -32,6 +32,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is turning operations away."
+      - alert: ChimeraDoubleSigning
+        expr: sum by (partition) (increase(chimera_double_signings_total[15m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A validator signed twice in {{ $labels.partition }}, and is being removed. Its key may be stolen."
       - alert: ChimeraValidatorsMissing
         expr: min by (ledger) (chimera_status_missing_validators) > 0
         for: 10m

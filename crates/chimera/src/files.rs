@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use chimera_node::{Existing, write_file};
+use chimera_node::{Existing, sync_name, write_file};
 pub use chimera_node::{PRIVATE, PUBLIC};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,15 +23,14 @@ pub fn replace(path: &Path, contents: &str, mode: u32) -> Result<()> {
 /// Removes a file, so that a power loss doesn't bring it back.
 pub fn remove(path: &Path) -> std::io::Result<()> {
     std::fs::remove_file(path)?;
-    let absolute = std::path::absolute(path)?;
-    absolute.parent().map_or(Ok(()), |parent| std::fs::File::open(parent)?.sync_all())
+    sync_name(path)
 }
 
+/// Makes the directory and its parents, so that a power loss doesn't take them with a key inside.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
+    let missing: Vec<_> = path.ancestors().take_while(|dir| !dir.exists() && *dir != "").collect();
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.and_then(|()| missing.into_iter().try_for_each(sync_name))
         .with_context(|| format!("cannot make {}", path.display()))
 }
 

@@ -71,7 +71,7 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> R
 }
 
 /// Makes a new name durable, which syncing the file itself does not.
-pub(crate) fn sync_name(path: &Path) -> std::io::Result<()> {
+pub fn sync_name(path: &Path) -> std::io::Result<()> {
     File::open(parent(path))?.sync_all()
 }
 

@@ -110,7 +110,7 @@ impl<H: Hook> Launcher<H> {
             launcher.start_wanted()
         };
         // The level makes warnings name their partition even when the log shows nothing less.
-        let span = tracing::error_span!(parent: None, "partition", name);
+        let span = tracing::error_span!(parent: None, "replica", partition = name);
         let handle = span.in_scope(|| fate.spawn(name.into(), work)).with_context(failed)?;
         threads.insert(partition, Thread { handle, requests, waker });
         Ok(())

@@ -23,7 +23,9 @@ mod storage;
 pub use chimera_consensus::{Now, Output};
 pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
-pub use files::{Existing, PRIVATE, PUBLIC, random, read_genesis, read_key, read_toml, write_file, write_key};
+pub use files::{
+    Existing, PRIVATE, PUBLIC, random, read_genesis, read_key, read_toml, sync_name, write_file, write_key,
+};
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize};
