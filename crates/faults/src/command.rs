@@ -199,7 +199,8 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     if let Some(cluster) = cluster {
         let (ledger, partition) = (args.ledger.clone(), args.partition.clone());
         let (copied, copies_ripen, copy_age) = (Vec::new(), Instant::now(), Duration::from_secs(args.rollback_age));
-        let striker = Striker { cluster, session: &session, ledger, partition, copied, copies_ripen, copy_age };
+        let striker =
+            Striker { cluster, session: &session, rate: args.rate, ledger, partition, copied, copies_ripen, copy_age };
         if let Err(failure) = hurt(args, striker, &mut summary.rounds, rng.fork()).await {
             println!("FAILED {failure:#}");
             summary.failures.push(format!("{failure:#}"));

@@ -1,5 +1,6 @@
 //! The kinds of fault, and how each is brought about.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -59,7 +60,9 @@ pub struct Fault {
 
 pub struct Striker<'a> {
     pub cluster: &'a Cluster,
-    pub session: &'a Session,
+    pub session: &'a Arc<Session>,
+    /// The stories that clients start each second.
+    pub rate: u32,
     /// The only ledger to darken or churn, and the only partition whose leader is hit.
     pub ledger: Option<String>,
     pub partition: Option<String>,

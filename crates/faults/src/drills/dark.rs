@@ -1,10 +1,12 @@
 //! A ledger goes dark with many bundles in flight.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use futures_util::future::{ready, try_join_all};
+use futures_util::future::{FutureExt, join_all, ready, try_join_all};
 use futures_util::stream::{self, StreamExt};
 use serde_json::Value;
 use tokio::time::sleep;
@@ -17,7 +19,9 @@ use crate::rounds::Scene;
 use crate::session::{Session, is_final};
 use crate::target::{Endpoint, entries, ledgers_of, named};
 
-const BUNDLES: usize = 900;
+/// The rush has as many bundles as clients start stories in this many seconds, up to a limit.
+const RUSH_WORTH_SECONDS: usize = 10;
+const BUNDLES_MAX: usize = 5_000;
 /// The validators that are asked, besides the gateways, whether a partition has gone solo.
 const WATCHED_VALIDATORS: usize = 3;
 
@@ -30,6 +34,12 @@ enum Answer {
     TurnedAway,
 }
 
+struct Bundle {
+    has_margin: bool,
+    sent_ms: f64,
+    answer: Answer,
+}
+
 pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
     let (session, members) = (scene.striker.session, scene.striker.members()?);
     let fault = Fault { aim: Some(ledger.into()), victims: members.quorum_breakers(ledger), restarts: false };
@@ -38,45 +48,54 @@ pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
     ensure!(!split.is_empty(), "no partner of {ledger} keeps its quorum when it goes dark");
     let status = session.status(&session.target().gateways[0]).await?;
 
-    let (is_over, seed) = (Cell::new(false), scene.rng.u64(..));
-    let book = async |n: usize| book(session, split[n % split.len()], &is_over, Rng::with_seed(seed ^ n as u64)).await;
+    let (is_over, seed) = (Arc::new(AtomicBool::new(false)), scene.rng.u64(..));
+    let bundles = (scene.striker.rate as usize * RUSH_WORTH_SECONDS).min(BUNDLES_MAX);
+    // Each client is a task, since one thread can't verify certificates at this rate.
+    let client = async |number: usize| {
+        let (partition, rng) = (split[number % split.len()], Rng::with_seed(seed ^ number as u64));
+        let (has_margin, sent_ms) = (has_connected_ledger(&status, partition), session.now_ms());
+        let answer = tokio::spawn(book(session.clone(), partition.clone(), is_over.clone(), rng)).await?;
+        anyhow::Ok(Bundle { has_margin, sent_ms, answer })
+    };
     let darken = async {
         sleep(RUSH_BEFORE_FAULT).await;
         scene.strike(Kind::Dark, &fault).await?;
         let watches = try_join_all(split.iter().map(|partition| watch(session, partition, &fault.victims)));
         scene.endure(watches).await
     };
-    let (answers, watched) = tokio::join!(rush(BUNDLES, book), async {
-        let watched = darken.await;
-        is_over.set(true);
-        watched
-    });
+    let darken = darken.inspect(|_| is_over.store(true, Ordering::Relaxed));
+    let (bundles, watched) = tokio::join!(rush(bundles, client), darken);
     // The clients' last attempts have kept the ledger dark a little longer.
     scene.round.undone_ms = session.now_ms();
     let (solo_ms, lag_ms) = watched?.into_iter().fold((0.0_f64, 0.0_f64), |a, b| (a.0.max(b.0), a.1.max(b.1)));
-    scene
-        .round
-        .notes
-        .extend([("solo after ms", solo_ms - scene.round.start_ms), ("unavailable after solo ms", lag_ms)]);
-    let count = |kind, has_margin: Option<bool>| {
-        let fits = |partition| has_margin.is_none_or(|has| has == has_connected_ledger(&status, partition));
-        split.iter().cycle().zip(&answers).filter(|(partition, answer)| **answer == kind && fits(partition)).count()
-    };
-    scene.note("full", count(Answer::Full, None));
-    scene.note("overlap", count(Answer::Overlap, None));
-    scene.note("pending with margin", count(Answer::Pending, Some(true)));
-    scene.note("pending without", count(Answer::Pending, Some(false)));
-    scene.note("turned away", count(Answer::TurnedAway, None));
-    ensure!(count(Answer::Overlap, Some(false)) == 0, "a partition with no margin gave an overlap answer");
+    scene.round.notes.insert("solo after ms", solo_ms - scene.round.start_ms);
+    scene.round.notes.insert("unavailable after solo ms", lag_ms);
+    tally(scene, &bundles.into_iter().collect::<Result<Vec<_>>>()?)?;
     scene.undo().await
 }
 
-async fn book(session: &Session, partition: &str, is_over: &Cell<bool>, mut rng: Rng) -> Answer {
-    let mut op = ample_booking(session, partition);
+fn tally(scene: &mut Scene, bundles: &[Bundle]) -> Result<()> {
+    let with = |answer| bundles.iter().filter(move |bundle| bundle.answer == answer);
+    scene.note("full", with(Answer::Full).count());
+    scene.note("overlap", with(Answer::Overlap).count());
+    scene.note("pending", with(Answer::Pending).count());
+    scene.note("turned away", with(Answer::TurnedAway).count());
+    // A bundle that was sent too late for a joint polka stays pending even with a margin.
+    for (has_margin, what) in [(true, "oldest pending with margin ms"), (false, "oldest pending without ms")] {
+        let pending = with(Answer::Pending).filter(|bundle| bundle.has_margin == has_margin);
+        let age_ms = pending.map(|bundle| scene.round.start_ms - bundle.sent_ms).reduce(f64::max);
+        scene.round.notes.extend(age_ms.map(|age_ms| (what, age_ms)));
+    }
+    ensure!(with(Answer::Overlap).all(|bundle| bundle.has_margin), "a partition with no margin gave an overlap answer");
+    Ok(())
+}
+
+async fn book(session: Arc<Session>, partition: String, is_over: Arc<AtomicBool>, mut rng: Rng) -> Answer {
+    let mut op = ample_booking(&session, &partition);
     op["assurance"] = "overlap".into();
     let gateway = session.target().any_gateway(&mut rng);
     let mut answer = Answer::TurnedAway;
-    while !is_over.get() {
+    while !is_over.load(Ordering::Relaxed) {
         let outcome = session.attempt(&gateway, &op, "rush").await;
         if is_final(&outcome) {
             return if outcome["assurance"] == "overlap" { Answer::Overlap } else { Answer::Full };
@@ -107,11 +126,7 @@ async fn watch(session: &Session, partition: &str, dark: &[String]) -> Result<(f
         (named(&status["partitions"], partition)["mode"] == "solo").then(|| session.now_ms())
     };
     let solo = probes::wait_for("a partition to go solo", async || {
-        futures_util::future::join_all(watched.iter().map(|at| is_solo(at)))
-            .await
-            .into_iter()
-            .flatten()
-            .reduce(f64::min)
+        join_all(watched.iter().map(|at| is_solo(at))).await.into_iter().flatten().reduce(f64::min)
     });
     let refusals = try_join_all(target.gateways.iter().map(|gateway| first_refusal(session, gateway, partition)));
     let (solo_ms, refused_ms) = tokio::join!(solo, refusals);
