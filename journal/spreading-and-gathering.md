@@ -28,3 +28,32 @@ Erasure coding, a tree, and spreading from gateways were measured on the transpo
 
 **Limits.** There are two runs of each loser. The machine was saturated in all of them, and the pace of blocks adapts to load, so
 the core counts understate the differences in cost.
+
+## The tree
+
+**Problem.** On [separate machines](separate-machines.md) the busiest validator sent 14 times the bytes that it ordered, and its machine
+saturated first. The target is 4.
+
+**Options.** Shares and stripes multiply the messages, which [cost 25 times the CPU](../experiments/spreading/README.md). A tree sends
+as many messages as hubs do, and its only prices are hops and relays that can fail. A threshold on a block's size can't tell where it
+pays: blocks on separate machines are no larger than on one. So the tree is used unless all cards name one host.
+
+| `benchmarks/measure --seconds 10 --rate 25000`, 64c0e50, Zen 5, in turn | p50, ms | p99, ms | Validators' cores |
+|---|--:|--:|--:|
+| no tree (chosen for one host) | 248, 247, 247 | 315, 313, 314 | 15.9, 15.1, 15.2 |
+| the tree forced on | 259, 256, 252 | 331, 326, 320 | 18.3, 18.2, 17.5 |
+
+Part of that cost is that hubs can't send resting validators several blocks at a time through a tree.
+
+**Repair.** The receiver asks for it, by subscribing to the hub after a fetch. If the hub watched for late votes instead, it would miss
+those who rest, and under overload it would send everything twice. At worst every validator subscribes, which is the old cost plus
+the tree's copies.
+
+**Wrong guesses**, all in ed2f287 and found on separate machines:
+
+- *Light validators make the best relays, since they rest.* They were on the crowded machines, and every heavy voter waited behind
+  them. Voters now come first, in an order that changes with the hub.
+- *Five copies from a leader are few enough, as it orders other partitions too.* One validator led both busy partitions, and sent 5.0
+  times its bytes. Now a hub feeds the one beyond it when that way is at most 10% longer, which leaves three.
+- *A polka that overtakes its block means a lost block.* Under load it means a queue. The fetch that followed after 10 ms returned up to
+  2 MiB from the asker's root, nearly all of it executed already, and the subscription doubled the rest. One hub sent 200 MB/s.

@@ -15,6 +15,8 @@ use chimera_types::{Application, Disk, Entry, Evidence, Handover, Identity, Ledg
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
+/// How many more may follow at once after a quiet spell, so that an operator's few writes in a row don't wait.
+const EXPORT_BURST: u32 = 3;
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
@@ -175,7 +177,8 @@ impl Courier {
         let exports =
             replica.proof(&block).map_or(Vec::new(), |proof| inventory.exports(ledger, &proof, replica.sets()));
         if !exports.is_empty() {
-            (exported.version, exported.next_at) = (version, now + EXPORT_GAP);
+            let earliest = now.saturating_sub(EXPORT_GAP * EXPORT_BURST);
+            (exported.version, exported.next_at) = (version, exported.next_at.max(earliest) + EXPORT_GAP);
         }
         exports
     }

@@ -6,8 +6,7 @@
 //! PARTITION.store/    a partition's log and snapshot
 //! ```
 
-use std::fs::{DirBuilder, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -45,7 +44,8 @@ impl DataDir {
     /// Locks the directory, which is created if need be.
     pub fn lock(path: &Path, network: Arc<Network>, identity: Identity) -> Result<DataDir> {
         let lock = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            chimera_store::create_durably(&std::path::absolute(path)?)?;
+            // An operator may have made it just now.
             files::sync_name(path)?;
             let directory = File::open(path)?;
             match directory.try_lock() {

@@ -31,6 +31,7 @@ pub use directory::{Access, Directory, File};
 pub use error::StoreError;
 pub use format::RECORD_BYTES_MAX;
 pub use memory::MemoryDirectory;
+pub use os::create_durably;
 pub use pieces::Pieces;
 pub use store::{Durability, Store, Ticket};
 pub use writer::{Job, Litter};
