@@ -28,6 +28,8 @@ pub enum Adversary {
     Forger,
     /// Repeats others' messages as its own, much later and in other partitions.
     Replayer,
+    /// Sends bursts of false and useless votes and quorums; see `flood`.
+    Flooder,
     /// Restarts on an old copy of its disks. That may be undetectable, so it counts against the fault bound.
     Amnesiac,
     /// With its fellows it is a ledger's quorum; see `sabotage`. It also holds its 2a votes back at times.
@@ -36,7 +38,7 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 13] = {
+    pub const ALL: [Adversary; 14] = {
         use Adversary::*;
         [
             Twin,
@@ -51,6 +53,7 @@ impl Adversary {
             Liar,
             Forger,
             Replayer,
+            Flooder,
             Amnesiac,
         ]
     };
@@ -62,17 +65,8 @@ impl World {
         match (self.processes[seat.process].adversary, message) {
             (Some(Adversary::Censor), Message::Submit(_) | Message::Complain(_)) => return false,
             (Some(Adversary::Equivocator), Message::Proposal(proposal)) => self.vote_blindly(seat, proposal),
-            (Some(Adversary::Saboteur), Message::Fetch { block: Some(hash), .. }) => {
-                if let Some(fork) = self.storm.forks.get(hash).cloned() {
-                    self.send(
-                        seat,
-                        from,
-                        Message::Blocks { blocks: vec![fork], quorums: Vec::new(), settled_to: 0 },
-                        0,
-                    );
-                    return false;
-                }
-            }
+            (Some(Adversary::Flooder), Message::Proposal(proposal)) => self.flood(seat, proposal),
+            (Some(Adversary::Saboteur), _) => return self.overhear_as_saboteur(seat, from, message),
             (Some(Adversary::Replayer), _) if self.dice.percent(10) => {
                 let elsewhere = self.dice.any(self.processes[seat.process].hosts.keys().copied());
                 let partition = elsewhere.filter(|_| self.dice.percent(20)).unwrap_or(seat.partition);
@@ -99,6 +93,10 @@ impl World {
                 Some(self.with_wrong_outcomes(seat, &proposal))
             }
             (Adversary::Idler, Some(proposal)) => Some(self.with_all_resting(seat, &proposal)),
+            (Adversary::Saboteur, Some(proposal)) => {
+                self.exploit(seat, &proposal);
+                self.rival_merge(seat, &proposal)
+            }
             (Adversary::Liar, _) => self.lie(&message),
             (Adversary::Forger, _) => self.forge(&message),
             _ => None,
@@ -143,18 +141,23 @@ impl World {
         }
     }
 
-    fn vote_blindly(&mut self, seat: Seat, proposal: &Proposal) {
-        let (header, secret) = (&proposal.block.header, self.processes[seat.process].secret);
+    pub fn vote_of(&self, seat: Seat, statement: Statement) -> Message {
+        let digest = statement.digest(&self.network, seat.partition);
+        let share = self.processes[seat.process].secret.share(Scheme::Simulated, &digest);
+        Message::Vote(Vote { statement, share }, Vec::new())
+    }
+
+    pub fn vote_blindly(&mut self, seat: Seat, proposal: &Proposal) {
+        let header = &proposal.block.header;
         for kind in [Kind::OneB, Kind::TwoA] {
             let ballot = proposal.ballot.clone();
-            let statement = Statement { kind, ballot, height: header.draft.height, block: header.hash() };
-            let share = secret.share(Scheme::Simulated, &statement.digest(&self.network, seat.partition));
-            let vote = Message::Vote(Vote { statement, share }, Vec::new());
+            let vote =
+                self.vote_of(seat, Statement { kind, ballot, height: header.draft.height, block: header.hash() });
             proposal.hubs.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
         }
     }
 
-    fn signed(&self, seat: Seat, original: &Proposal, block: Block) -> Proposal {
+    pub fn signed(&self, seat: Seat, original: &Proposal, block: Block) -> Proposal {
         let mut proposal = Proposal { block: Arc::new(block), ..original.clone() };
         proposal.sign(&self.network, self.processes[seat.process].secret);
         proposal
@@ -174,7 +177,7 @@ impl World {
             parents.push(&replica.block(&link.parent)?.header.draft);
         }
         draft.height = parents.iter().map(|parent| parent.height).max()? + 1;
-        draft.time_ms += 1;
+        draft.time_ms = draft.time_ms.saturating_add(1);
         let (settled, parent) = (parents.iter().map(|parent| parent.settled).min()?, parents[0]);
         let must_settle = draft.links.len() > 1 && parent.is_merge();
         draft.settled =
@@ -258,7 +261,7 @@ impl World {
             Message::Blocks { blocks, .. } => {
                 let block = Arc::make_mut(self.dice.any(blocks.iter_mut())?);
                 if block.entries.pop().is_none() {
-                    block.header.draft.time_ms += 1;
+                    block.header.draft.time_ms ^= 1;
                 }
             }
             _ => return None,

@@ -193,6 +193,20 @@ impl World {
         Ok(())
     }
 
+    /// P6: after the moves home, a unit is still away only if some block, decided or not, has booked it there.
+    pub fn check_all_came_home(&self, ledger: LedgerId) -> Verdict {
+        let mut booked = BTreeSet::new();
+        for known in self.chains.blocks.values() {
+            let bookings = known.leaves.iter().filter(|leaf| leaf.author.operator().is_none());
+            let partition = known.block.header.draft.partition;
+            booked.extend(bookings.flat_map(|leaf| units_of(leaf, ledger)).map(|unit| (unit, partition)));
+        }
+        let home = self.network.base_chain(ledger);
+        let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
+        let left = away.find(|&(&unit, &place)| !booked.contains(&(unit, place)));
+        left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
+    }
+
     /// Once nothing is on its way: a replica's side has exactly the units that belong there.
     pub fn check_stock(&self, seat: Seat, ledger: LedgerId) -> Verdict {
         let Some(replica) = self.replica(seat) else { return Ok(()) };

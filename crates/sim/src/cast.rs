@@ -60,7 +60,7 @@ impl Cast {
         let ledgers = if dice.percent(82) { 2 } else { 3 };
         let villainy = dice.below(100);
         // A ledger can be wholly Byzantine only if it shares little.
-        let shared = dice.pick::<usize>(if villainy < 85 { &[0, 0, 1, 1, 2, 3, 3, 4] } else { &[0, 1] });
+        let shared = dice.pick::<usize>(if villainy < 80 { &[0, 0, 1, 1, 2, 3, 3, 4] } else { &[0, 1] });
         let weights = draw_weights(dice, ledgers, shared);
         let regions = 1 + dice.below(REGIONS.len());
         let cards: Vec<_> = (0..weights[0].len()).map(|id| KEYS.cards[id][dice.below(regions)].clone()).collect();
@@ -68,8 +68,8 @@ impl Cast {
         let network = Network::with_scheme(genesis, Scheme::Simulated).expect("the drawn genesis is well formed");
         let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None };
         match villainy {
-            0..35 => {}
-            35..85 => cast.corrupt_within_bounds(dice),
+            0..30 => {}
+            30..80 => cast.corrupt_within_bounds(dice),
             _ => cast.corrupt_a_ledger(dice),
         }
         cast
@@ -118,7 +118,8 @@ impl Cast {
 
     fn corrupt_a_ledger(&mut self, dice: &mut Dice) {
         let rogue = dice.below(self.weights.len());
-        let adversary = dice.pick(&[Adversary::Twin, Adversary::Equivocator, Adversary::Saboteur, Adversary::Saboteur]);
+        let adversary = dice.pick(&[Adversary::Twin, Adversary::Equivocator]);
+        let adversary = if dice.percent(70) { Adversary::Saboteur } else { adversary };
         let mut candidates: Vec<_> = (0..self.cards.len()).filter(|&id| self.weights[rogue][id] > 0).collect();
         candidates.sort_by_key(|&id| self.weights.iter().filter(|weights| weights[id] > 0).count());
         for candidate in candidates {

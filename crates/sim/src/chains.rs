@@ -40,7 +40,7 @@ pub struct Chains {
     two_as: BTreeMap<Statement, Group>,
     /// Blocks with a proof of overlap assurance, under a margin that holds.
     assured: BTreeSet<Hash>,
-    snapshots: BTreeMap<Hash, Vec<Hash>>,
+    snapshots: BTreeMap<Hash, Statement>,
 }
 
 impl Chains {
@@ -86,8 +86,15 @@ impl Chains {
     }
 
     pub fn snapshot_made(&mut self, manifest: &Manifest) -> Verdict {
-        let first = self.snapshots.entry(manifest.header.hash()).or_insert_with(|| manifest.pieces.clone());
-        ensure!(*first == manifest.pieces, "two snapshots of block {:?} differ", manifest.header.hash());
+        let first = self.snapshots.entry(manifest.header.hash()).or_insert_with(|| manifest.statement());
+        ensure!(*first == manifest.statement(), "two snapshots of block {:?} differ", manifest.header.hash());
+        Ok(())
+    }
+
+    /// A correct replica passes a quorum on. One on a false snapshot would keep it from ever dropping its log.
+    pub fn check_relayed(&self, statement: &Statement) -> Verdict {
+        let real = statement.kind != Kind::Snapshot || self.snapshots.values().any(|made| made == statement);
+        ensure!(real, "P6: a correct replica believes in a snapshot that nobody made: {statement:?}");
         Ok(())
     }
 }
@@ -96,6 +103,10 @@ impl World {
     /// Whether every ledger of the partition is within its fault bound.
     pub fn is_sound(&self, partition: PartitionId) -> bool {
         self.network.ledgers_of(partition).iter().all(|&ledger| self.cast.is_sound(ledger))
+    }
+
+    pub fn has_a_sound_ledger(&self, partition: PartitionId) -> bool {
+        self.network.ledgers_of(partition).iter().any(|&ledger| self.cast.is_sound(ledger))
     }
 
     pub fn record_block(&mut self, seat: Seat, hash: Hash, block: &Arc<Block>) {

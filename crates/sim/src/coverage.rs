@@ -51,6 +51,11 @@ paths! {
     PartnerForked,
     /// A wholly Byzantine ledger certified something that no correct validator would.
     Sabotage,
+    /// It proposed a merge with a chain that it had made up.
+    RivalMerge,
+    /// It signed a second validator set under one number.
+    RivalSets,
+    Flood,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
     SoldAlone,
 }

@@ -1,11 +1,10 @@
 //! The faults of the storm. Each run draws its own mix, since a few kinds at a time go deeper than all at once.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
-use chimera_types::{Block, Draft, Hash, Kind, LedgerId};
+use chimera_types::{Draft, Kind, LedgerId};
 
 use crate::Verdict;
 use crate::adversary::Adversary;
@@ -60,8 +59,8 @@ pub struct Storm {
     pub lost: BTreeSet<(ValidatorId, LedgerId)>,
     /// The earliest time for the next ambush.
     ambush_at: Micros,
-    /// Blocks that saboteurs have made up, and serve when asked.
-    pub forks: BTreeMap<Hash, Arc<Block>>,
+    /// The same for the next burst of a flooder.
+    pub flood_at: Micros,
     /// An amnesiac's disks at some earlier time, and whether they had been tampered with.
     backups: Vec<(ProcessId, Vec<MemoryDirectory>, bool)>,
 }
@@ -76,7 +75,7 @@ impl Storm {
             mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
             lost: BTreeSet::new(),
             ambush_at: dice.pick(&[0, Micros::MAX]),
-            forks: BTreeMap::new(),
+            flood_at: 0,
             backups: Vec::new(),
         }
     }
@@ -86,7 +85,6 @@ impl World {
     pub fn strike(&mut self) -> Verdict {
         self.regroup_twins();
         self.roll_back_an_amnesiac();
-        self.sabotage();
         let Some(fault) = self.dice.any(self.storm.mix.iter().copied()) else { return Ok(()) };
         let longest = self.dice.pick(&[300 * MS, 2 * SECOND, 4 * SECOND]);
         let (victim, until) = (self.victim(), self.now + self.dice.within(longest / 5..longest));
@@ -129,7 +127,7 @@ impl World {
         leader.unwrap_or_else(|| self.dice.below(self.processes.len()))
     }
 
-    fn some(&mut self) -> Group {
+    pub fn some(&mut self) -> Group {
         self.dice.within(0..1 << Group::BITS) as Group
     }
 

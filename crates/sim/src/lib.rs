@@ -11,6 +11,7 @@ mod clients;
 mod coverage;
 mod dice;
 mod faults;
+mod flood;
 mod process;
 mod sabotage;
 mod script;

@@ -38,6 +38,7 @@ impl World {
                 strike_at = self.now + self.dice.within(0..2 * self.storm.mean_gap);
             }
             (0..self.dice.pick(&[1, 1, 3])).try_for_each(|_| self.order_something())?;
+            self.sabotage();
             self.send_orders()?;
             let gap = self.dice.within(0..2 * order_gap);
             self.run_for(gap)?;
@@ -63,6 +64,7 @@ impl World {
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_home(ledger, from));
         self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: the moves home arrive", ledger)?;
+        self.check_all_came_home(ledger)?;
         self.sell_a_unit(ledger, home)?;
         self.reconnect();
         Ok(())
@@ -124,9 +126,7 @@ impl World {
         let deadline = self.now + PATIENCE;
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
-            if self.dice.percent(10) {
-                self.sabotage();
-            }
+            self.sabotage();
             self.send_orders()?;
             self.run_for(POLL_INTERVAL)?;
         }

@@ -177,6 +177,9 @@ impl World {
             {
                 self.coverage.reach(Path::Resting);
             }
+            (None, Message::Quorum(quorum)) if self.has_a_sound_ledger(seat.partition) => {
+                self.chains.check_relayed(&quorum.statement)?;
+            }
             (None, _) => {}
         }
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));

@@ -116,6 +116,12 @@ impl World {
         self.schedule_input(arrival, there, Input::Message(from, message.into()));
     }
 
+    pub fn send_to_group(&mut self, seat: Seat, to: Group, message: &Message) {
+        for id in (0..self.processes.len()).filter(|id| to >> id & 1 == 1) {
+            self.send(seat, &self.processes[id].secret.identity(), message.clone(), 0);
+        }
+    }
+
     fn report_loss(&mut self, seat: Seat, peer: ProcessId, at: Micros) {
         let connection = self.wire.connections.entry((seat, peer)).or_default();
         if connection.down_at <= self.now {

@@ -14,6 +14,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::process::{Process, ProcessId};
+use crate::sabotage::Plot;
 use crate::wire::Wire;
 use crate::{Coverage, Verdict, ensure};
 
@@ -63,6 +64,7 @@ pub struct World {
     pub processes: Vec<Process>,
     pub wire: Wire,
     pub storm: Storm,
+    pub plot: Plot,
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
@@ -90,6 +92,7 @@ impl World {
             processes: Process::all(&cast, &mut dice),
             wire: Wire::default(),
             storm: Storm::draw(&mut dice),
+            plot: Plot::draw(&mut dice),
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),
