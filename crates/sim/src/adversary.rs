@@ -24,6 +24,8 @@ pub enum Adversary {
     Withholder,
     /// Proposes wrong outcomes, signs bad shares, and gives false heights and standings.
     Liar,
+    /// Sends bad shares with good seals, and bad 2a shares, each to only some hubs.
+    Spoiler,
     /// Serves forged snapshots, pieces and blocks.
     Forger,
     /// Repeats others' messages as its own, much later and in other partitions.
@@ -38,7 +40,7 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 14] = {
+    pub const ALL: [Adversary; 15] = {
         use Adversary::*;
         [
             Twin,
@@ -51,6 +53,7 @@ impl Adversary {
             Sluggard,
             Withholder,
             Liar,
+            Spoiler,
             Forger,
             Replayer,
             Flooder,
@@ -98,6 +101,7 @@ impl World {
                 self.rival_merge(seat, &proposal)
             }
             (Adversary::Liar, _) => self.lie(&message),
+            (Adversary::Spoiler, _) => self.spoil(&message),
             (Adversary::Forger, _) => self.forge(&message),
             _ => None,
         };
@@ -183,7 +187,9 @@ impl World {
         draft.settled =
             if !draft.is_merge() && (must_settle || self.dice.percent(15)) { parent.height } else { settled };
         let kept = original.block.entries.iter().filter(|_| !draft.is_merge() && self.dice.percent(60));
-        let entries: Vec<_> = kept.cloned().collect();
+        let mut entries: Vec<_> = kept.cloned().collect();
+        let unauthorized = self.clients.refused.get(&seat.partition);
+        entries.extend(unauthorized.filter(|_| !draft.is_merge() && self.dice.percent(30)).cloned());
         draft.body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
 
         let header = self.rehearse(seat, draft, &entries)?;
@@ -245,6 +251,18 @@ impl World {
             _ => return None,
         }
         Some(message)
+    }
+
+    /// It begins only after a while, since a replica ignores a voter that it has caught.
+    fn spoil(&mut self, truth: &Message) -> Option<Message> {
+        let Message::Vote(vote, seals) = truth else { return None };
+        let (spell, mut vote) = (self.now / SECOND % 4, vote.clone());
+        let chosen = match vote.statement.kind {
+            Kind::OneB => spell % 2 == 1,
+            _ => spell >= 2,
+        };
+        vote.share.0[0] ^= 1;
+        (chosen && self.dice.percent(60)).then(|| Message::Vote(vote, seals.clone()))
     }
 
     fn forge(&mut self, truth: &Message) -> Option<Message> {

@@ -1,46 +1,64 @@
-//! Keeps its own account of every unit, from the outcomes of decided blocks, and compares what replicas show.
+//! Keeps its own account of every unit, booking and key, from the outcomes of decided blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_inventory::View;
+use chimera_inventory::RETENTION_MS;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Effect, Leaf, Operation, Units};
-use chimera_types::{Hash, Height, LedgerId, PartitionId};
+use chimera_ops::{Amend, Author, Book, Effect, Leaf, Operation, Reason, Units};
+use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
-use crate::workload::POOLS;
-use crate::world::{Seat, World};
+use crate::rules::Deed;
+use crate::workload::{POOLS, pool_named, stock_of};
+use crate::world::World;
 use crate::{Path, Verdict, ensure};
 
 /// A ledger, a position in [`POOLS`], and a number.
 pub type Unit = (LedgerId, usize, u16);
 
-struct Booking {
+/// The path that an outcome took, unless it breaks a promise.
+type Entered = Result<Option<Path>, String>;
+
+#[derive(Debug)]
+pub struct Booking {
     partition: PartitionId,
+    author: Author,
     units: Vec<Unit>,
-    expires_ms: Option<u64>,
+    pub expires_ms: Option<u64>,
 }
 
 #[derive(Default)]
 pub struct Books {
     /// Where each unit is, or is on its way to.
-    places: BTreeMap<Unit, PartitionId>,
+    pub places: BTreeMap<Unit, PartitionId>,
     /// The committed bookings that hold units, by key. No two operations of a run have the same key.
-    bookings: BTreeMap<String, Booking>,
-    first_outcomes: BTreeMap<String, Leaf>,
+    pub bookings: BTreeMap<String, Booking>,
+    /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
+    keys: BTreeMap<String, (u64, Vec<Leaf>)>,
     /// The units booked in a partition after each committed block that changed them.
     history: BTreeMap<(PartitionId, Height), BTreeSet<Unit>>,
+    latest: BTreeMap<PartitionId, (Height, u64)>,
 }
 
 impl Books {
-    pub fn first_outcome(&self, key: &str) -> Option<&Leaf> {
-        self.first_outcomes.get(key)
+    pub fn outcomes(&self, key: &str) -> &[Leaf] {
+        self.keys.get(key).map_or(&[], |(_, leaves)| leaves)
+    }
+
+    /// The height and time of the partition's last committed block.
+    pub fn latest(&self, partition: PartitionId) -> (Height, u64) {
+        self.latest.get(&partition).copied().unwrap_or_default()
+    }
+
+    /// Another account's booking is as good as none.
+    fn live(&self, key: &str, author: &Author) -> Option<&Booking> {
+        self.bookings.get(key).filter(|booking| booking.author == *author)
     }
 
     fn holder(&self, unit: &Unit) -> Option<&String> {
         self.bookings.iter().find(|(_, booking)| booking.units.contains(unit)).map(|(key, _)| key)
     }
 
-    fn booked_at(&self, partition: PartitionId, height: Height, ledger: LedgerId, pool: usize) -> Units {
+    pub fn booked_at(&self, partition: PartitionId, height: Height, ledger: LedgerId, pool: usize) -> Units {
         let latest = self.history.range((partition, 0)..=(partition, height)).next_back();
         let units = latest.into_iter().flat_map(|(_, units)| units.range((ledger, pool, 0)..=(ledger, pool, u16::MAX)));
         units.map(|unit| unit.2).collect()
@@ -60,7 +78,7 @@ impl Books {
     }
 }
 
-fn units_of(leaf: &Leaf, ledger: LedgerId) -> Vec<Unit> {
+pub fn units_of(leaf: &Leaf, ledger: LedgerId) -> Vec<Unit> {
     let pool =
         |digest: &PoolDigest| POOLS.iter().position(|name| PoolDigest::of(name) == *digest).unwrap_or(usize::MAX);
     let held = leaf.holds.iter().map(|held| (held.ledger, pool(&held.pool), &held.units));
@@ -73,7 +91,7 @@ impl World {
     /// Enters the own business of a ledger that has decided a block, and accounts' operations if it is the last to.
     pub fn enter_in_books(&mut self, ledger: LedgerId, hash: Hash, committed: bool) -> Verdict {
         let known = &self.chains.blocks[&hash];
-        let (block, leaves) = (known.block.clone(), known.leaves.clone());
+        let (block, leaves, signers) = (known.block.clone(), known.leaves.clone(), known.signers.clone());
         let (draft, held_before) = (&block.header.draft, self.books.bookings.len());
         if committed && !draft.is_merge() {
             let ended = |booking: &Booking| booking.expires_ms.is_some_and(|at| at <= draft.time_ms);
@@ -83,20 +101,19 @@ impl World {
         if expired {
             self.coverage.reach(Path::HoldExpired);
         }
-        for leaf in leaves.iter().filter(|leaf| leaf.author.operator().map_or(committed, |owner| owner == ledger)) {
-            let key = leaf.key.to_string();
-            if let Some(first) = self.books.first_outcomes.get(&key) {
-                ensure!(first == leaf, "{key} was answered with {first:?} and then with {leaf:?}");
-                self.coverage.reach(Path::KeyRepeated);
-                continue;
+        for (leaf, signer) in leaves.iter().zip(signers) {
+            if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
+                let would_hold = self.would_hold(leaf, draft);
+                let repeat = self.is_repeat(leaf, draft)?;
+                let (partition, height, sets) = (draft.partition, draft.height, draft.sets());
+                self.rules.note(Deed { leaf: leaf.clone(), signer, partition, height, sets, repeat, would_hold });
+                if !repeat {
+                    self.enter_outcome(draft, ledger, leaf)?;
+                }
             }
-            ensure!(
-                leaf.height.0 == draft.height,
-                "{key} repeats an outcome of height {}, where it has none",
-                leaf.height.0
-            );
-            self.enter_outcome(draft.partition, ledger, &key, leaf)?;
-            self.books.first_outcomes.insert(key, leaf.clone());
+        }
+        if committed {
+            self.books.latest.insert(draft.partition, (draft.height, draft.time_ms));
         }
         if committed && (expired || !leaves.is_empty()) {
             let here = self.books.bookings.values().filter(|booking| booking.partition == draft.partition);
@@ -106,121 +123,147 @@ impl World {
         Ok(())
     }
 
-    fn enter_outcome(&mut self, partition: PartitionId, ledger: LedgerId, key: &str, leaf: &Leaf) -> Verdict {
-        let (books, units) = (&mut self.books, units_of(leaf, ledger));
-        let named = |name: &str| self.network.partition_named(name).expect("the workload names real partitions");
+    /// A key is kept until a week after both its outcome and the retirement of its pools. An amendment has the pools
+    /// of the booking that it found, if it found one.
+    pub fn may_be_pruned(&self, key: &str, now_ms: u64) -> bool {
+        let old = |since: u64| since + RETENTION_MS <= now_ms;
+        let Some((_, leaves)) = self.books.keys.get(key).filter(|(since, _)| old(*since)) else { return false };
+        match self.clients.operation(key) {
+            Some(Operation::Book(book)) => book.legs.iter().all(|leg| {
+                let ledger = self.network.ledger_named(&leg.ledger).expect("the workload names real ledgers");
+                leg.pools.iter().all(|name| self.rules.retired_ms(ledger, pool_named(name)).is_some_and(old))
+            }),
+            Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => {
+                let (first, found) = (&leaves[0], self.books.outcomes(&amend.booking).first());
+                let before = |found: &&Leaf| (found.height, found.index) < (first.height, first.index);
+                found.filter(before).is_none_or(|found| found.author != first.author)
+                    || self.may_be_pruned(&amend.booking, now_ms)
+            }
+            _ => false,
+        }
+    }
+
+    fn is_repeat(&mut self, leaf: &Leaf, draft: &Draft) -> Result<bool, String> {
+        let key = leaf.key.to_string();
+        match self.books.outcomes(&key).last() {
+            Some(last) if last == leaf => {
+                self.coverage.reach(Path::KeyRepeated);
+                return Ok(true);
+            }
+            Some(last) => {
+                ensure!(self.may_be_pruned(&key, draft.time_ms), "{key} was answered with {last:?} and then {leaf:?}");
+                self.coverage.reach(Path::KeyPruned);
+            }
+            None => {}
+        }
+        ensure!(leaf.height.0 == draft.height, "{key} repeats an outcome of height {}, and has none", leaf.height.0);
+        self.books.keys.entry(key).or_insert((draft.time_ms, Vec::new())).1.push(leaf.clone());
+        Ok(false)
+    }
+
+    /// See [`Deed::would_hold`].
+    fn would_hold(&self, leaf: &Leaf, draft: &Draft) -> BTreeMap<LedgerId, (usize, usize)> {
+        let Some(Operation::Book(book)) = self.clients.operation(&leaf.key.to_string()) else { return BTreeMap::new() };
+        let mut bounds = BTreeMap::new();
+        for (leg, link) in book.legs.iter().zip(&draft.links) {
+            let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
+            let (mut least, mut most, mut given_back) = (wanted, wanted, 0);
+            let own = |(_, b): &(_, &Booking)| b.partition == draft.partition && b.author == leaf.author;
+            for (key, booking) in self.books.bookings.iter().filter(own) {
+                let units = booking.units.iter().filter(|unit| unit.0 == ledger).count();
+                if book.replaces.as_ref() == Some(key) {
+                    given_back = units;
+                } else {
+                    most += units;
+                    least += if self.may_be_pruned(key, draft.time_ms) { 0 } else { units };
+                }
+            }
+            bounds.extend((wanted > given_back).then_some((ledger, (least, most))));
+        }
+        bounds
+    }
+
+    fn enter_outcome(&mut self, draft: &Draft, ledger: LedgerId, leaf: &Leaf) -> Verdict {
+        let (key, units, network) = (&leaf.key.to_string(), units_of(leaf, ledger), self.network.clone());
+        let named = |name: &str| network.partition_named(name).expect("the workload names real partitions");
         if leaf.verdict.reason.is_some() {
             ensure!(units.is_empty(), "{key} was refused, and took {units:?}");
             self.coverage.reach(Path::Refused);
-            return Ok(());
         }
-        match self.clients.operation(key).ok_or_else(|| format!("nobody sent {key}"))? {
-            Operation::Book(book) => {
-                let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
-                ensure!(units.len() == wanted as usize, "P2: {key} wanted {wanted} units, and got {units:?}");
-                if let Some(old) = &book.replaces {
-                    ensure!(books.bookings.remove(old).is_some(), "{key} replaced {old}, which held nothing");
-                }
-                books.take(key, &units, partition)?;
-                books.bookings.insert(key.into(), Booking { partition, units, expires_ms: leaf.verdict.expires_ms });
-                self.coverage.reach(Path::Booked);
-            }
-            Operation::Cancel(cancel) => {
-                let released = books.bookings.remove(&cancel.booking).is_some();
-                let effect = leaf.verdict.effect;
-                ensure!(released == (effect == Some(Effect::Released)), "{key} had the wrong effect, {effect:?}");
-                self.coverage.reach(Path::Cancelled);
-            }
-            Operation::Confirm(confirm) => {
-                let booking = books.bookings.get_mut(&confirm.booking);
-                booking.ok_or_else(|| format!("{key} confirmed a booking that held nothing"))?.expires_ms = None;
-            }
+        let path = match self.clients.operation(key).ok_or_else(|| format!("nobody sent {key}"))?.clone() {
+            Operation::Book(book) => self.enter_booking(&book, leaf, units, draft)?,
+            Operation::Cancel(cancel) => self.enter_cancellation(&cancel, leaf, draft)?,
+            Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
+            _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
-                books.take(key, &units, partition)?;
-                books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
-                self.coverage.reach(Path::Moved);
+                self.books.take(key, &units, draft.partition)?;
+                self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
+                Some(Path::Moved)
             }
             Operation::Withdraw(_) => {
-                books.take(key, &units, partition)?;
-                books.places.retain(|unit, _| !units.contains(unit));
+                self.books.take(key, &units, draft.partition)?;
+                self.books.places.retain(|unit, _| !units.contains(unit));
+                Some(Path::Withdrawn)
             }
             Operation::Stock(stock) => {
                 let to = named(&stock.partition);
-                let units = (0..POOLS.len())
-                    .flat_map(|pool| crate::workload::stock_of(to).map(move |unit| (ledger, pool, unit)));
-                books.places.extend(units.map(|unit| (unit, to)));
+                let units = (0..POOLS.len()).flat_map(|pool| stock_of(to).map(move |unit| (ledger, pool, unit)));
+                self.books.places.extend(units.map(|unit| (unit, to)));
+                None
             }
-            _ => {}
-        }
+            other => self.rules.change(ledger, &other, leaf, draft.time_ms),
+        };
+        path.into_iter().for_each(|path| self.coverage.reach(path));
         Ok(())
     }
 
-    /// P2 and P4: on every side, a replica shows as booked just what the committed blocks up to its height booked.
-    pub fn check_reads(&mut self, seat: Seat) -> Verdict {
-        if !self.is_sound(seat.partition) {
-            return Ok(());
-        }
-        let process = &self.processes[seat.process];
-        let replica = &process.hosts[&seat.partition].replica;
-        let (inventory, height) = (replica.app(), replica.app().height(None));
-        for &ledger in self.network.ledgers_of(seat.partition) {
-            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet. A merge names
-            // only what all sides have settled, and takes none of them back.
-            let chain = std::iter::successors(replica.block(&replica.decided(ledger).1), |block| {
-                replica.block(&block.header.draft.link(ledger)?.parent)
-            });
-            let recorded = chain.map(|block| block.header.draft.settled).fold(height, Height::max);
-            for (pool, name) in POOLS.iter().enumerate() {
-                let [committed, booked] =
-                    [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
-                let [settled, latest] =
-                    [View::Committed, View::Decided].map(|view| inventory.read_pool(view, ledger, name));
-                let agrees = settled.booked == committed
-                    && settled.pending.is_empty()
-                    && latest.booked == booked.without(&latest.pending)
-                    && latest.free.intersection(&booked).is_empty();
-                ensure!(
-                    agrees,
-                    "P2: at height {height} of {seat:?}, ledger {ledger} has {booked:?} of {name} booked, and {} shows \
-                     {settled:?} and {latest:?}",
-                    process.name
-                );
-                if !latest.pending.is_empty() {
-                    self.coverage.reach(Path::PendingRead);
-                }
-            }
-        }
-        Ok(())
+    /// Whether the author must still be able to find this booking.
+    fn is_surely_live(&self, booking: &str, leaf: &Leaf, draft: &Draft) -> bool {
+        self.books.live(booking, &leaf.author).is_some() && !self.may_be_pruned(booking, draft.time_ms)
     }
 
-    /// P6: after the moves home, a unit is still away only if some block, decided or not, has booked it there.
-    pub fn check_all_came_home(&self, ledger: LedgerId) -> Verdict {
-        let mut booked = BTreeSet::new();
-        for known in self.chains.blocks.values() {
-            let bookings = known.leaves.iter().filter(|leaf| leaf.author.operator().is_none());
-            let partition = known.block.header.draft.partition;
-            booked.extend(bookings.flat_map(|leaf| units_of(leaf, ledger)).map(|unit| (unit, partition)));
+    fn enter_booking(&mut self, book: &Book, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
+        let (key, partition) = (&book.key, draft.partition);
+        if let Some(reason) = leaf.verdict.reason {
+            let denied = matches!(reason, Reason::Expired | Reason::Replaced | Reason::UnknownBooking);
+            let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
+            ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
+            return Ok(None);
         }
-        let home = self.network.base_chain(ledger);
-        let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
-        let left = away.find(|&(&unit, &place)| !booked.contains(&(unit, place)));
-        left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
+        let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
+        ensure!(units.len() == wanted as usize, "P2: {key} wanted {wanted} units, and got {units:?}");
+        let expires_ms = book.hold_ms.map(|hold| draft.time_ms + hold);
+        ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
+        if let Some(old) = &book.replaces {
+            ensure!(self.books.live(old, &leaf.author).is_some(), "{key} replaced {old}, which held nothing of its");
+            self.books.bookings.remove(old);
+        }
+        self.books.take(key, &units, partition)?;
+        self.books.bookings.insert(key.clone(), Booking { partition, author: leaf.author.clone(), units, expires_ms });
+        Ok(Some(if book.replaces.is_some() { Path::Replaced } else { Path::Booked }))
     }
 
-    /// Once nothing is on its way: a replica's side has exactly the units that belong there.
-    pub fn check_stock(&self, seat: Seat, ledger: LedgerId) -> Verdict {
-        let Some(replica) = self.replica(seat) else { return Ok(()) };
-        for (pool, name) in POOLS.iter().enumerate() {
-            let view = replica.app().read_pool(View::Decided, ledger, name);
-            let shown: Units = [view.free, view.booked, view.pending].iter().flat_map(Units::iter).collect();
-            let placed = self.books.places.range((ledger, pool, 0)..=(ledger, pool, u16::MAX));
-            let expected: Units =
-                placed.filter(|(_, place)| **place == seat.partition).map(|(unit, _)| unit.2).collect();
-            ensure!(
-                shown == expected,
-                "{seat:?} has {shown:?} of ledger {ledger}'s {name}, and should have {expected:?}"
-            );
+    fn enter_cancellation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
+        ensure!(leaf.verdict.reason.is_none(), "the cancellation {key} was refused: {:?}", leaf.verdict.reason);
+        if leaf.verdict.effect != Some(Effect::Released) {
+            ensure!(!self.is_surely_live(booking, leaf, draft), "{key} left {booking} live: {:?}", leaf.verdict.effect);
+            return Ok(None);
         }
-        Ok(())
+        ensure!(self.books.live(booking, &leaf.author).is_some(), "{key} released {booking}, which isn't its to end");
+        self.books.bookings.remove(booking);
+        Ok(Some(Path::Cancelled))
+    }
+
+    fn enter_confirmation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
+        if let Some(reason) = leaf.verdict.reason {
+            let fair = reason == Reason::AccountSuspended || !self.is_surely_live(booking, leaf, draft);
+            ensure!(fair, "{key} was refused as {reason:?}, and {booking} is live");
+            return Ok((reason == Reason::Expired).then_some(Path::ConfirmedTooLate));
+        }
+        let live = self.books.bookings.get_mut(booking).filter(|booking| booking.author == leaf.author);
+        let held = live.ok_or_else(|| format!("{key} confirmed {booking}, which held nothing"))?.expires_ms.take();
+        let effect = if held.is_some() { Effect::Confirmed } else { Effect::AlreadyConfirmed };
+        ensure!(leaf.verdict.effect == Some(effect), "{key} had the wrong effect, {:?}", leaf.verdict.effect);
+        Ok(held.map(|_| Path::Confirmed))
     }
 }

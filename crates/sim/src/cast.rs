@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use chimera_ops::Author;
 use chimera_trust::{WHOLE, Weight, omissible};
 use chimera_types::*;
 
@@ -17,7 +18,12 @@ pub type Weights = Vec<Weight>;
 /// Includes those that are in no ledger at first, and may join.
 const VALIDATORS_MAX: usize = 12;
 pub const GATEWAYS: usize = 2;
-pub const ACCOUNT: &str = "market";
+/// The account that gateways follow by, and that nobody restricts.
+pub const HOUSE: &str = "house";
+/// The last isn't in the genesis.
+pub const ACCOUNTS: [&str; 3] = [HOUSE, "market", "agent"];
+/// How many keys an account or an operator has to rotate through. It starts with the first.
+pub const RING: usize = 3;
 const LEDGER_NAMES: [&str; 3] = ["air", "hotel", "rail"];
 const REGIONS: [&str; 3] = ["east", "north", "west"];
 
@@ -25,8 +31,8 @@ const REGIONS: [&str; 3] = ["east", "north", "west"];
 pub struct Keys {
     pub validators: Vec<Secret>,
     pub gateways: Vec<Secret>,
-    pub operators: Vec<Secret>,
-    pub account: Secret,
+    operators: Vec<Secret>,
+    accounts: Vec<Secret>,
     /// For each validator, its card in each region.
     cards: Vec<Vec<Card>>,
 }
@@ -40,10 +46,20 @@ pub static KEYS: LazyLock<Keys> = LazyLock::new(|| {
         cards: validators.iter().enumerate().map(cards_of).collect(),
         validators,
         gateways: secrets("gateway", GATEWAYS),
-        operators: secrets("operator", LEDGER_NAMES.len()),
-        account: secrets("account", 1).remove(0),
+        operators: secrets("operator", LEDGER_NAMES.len() * RING),
+        accounts: secrets("account", ACCOUNTS.len() * RING),
     }
 });
+
+impl Keys {
+    pub fn ring(&self, author: &Author) -> &[Secret] {
+        let (all, owner) = match author {
+            Author::Operator(ledger) => (&self.operators, usize::from(*ledger)),
+            Author::Account(name) => (&self.accounts, ACCOUNTS.iter().position(|known| known == name).unwrap_or(0)),
+        };
+        &all[owner * RING..][..RING]
+    }
+}
 
 pub struct Cast {
     pub network: Arc<Network>,
@@ -171,8 +187,11 @@ fn genesis(dice: &mut Dice, cards: &[Card], weights: &[Weights]) -> Genesis {
             min_margin: dice.pick(&[1, MIN_MARGIN_DEFAULT]),
             require_overlap: dice.percent(4),
         };
-        let accounts = BTreeMap::from([(ACCOUNT.into(), KEYS.account.identity())]);
-        Ledger { name: LEDGER_NAMES[id].into(), operator: KEYS.operators[id].identity(), accounts, set: Arc::new(set) }
+        let first_key = |author| KEYS.ring(&author)[0].identity();
+        let accounts =
+            ACCOUNTS[..2].iter().map(|&name| (name.into(), first_key(Author::Account(name.into())))).collect();
+        let operator = first_key(Author::Operator(id as LedgerId));
+        Ledger { name: LEDGER_NAMES[id].into(), operator, accounts, set: Arc::new(set) }
     };
     let ledgers: Vec<_> = weights.iter().enumerate().map(ledger).collect();
     let ids = 0..ledgers.len() as LedgerId;

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_consensus::Manifest;
-use chimera_ops::Leaf;
+use chimera_ops::{Batch, Leaf};
 use chimera_types::*;
 
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
+use crate::clients::receipts_of;
 use crate::wire::Group;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -18,6 +19,8 @@ use crate::{Path, Verdict, ensure};
 pub struct Known {
     pub block: Arc<Block>,
     pub leaves: Vec<Leaf>,
+    /// Who signed the batch of each leaf.
+    pub signers: Vec<Identity>,
     pub deciders: BTreeSet<LedgerId>,
 }
 
@@ -72,6 +75,10 @@ impl Chains {
         self.weights.range(SetId { ledger, epoch }..=SetId { ledger, epoch: Epoch::MAX }).map(|(_, weights)| weights)
     }
 
+    pub fn weights_of(&self, set: SetId) -> &Weights {
+        &self.weights[&set]
+    }
+
     pub fn latest_weights(&self, ledger: LedgerId) -> &Weights {
         self.weights_from(ledger, 0).next_back().expect("the genesis has a set")
     }
@@ -114,10 +121,14 @@ impl World {
             return;
         }
         let Some(receipts) = self.host(seat).replica.app().receipts(&hash) else { return };
-        let receipts = &receipts;
-        let of_entry = |entry| (0..).map_while(move |command| receipts.receipt(entry, command));
-        let leaves = (0..block.entries.len()).flat_map(of_entry).map(|receipt| receipt.leaf).collect();
-        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, deciders: BTreeSet::new() });
+        let (mut leaves, mut signers) = (Vec::new(), Vec::new());
+        for (index, entry) in block.entries.iter().enumerate() {
+            let Entry::Application(bytes) = entry else { continue };
+            let Some(batch) = Batch::open(&self.network, seat.partition, bytes) else { continue };
+            leaves.extend(receipts_of(&receipts, index).map(|receipt| receipt.leaf));
+            signers.resize(leaves.len(), batch.head.signer);
+        }
+        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, signers, deciders: BTreeSet::new() });
     }
 
     /// A correct validator sends a vote.
@@ -223,7 +234,7 @@ impl World {
 
     /// Finds the joint blocks that one ledger decided and another passed by. None may have had overlap assurance.
     pub fn check_verdicts(&mut self) -> Verdict {
-        for (hash, Known { block, leaves, deciders }) in &self.chains.blocks {
+        for (hash, Known { block, leaves, deciders, .. }) in &self.chains.blocks {
             let draft = &block.header.draft;
             let passed = |link: &Link| {
                 let ledger = link.set.ledger;

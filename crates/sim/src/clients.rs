@@ -1,37 +1,42 @@
-//! Sends operations through the gateways until each has a verified answer, and reads from any replica.
+//! Sends operations through the gateways until each has a verified answer.
 
 use std::collections::BTreeMap;
 
-use chimera_ops::{Assurance, Author, BatchSigner, Operation};
-use chimera_types::{Hash, Height, LedgerId, PartitionId};
+use chimera_inventory::Receipts;
+use chimera_ops::wire::Command;
+use chimera_ops::{Assurance, Author, BatchSigner, Operation, Place, Receipt};
+use chimera_types::{Entry, Hash, LedgerId, PartitionId};
 
-use crate::cast::{ACCOUNT, KEYS, Weights};
+use crate::ageing::BALLAST;
+use crate::cast::{HOUSE, KEYS, RING, Weights};
 use crate::world::{MS, Micros, SECOND, Seat, World};
-use crate::{Path, Verdict, ensure};
+use crate::{Verdict, ensure};
 
 pub struct Order {
     pub operation: Operation,
     pub partition: PartitionId,
-    /// `None` for the marketplace.
-    pub operator: Option<LedgerId>,
+    pub author: Author,
     pub answered: bool,
     /// The validator set that it would make.
     pub weights: Option<Weights>,
     send_at: Micros,
 }
 
-/// A linearizable read that waits for its barrier.
-pub struct Read {
-    id: u64,
-    ledger: LedgerId,
-    /// What had been decided when it began.
-    floor: Height,
-}
-
 #[derive(Default)]
 pub struct Clients {
     pub orders: BTreeMap<String, Order>,
-    signers: BTreeMap<(Seat, Option<LedgerId>), BatchSigner>,
+    /// By the place of the key in its author's ring.
+    signers: BTreeMap<(Seat, String, usize), BatchSigner>,
+    /// For each partition, the key that was answered last and the place in its token.
+    pub tokens: BTreeMap<PartitionId, (String, Place)>,
+    /// The last batch that each partition's gateway refused to send, for a Byzantine leader to order.
+    pub refused: BTreeMap<PartitionId, Entry>,
+}
+
+/// The receipts of one entry, unless it is ballast.
+pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Receipt> {
+    let all = (0..).map_while(move |command| receipts.receipt(entry, command));
+    all.take_while(|receipt| !receipt.leaf.key.to_string().starts_with(BALLAST))
 }
 
 impl Clients {
@@ -44,17 +49,20 @@ impl Clients {
     }
 
     pub fn planned_weights(&self, ledger: LedgerId) -> impl Iterator<Item = &Weights> {
-        let planned = self.orders.values().filter(move |order| order.operator == Some(ledger) && !order.answered);
+        let planned =
+            self.orders.values().filter(move |order| order.author == Author::Operator(ledger) && !order.answered);
         planned.filter_map(|order| order.weights.as_ref())
     }
 }
 
 impl World {
+    /// For the operator that it concerns, or else for the account that nobody restricts.
     pub fn order(&mut self, operation: Operation) -> &mut Order {
         self.trace(|| format!("order {operation:?}"));
+        let operator = operation.operator().and_then(|name| self.network.ledger_named(name));
         let order = Order {
             partition: operation.partition(&self.network).expect("the workload is valid"),
-            operator: operation.operator().and_then(|name| self.network.ledger_named(name)),
+            author: operator.map_or(Author::Account(HOUSE.into()), Author::Operator),
             answered: false,
             weights: None,
             send_at: self.now,
@@ -69,37 +77,68 @@ impl World {
         }
     }
 
+    /// About half of what accounts have sent there.
+    pub fn repeat_orders_in(&mut self, partition: PartitionId) {
+        let here = |order: &&mut Order| order.partition == partition && order.author.operator().is_none();
+        for order in self.clients.orders.values_mut().filter(here).filter(|_| self.dice.percent(50)) {
+            (order.answered, order.send_at) = (false, self.now);
+        }
+    }
+
+    /// Whether the latest rules leave the order's author any key to sign with.
+    pub fn can_be_signed(&self, order: &Order) -> bool {
+        let ledgers = self.network.ledgers_of(order.partition).iter().copied();
+        let concerned = ledgers.filter(|&ledger| order.author.operator().is_none_or(|own| own == ledger));
+        let admitted = |identity| concerned.clone().all(|ledger| self.rules.admits(ledger, &order.author, &identity));
+        KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
+    }
+
     /// Hands each order that is due to a gateway. An unanswered one is due again a little later.
     pub fn send_orders(&mut self) -> Verdict {
-        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        let mut batches: Vec<(Seat, Author, Vec<_>)> = Vec::new();
         let gateways: Vec<_> = self.seats().filter(|seat| self.processes[seat.process].validator.is_none()).collect();
         let turn = self.dice.below(gateways.len().max(1));
         for order in self.clients.orders.values_mut().filter(|order| !order.answered && order.send_at <= self.now) {
             let mut seats = gateways.iter().cycle().skip(turn).take(gateways.len());
             let Some(&seat) = seats.find(|seat| seat.partition == order.partition) else { continue };
             // Like a real gateway, it turns bundles away while the partition is solo.
-            if order.operator.is_some() || self.processes[seat.process].hosts[&seat.partition].replica.is_joint() {
+            if order.author.operator().is_some()
+                || self.processes[seat.process].hosts[&seat.partition].replica.is_joint()
+            {
                 order.send_at = (self.now + self.dice.within(500 * MS..2 * SECOND)).next_multiple_of(SECOND);
                 let command = order.operation.compile(&self.network, None).expect("the workload is valid");
-                batches.entry((seat, order.operator)).or_default().push(command);
+                match batches.iter_mut().find(|(at, author, _)| *at == seat && *author == order.author) {
+                    Some((.., commands)) => commands.push(command),
+                    None => batches.push((seat, order.author.clone(), vec![command])),
+                }
             }
         }
-        for ((seat, operator), commands) in batches {
-            let era = self.host(seat).replica.app().era();
-            let signer = self.clients.signers.entry((seat, operator)).or_insert_with(|| {
-                let author = operator.map_or(Author::Account(ACCOUNT.into()), Author::Operator);
-                let secret = operator.map_or(&KEYS.account, |ledger| &KEYS.operators[usize::from(ledger)]);
-                BatchSigner::new(self.network.clone(), seat.partition, author, secret.clone())
-            });
-            let (entry, _) = signer.seal(era, &commands);
-            self.turn(seat)?;
-            let submitted = self.host(seat).replica.submit(entry);
-            self.trace_seat(seat, || {
-                format!("submits {} of {operator:?} for era {era}: {submitted:?}", commands.len())
-            });
-            self.turn(seat)?;
+        for (seat, author, commands) in batches {
+            let (app, ring) = (self.processes[seat.process].hosts[&seat.partition].replica.app(), KEYS.ring(&author));
+            let valid = self.dice.any((0..RING).filter(|&place| app.may_sign(&author, &ring[place].identity())));
+            let any = self.dice.below(RING);
+            self.submit(seat, &author, valid.unwrap_or(any), &commands)?;
+            if valid.is_some() && self.dice.percent(5) {
+                self.submit(seat, &author, any, &commands)?;
+            }
         }
         Ok(())
+    }
+
+    /// Signs a batch with the key at `place` in its author's ring.
+    pub fn submit(&mut self, seat: Seat, author: &Author, place: usize, commands: &[Command]) -> Verdict {
+        let era = self.host(seat).replica.app().era();
+        let signer = self.clients.signers.entry((seat, format!("{author:?}"), place)).or_insert_with(|| {
+            BatchSigner::new(self.network.clone(), seat.partition, author.clone(), KEYS.ring(author)[place].clone())
+        });
+        let (entry, _) = signer.seal(era, commands);
+        self.turn(seat)?;
+        let submitted = self.host(seat).replica.submit(entry.clone());
+        self.trace_seat(seat, || format!("submits {} of {author:?} for era {era}: {submitted:?}", commands.len()));
+        if submitted.is_err() {
+            self.clients.refused.insert(seat.partition, entry);
+        }
+        self.turn(seat)
     }
 
     /// P1: a gateway gives a certificate for each operation in a block that `operator`, or else every ledger, decided.
@@ -116,59 +155,21 @@ impl World {
         let Some(receipts) = replica.app().receipts(&hash).filter(|_| process.validator.is_none() && promised) else {
             return Ok(());
         };
-        let receipts = &receipts;
-        let of_entry = |entry| (0..).map_while(move |command| receipts.receipt(entry, command));
-        for receipt in (0..block.entries.len()).flat_map(of_entry).filter(|r| r.leaf.author.operator() == operator) {
+        let all = (0..block.entries.len()).flat_map(|entry| receipts_of(&receipts, entry));
+        for receipt in all.filter(|receipt| receipt.leaf.author.operator() == operator) {
             let key = receipt.leaf.key.to_string();
             let order = self.clients.orders.get_mut(&key).ok_or_else(|| format!("nobody sent {key}"))?;
-            let first = self.books.first_outcome(&key);
-            ensure!(
-                first == Some(&receipt.leaf),
-                "P1: {key} got {:?}, and the ledgers decided {first:?}",
-                receipt.leaf
-            );
+            let (leaf, decided) = (&receipt.leaf, self.books.outcomes(&key));
+            ensure!(decided.contains(leaf), "P1: {key} got {leaf:?}, and the ledgers decided {decided:?}");
             let proof = replica.proof(&hash).map(Into::into);
             let outcome = receipt.outcome(&self.network, &order.operation, None, Assurance::Full, proof);
             chimera_ops::verify(&outcome, Some(&order.operation), replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
             order.answered = true;
+            let places = outcome.token.and_then(|token| token.places(&self.network).ok());
+            let place = places.and_then(|places| places.first().copied()).ok_or("P4: an answer has no valid token")?;
+            self.clients.tokens.insert(seat.partition, (key, place));
         }
         Ok(())
-    }
-
-    pub fn begin_read(&mut self, seat: Seat) -> Verdict {
-        self.turn(seat)?;
-        let id = self.host(seat).replica.begin_read();
-        let ledgers = self.network.ledgers_of(seat.partition).iter().filter(|&&ledger| self.cast.is_sound(ledger));
-        let reads: Vec<_> =
-            ledgers.map(|&ledger| Read { id, ledger, floor: self.chains.seen(seat.partition, ledger) }).collect();
-        self.host(seat).reads.extend(reads);
-        self.turn(seat)
-    }
-
-    /// P4: a fresh read includes all that any replica had seen decided when it began, and a restarted replica
-    /// answers nothing from before its start.
-    pub fn finish_reads(&mut self, seat: Seat) -> Verdict {
-        let host = self.host(seat);
-        let replica = &host.replica;
-        for (ledger, floor) in host.backlog.extract_if(.., |(ledger, _)| replica.is_ready(*ledger)) {
-            let height = replica.app().height(Some(ledger));
-            ensure!(
-                height >= floor,
-                "P4: {seat:?} restarted after height {floor} of ledger {ledger}, and answers at {height}"
-            );
-        }
-        let mut finished = false;
-        for Read { ledger, floor, .. } in host.reads.extract_if(.., |read| replica.read_is_fresh(read.id, read.ledger))
-        {
-            let height = replica.app().height(Some(ledger));
-            ensure!(height >= floor, "P4: {seat:?} read ledger {ledger} at height {height}, after {floor} was decided");
-            finished = true;
-        }
-        if !finished {
-            return Ok(());
-        }
-        self.coverage.reach(Path::FreshRead);
-        self.check_reads(seat)
     }
 }

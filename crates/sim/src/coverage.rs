@@ -19,10 +19,32 @@ paths! {
     Booked,
     Refused,
     Cancelled,
+    Replaced,
+    Confirmed,
     HoldExpired,
+    ConfirmedTooLate,
     KeyRepeated,
     Moved,
+    Withdrawn,
+    Retired,
+    /// A key got a second outcome, a week after its pools were retired.
+    KeyPruned,
+    /// A replica read records that it had dropped from memory.
+    ColdRead,
+    AccountAdmitted,
+    AccountLimited,
+    AccountSuspended,
+    OperatorRotated,
+    /// An operation succeeded under a key that the genesis doesn't have.
+    SignedWithNewKey,
+    RefusedByLimit,
+    RefusedSuspended,
+    /// A ledger changed its `min_margin` or `require_overlap`.
+    PolicyChanged,
+    RefusedForOverlap,
     FreshRead,
+    /// A read carried a token that its replica hadn't reached.
+    TokenReadWaited,
     /// A read met units whose block awaits its verdict.
     PendingRead,
     SoloBlock,
@@ -53,7 +75,7 @@ paths! {
     Sabotage,
     /// It proposed a merge with a chain that it had made up.
     RivalMerge,
-    /// It signed a second validator set under one number.
+    /// A replica found that it had signed two validator sets under one number.
     RivalSets,
     Flood,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.

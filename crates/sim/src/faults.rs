@@ -53,7 +53,10 @@ impl Fault {
 
 pub struct Storm {
     mix: Vec<Fault>,
-    pub length: Micros,
+    /// When it ends.
+    pub until: Micros,
+    /// Ambushes prolong it up to this time.
+    until_max: Micros,
     pub mean_gap: Micros,
     /// Validators that have lost their votes for a ledger, and haven't rejoined all of its partitions.
     pub lost: BTreeSet<(ValidatorId, LedgerId)>,
@@ -71,13 +74,18 @@ impl Storm {
         let chosen = Fault::MIX.into_iter().filter(|_| dice.percent(share));
         Storm {
             mix: chosen.flat_map(|(fault, share)| vec![fault; share]).collect(),
-            length: dice.within(2 * SECOND..10 * SECOND),
+            until: 0,
+            until_max: 0,
             mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
             lost: BTreeSet::new(),
             ambush_at: dice.pick(&[0, Micros::MAX]),
             flood_at: 0,
             backups: Vec::new(),
         }
+    }
+
+    pub fn begin(&mut self, now: Micros, length: Micros) {
+        (self.until, self.until_max) = (now + length, now + STORM_MAX);
     }
 }
 
@@ -191,7 +199,7 @@ impl World {
             (false, true) => 40,
             (false, false) => 3 * u64::from(!proposal.block.entries.is_empty()),
         };
-        let ready = (self.storm.ambush_at..self.storm.length).contains(&self.now) && proposal.ballot.sets.len() > 1;
+        let ready = (self.storm.ambush_at..self.storm.until).contains(&self.now) && proposal.ballot.sets.len() > 1;
         if !(ready && self.dice.percent(chance)) {
             return;
         }
@@ -200,7 +208,7 @@ impl World {
         let (deaf, traffic) = (self.bare_quorum(ledger, Some(seat.process)), Traffic::Partition(seat.partition));
         self.storm.ambush_at = until;
         // The storm lasts until the merge that follows can be ambushed too.
-        self.storm.length = self.storm.length.max(until + 2 * SECOND).min(STORM_MAX);
+        self.storm.until = self.storm.until.max(until + 2 * SECOND).min(self.storm.until_max);
         let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
         self.trouble(!deaf, deaf, traffic, harm, until);
         if self.dice.percent(50) {

@@ -1,5 +1,7 @@
 //! A validator that buries its peers in votes and quorums which are false, or true and of no use.
 
+use std::sync::Arc;
+
 use chimera_consensus::{Message, Proposal};
 use chimera_types::*;
 
@@ -26,7 +28,7 @@ impl World {
         }
         for _ in 0..if burst { BURST } else { DRIZZLE } {
             let statement = self.near_miss(proposal);
-            let quorum = self.dice.percent(20).then(|| self.false_quorum(seat, &statement)).flatten();
+            let quorum = self.dice.percent(20).then(|| self.false_quorum(seat, statement.clone())).flatten();
             let message = match quorum {
                 Some(polka) if self.dice.percent(30) => Message::SealedPolka { polka, seal: Seal::default() },
                 Some(quorum) => Message::Quorum(quorum),
@@ -50,18 +52,19 @@ impl World {
         Statement { kind, ballot, height, block }
     }
 
-    /// Its own signature, in the name of everybody or of itself.
-    fn false_quorum(&mut self, seat: Seat, statement: &Statement) -> Option<Quorum> {
-        let voters = self.replica(seat)?.sets().voters(&statement.ballot).ok()?;
-        let secret = self.processes[seat.process].secret;
-        let (mut signers, all) = (Signers::none(voters.members().len()), self.dice.percent(80));
-        let own = voters.index_of(&secret.identity());
-        (0..voters.members().len()).filter(|&member| all || Some(member) == own).for_each(|m| signers.insert(m));
-        let share = secret.share(Scheme::Simulated, &statement.digest(&self.network, seat.partition));
-        Some(Quorum {
-            statement: statement.clone(),
-            signers,
-            signature: Scheme::Simulated.aggregate([&share].into_iter())?,
-        })
+    /// Its own signature, in the name of everybody, or with made-up sets of which it is the only member.
+    fn false_quorum(&mut self, seat: Seat, statement: Statement) -> Option<Quorum> {
+        let (voters, process) =
+            (self.replica(seat)?.sets().voters(&statement.ballot).ok()?, &self.processes[seat.process]);
+        let validators = vec![Validator { card: self.cast.cards[process.validator?].clone(), weight: 1 }];
+        let alone =
+            |set: &Arc<ValidatorSet>| ValidatorSet { validators: validators.clone(), ..ValidatorSet::clone(set) };
+        let enclosed: Vec<_> = voters.sets().iter().map(alone).map(Arc::new).collect();
+        let (count, enclosed) =
+            if self.dice.percent(70) { (voters.members().len(), Vec::new()) } else { (1, enclosed) };
+        let mut signers = Signers::none(count);
+        (0..count).for_each(|member| signers.insert(member));
+        let share = process.secret.share(Scheme::Simulated, &statement.digest(&self.network, seat.partition));
+        Some(Quorum { enclosed, ..Quorum::new(statement, signers, Scheme::Simulated.aggregate([&share].into_iter())?) })
     }
 }

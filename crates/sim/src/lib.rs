@@ -1,9 +1,11 @@
 //! Runs the production consensus, inventory and store on a simulated network, clock and disks, from one seed.
 //!
 //! A run has three acts (`script`): a storm of faults, often an outage of some ledgers, and a calm in which everything
-//! must finish. `chains` and `books` judge it as it goes. `docs/simulation.md` lists the faults and the checks.
+//! must finish. `chains`, `books`, `audit` and `rules` judge it. `docs/simulation.md` lists the faults and the checks.
 
 mod adversary;
+mod ageing;
+mod audit;
 mod books;
 mod cast;
 mod chains;
@@ -13,6 +15,8 @@ mod dice;
 mod faults;
 mod flood;
 mod process;
+mod reads;
+mod rules;
 mod sabotage;
 mod script;
 mod survey;

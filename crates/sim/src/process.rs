@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Config, Message, Now, Record, Standing};
-use chimera_inventory::Inventory;
+use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
+use chimera_ops::Author;
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
 use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId, Secret};
 
 use crate::adversary::Adversary;
-use crate::cast::{Cast, KEYS, ValidatorId};
+use crate::ageing::WatchedShelf;
+use crate::cast::{Cast, HOUSE, KEYS, ValidatorId};
 use crate::dice::Dice;
+use crate::reads::{Read, TokenRead};
 use crate::world::{MS, Micros, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -36,6 +39,8 @@ pub struct Process {
     pub tampered: bool,
     pub sync_time_max: Micros,
     pub clock_ahead_ms: u64,
+    /// Time that every clock has skipped.
+    pub skipped_ms: u64,
     pub paused_until: Micros,
     pub up: bool,
     /// Counts its crashes.
@@ -53,7 +58,8 @@ pub struct Host {
     pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
     pub job: Option<Job>,
     pub timer_at: Option<Micros>,
-    pub reads: Vec<crate::clients::Read>,
+    pub reads: Vec<Read>,
+    pub token_reads: Vec<TokenRead>,
     /// What each ledger had decided when the replica restarted, until it is ready for clients again.
     pub backlog: Vec<(LedgerId, Height)>,
 }
@@ -72,6 +78,7 @@ impl Process {
             tampered: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),
             clock_ahead_ms: 0,
+            skipped_ms: 0,
             paused_until: 0,
             up: false,
             life: 0,
@@ -88,7 +95,10 @@ impl Process {
     }
 
     pub fn now(&self, now: Micros) -> Now {
-        Now { monotonic: Duration::from_micros(now), wall_ms: WALL_START_MS + now / MS + self.clock_ahead_ms }
+        Now {
+            monotonic: Duration::from_micros(now),
+            wall_ms: WALL_START_MS + now / MS + self.skipped_ms + self.clock_ahead_ms,
+        }
     }
 }
 
@@ -167,14 +177,16 @@ impl World {
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
         let seed = std::array::from_fn(|index| nonce.0[index]);
-        let config =
-            chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work, cold: None };
+        // Some replicas drop all the records that they can from memory, and must still agree with the rest.
+        let shelf = Arc::new(WatchedShelf(store.pieces(), self.read_cold.clone()));
+        let cold = (seed[0] % 3 > 0).then_some(ColdStorage { shelf, hot_chunks: 0 });
+        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work, cold };
         let inventory = Inventory::new(self.network.clone(), partition, config);
         let config = Config {
             network: self.network.clone(),
             partition,
             secret: process.secret.clone(),
-            account: process.validator.is_none().then(|| KEYS.account.clone()),
+            account: process.validator.is_none().then(|| KEYS.ring(&Author::Account(HOUSE.into()))[0].clone()),
             region: process.region.clone(),
             nonce,
             seeds: Vec::new(),
@@ -189,8 +201,16 @@ impl World {
         let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
         let mut courier = Courier::new(process.secret.identity());
         process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
-        let host =
-            Host { replica, courier, held: VecDeque::new(), job: None, timer_at: None, reads: Vec::new(), backlog };
+        let host = Host {
+            replica,
+            courier,
+            held: VecDeque::new(),
+            job: None,
+            timer_at: None,
+            reads: Vec::new(),
+            token_reads: Vec::new(),
+            backlog,
+        };
         process.hosts.insert(partition, host);
         Ok(())
     }

@@ -103,6 +103,9 @@ impl World {
             Message::Handovers(handovers) => {
                 return !handovers.iter().any(|h| self.plot.decoys.contains(&h.set.hash()));
             }
+            // Its replica would ask for ever about the set that it isn't told of.
+            Message::Status(_) if !self.plot.decoys.is_empty() && self.dice.percent(30) => return false,
+            Message::Line { .. } | Message::FetchLine(_) if !self.plot.decoys.is_empty() => return false,
             Message::Proposal(proposal) => {
                 self.exploit(seat, proposal);
                 None
@@ -176,8 +179,7 @@ impl World {
                 shares.push(secret.share(Scheme::Simulated, &digest));
             }
         }
-        let quorum =
-            Quorum { statement, signers, signature: Scheme::Simulated.aggregate(shares.iter())?, enclosed: Vec::new() };
+        let quorum = Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter())?);
         sets.verify(&quorum).is_ok().then_some(quorum)
     }
 
@@ -301,7 +303,6 @@ impl World {
         let validators = cards.map(|card| Validator { card, weight: self.dice.pick(&[1, 1, 7]) }).collect();
         let handover = self.false_handover(seat, Some((validators, height)))?;
         self.plot.decoys.insert(handover.set.hash());
-        self.coverage.reach(Path::RivalSets);
         self.show(seat, audience, Message::Handovers(vec![handover]))
     }
 

@@ -1,5 +1,7 @@
 //! The course of a run, and the progress that each part of it must show.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use chimera_inventory::View;
 use chimera_ops::{Book, Leg, Operation};
 use chimera_types::{Height, LedgerId, PartitionId};
@@ -19,20 +21,43 @@ impl World {
         self.trace_cast();
         self.heal()?;
         self.order_stock();
-        self.rage()?;
+        self.rage(10 * SECOND)?;
         self.heal()?;
         if self.cast.rogue.is_some() || self.dice.percent(30) {
             self.survive_an_outage()?;
             self.heal()?;
         }
         self.calm_down()?;
+        if self.cast.rogue.is_none() && self.dice.percent(15) {
+            self.grow_old()?;
+        }
+        if self.read_cold.load(Relaxed) {
+            self.coverage.reach(Path::ColdRead);
+        }
+        self.check_deeds()?;
         self.check_verdicts()
     }
 
-    fn rage(&mut self) -> Verdict {
+    /// Retires a pool and lets a week pass, so that a second storm meets pruned keys and cold records.
+    fn grow_old(&mut self) -> Verdict {
+        self.cast.ledgers().for_each(|ledger| self.order_retirement(ledger));
+        self.demand("pools are retired", |world| world.all_answered(|_| true))?;
+        self.cast.ledgers().try_for_each(|ledger| self.await_transfers("retirements arrive", ledger))?;
+        let partition = self.any_partition();
+        self.fill_a_chunk(partition)?;
+        self.let_days_pass();
+        self.repeat_orders_in(partition);
+        self.rage(4 * SECOND)?;
+        self.heal()?;
+        self.repeat_orders_in(partition);
+        self.calm_down()
+    }
+
+    fn rage(&mut self, longest: Micros) -> Verdict {
+        self.storm.begin(self.now, self.dice.within(2 * SECOND..longest));
         let order_gap = self.dice.pick(&[40 * MS, 100 * MS, 300 * MS]);
-        let mut strike_at = self.dice.within(0..SECOND);
-        while self.now < self.storm.length {
+        let mut strike_at = self.now + self.dice.within(0..SECOND);
+        while self.now < self.storm.until {
             if self.now >= strike_at {
                 self.strike()?;
                 strike_at = self.now + self.dice.within(0..2 * self.storm.mean_gap);
@@ -58,7 +83,7 @@ impl World {
         if self.cast.rogue.is_none() || self.dice.percent(30) {
             self.isolate(dark, Traffic::All, Micros::MAX);
         }
-        let concerned = |order: &Order| order.operator == Some(ledger) || order.partition == home;
+        let concerned = |order: &Order| order.author.operator() == Some(ledger) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: transfers arrive", ledger)?;
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_home(ledger, from));
@@ -79,7 +104,7 @@ impl World {
         let key = self.clients.next_key();
         self.order(Operation::Book(Book { key: key.clone(), legs: vec![leg], ..Book::default() }));
         self.demand("P6: a unit is sold at home", |world| world.all_answered(|order| order.partition == home))?;
-        let verdict = self.books.first_outcome(&key).map(|leaf| &leaf.verdict);
+        let verdict = self.books.outcomes(&key).first().map(|leaf| &leaf.verdict);
         ensure!(verdict.is_some_and(|verdict| verdict.reason.is_none()), "P6: {key} for a free unit got {verdict:?}");
         self.coverage.reach(Path::SoldAlone);
         Ok(())
@@ -89,7 +114,8 @@ impl World {
     fn calm_down(&mut self) -> Verdict {
         let rogue = self.cast.rogue;
         let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
-        let promised = |order: &Order| order.operator.map_or(sound.contains(&order.partition), |l| rogue != Some(l));
+        let promised =
+            |order: &Order| order.author.operator().map_or(sound.contains(&order.partition), |l| rogue != Some(l));
         self.demand("every operation is answered", |world| world.all_answered(promised))?;
         for &partition in &sound {
             let bundle = self.bundle(partition);
@@ -135,8 +161,13 @@ impl World {
     }
 
     fn all_answered(&self, wanted: impl Fn(&Order) -> bool) -> Verdict {
-        let open = self.clients.orders.iter().find(|(_, order)| !order.answered && wanted(order));
+        let open =
+            self.clients.orders.iter().find(|(_, order)| !order.answered && wanted(order) && self.can_be_signed(order));
         open.map_or(Ok(()), |(key, order)| Err(format!("{key} waits in partition {}", order.partition)))
+    }
+
+    pub fn gateway_seat(&self, partition: PartitionId) -> Seat {
+        Seat { process: self.cast.cards.len(), partition }
     }
 
     fn gateway(&self, partition: PartitionId) -> &chimera_inventory::Inventory {

@@ -46,6 +46,7 @@ fn message(message: &Message) -> String {
             let heights: Vec<_> = blocks.iter().map(|block| block.header.draft.height).collect();
             format!("Blocks {heights:?}{}", quorums(&proofs[proofs.len().saturating_sub(2)..]))
         }
+        Message::Line { handover, .. } => format!("Line {:?}", handover.set.id),
         Message::Snapshot { quorum, .. } => statement(&quorum.statement),
         Message::Piece(piece) => format!("Piece of {} bytes", piece.len()),
         other => format!("{other:?}"),

@@ -57,6 +57,7 @@ impl World {
             self.take_output(seat, output)?;
         }
         self.finish_reads(seat)?;
+        self.finish_token_reads(seat)?;
         self.drive_disk(seat)?;
         self.carry_parcels(seat);
         // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
@@ -102,6 +103,7 @@ impl World {
             Output::Decided { ledger, hash, block } => {
                 self.digest = Hash::of("run", &(self.digest, self.now, seat.process as u64, hash));
                 self.check_decided(ledger, hash, &block)?;
+                self.note_arrivals(seat, ledger);
                 self.answer(seat, hash, Some(ledger))?;
                 if self.dice.percent(5) {
                     self.check_reads(seat)?;
@@ -138,6 +140,7 @@ impl World {
             Note::RolledBack if process.adversary.is_some() || process.tampered => Path::RollbackDetected,
             Note::InvalidBlock(_) if !peaceful => Path::InvalidBlock,
             Note::LedgerForked(ledger) if !self.cast.is_sound(ledger) => Path::PartnerForked,
+            Note::RivalSets(ledger) if !self.cast.is_sound(ledger) => Path::RivalSets,
             Note::Wished(_) => return Ok(()),
             Note::BadSnapshot(_) if process.tampered => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),

@@ -2,15 +2,25 @@
 
 use std::ops::RangeInclusive;
 
-use chimera_ops::{Amend, Book, Leg, Move, Operation, SetValidators, Stock, ValidatorChange, Withdraw};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_ops::{
+    AdmitAccount, Amend, Author, Book, Leg, LimitAccount, Move, Operation, Retire, RotateOperator, SetValidators,
+    Stock, SuspendAccount, ValidatorChange, Withdraw,
+};
+use chimera_types::{Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
 
 use crate::Verdict;
-use crate::cast::weigh;
+use crate::cast::{ACCOUNTS, KEYS, weigh};
 use crate::world::World;
 
-pub const POOLS: [&str; 2] = ["first", "second"];
+pub const POOLS: [&str; 3] = ["first", "second", PAST];
+/// The pool that operators retire.
+pub const PAST: &str = "past";
 const UNITS_PER_PARTITION: u16 = 8;
+
+/// The position in [`POOLS`].
+pub fn pool_named(name: &str) -> usize {
+    POOLS.iter().position(|pool| *pool == name).expect("the workload names real pools")
+}
 
 /// The units of each pool that start in a partition.
 pub fn stock_of(partition: PartitionId) -> RangeInclusive<u16> {
@@ -41,61 +51,108 @@ impl World {
     }
 
     /// Shared partitions get most of the traffic.
-    pub fn order_something(&mut self) -> Verdict {
+    pub fn any_partition(&mut self) -> PartitionId {
         let draws = [(); 2].map(|()| self.dice.any(self.network.partitions()).unwrap_or(0));
-        let partition = draws.into_iter().max_by_key(|&draw| self.network.ledgers_of(draw).len()).unwrap_or(0);
+        draws.into_iter().max_by_key(|&draw| self.network.ledgers_of(draw).len()).unwrap_or(0)
+    }
+
+    pub fn order_something(&mut self) -> Verdict {
+        let partition = self.any_partition();
         let ledger = self.dice.pick(self.network.ledgers_of(partition));
-        let bookings = self.clients.orders.iter().filter(|(_, order)| order.partition == partition);
-        let earlier = self.dice.any(bookings.filter(|(_, order)| matches!(order.operation, Operation::Book(_))));
-        let earlier = earlier.map(|(key, _)| key.clone());
-        let (key, ledger_name, partition_name) = self.names(ledger, partition);
-        let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));
-        let operation = match (self.dice.below(100), earlier) {
-            (0..22, Some(booking)) => Operation::Cancel(Amend { key, partition: partition_name, booking }),
-            (22..26, Some(booking)) => Operation::Confirm(Amend { key, partition: partition_name, booking }),
-            (26..32, replaces) => Operation::Book(Book { replaces, ..self.bundle(partition) }),
-            (32..40, _) => {
-                Operation::Book(Book { hold_ms: Some(self.dice.within(1..2_000)), ..self.bundle(partition) })
-            }
-            (40..50, _) => {
-                let others = self.partitions_of(ledger).into_iter().filter(|&other| other != partition);
-                let to = self.network.partition_name(self.dice.any(others).unwrap_or(0)).into();
-                Operation::Move(Move {
-                    key,
-                    ledger: ledger_name,
-                    pools,
-                    count,
-                    from: partition_name,
-                    to,
-                    ..Move::default()
-                })
-            }
-            (50, _) => Operation::Withdraw(Withdraw {
-                key,
-                ledger: ledger_name,
-                pools,
-                count,
-                units: None,
-                partition: partition_name,
-            }),
-            (51..56, _) => {
-                self.repeat_an_order();
-                return Ok(());
-            }
-            (56..68, _) => {
+        match self.dice.below(100) {
+            0..62 => self.order_for_an_account(partition),
+            62..72 => self.order_units_out(ledger, partition),
+            72..80 => self.order_new_rules(ledger),
+            80..85 => self.repeat_an_order(),
+            draw => {
                 let seats: Vec<_> = self.seats().filter(|seat| seat.partition == partition).collect();
-                return self.dice.any(seats).map_or(Ok(()), |seat| self.begin_read(seat));
+                let read = if draw < 95 { World::begin_read } else { World::begin_token_read };
+                return self.dice.any(seats).map_or(Ok(()), |seat| read(self, seat));
             }
-            _ => Operation::Book(self.bundle(partition)),
-        };
-        self.order(operation);
+        }
         Ok(())
     }
 
+    fn order_for_an_account(&mut self, partition: PartitionId) {
+        let draw = self.dice.below(100);
+        let wanted = |book: &Book| !(30..42).contains(&draw) || book.hold_ms.is_some();
+        let bookings = self.clients.orders.iter().filter(|(_, order)| {
+            order.partition == partition && matches!(&order.operation, Operation::Book(book) if wanted(book))
+        });
+        let earlier = self.dice.any(bookings).map(|(key, order)| (key.clone(), order.author.clone()));
+        let anyone = Author::Account(self.dice.pick(&[0, 0, 1, 1, 1, 2].map(|index| ACCOUNTS[index])).into());
+        let (key, name) = (self.clients.next_key(), self.network.partition_name(partition).into());
+        let (operation, owner) = match (draw, earlier) {
+            (0..30, Some((booking, owner))) => (Operation::Cancel(Amend { key, partition: name, booking }), owner),
+            (30..42, Some((booking, owner))) => (Operation::Confirm(Amend { key, partition: name, booking }), owner),
+            (42..52, Some((old, owner))) => {
+                (Operation::Book(Book { replaces: Some(old), ..self.bundle(partition) }), owner)
+            }
+            _ => {
+                let hold_ms = self.dice.percent(35).then(|| self.dice.within(1..4_000));
+                (Operation::Book(Book { hold_ms, ..self.bundle(partition) }), anyone.clone())
+            }
+        };
+        self.order(operation).author = if self.dice.percent(95) { owner } else { anyone };
+    }
+
+    fn order_units_out(&mut self, ledger: LedgerId, partition: PartitionId) {
+        let others = self.partitions_of(ledger).into_iter().filter(|&other| other != partition);
+        let to = self.network.partition_name(self.dice.any(others).unwrap_or(0)).into();
+        let (key, ledger, from) = self.names(ledger, partition);
+        let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));
+        let operation = match self.dice.percent(85) {
+            true => Operation::Move(Move { key, ledger, pools, count, from, to, ..Move::default() }),
+            false => Operation::Withdraw(Withdraw { key, ledger, pools, count, units: None, partition: from }),
+        };
+        self.order(operation);
+    }
+
+    fn order_new_rules(&mut self, id: LedgerId) {
+        let (key, ledger) = (self.clients.next_key(), self.network.ledger(id).name.clone());
+        let account = self.dice.pick(&[ACCOUNTS[1], ACCOUNTS[1], ACCOUNTS[2]]).to_string();
+        let operation = match self.dice.below(10) {
+            0..3 => {
+                let account = self.dice.pick(&ACCOUNTS[1..]).to_string();
+                let identities = self.some_keys(&Author::Account(account.clone()), &[0, 1, 2, 2, 2, 3]);
+                Operation::AdmitAccount(AdmitAccount { key, ledger, account, identities })
+            }
+            3..5 => {
+                let max_units = self.dice.pick(&[None, Some(0), Some(2), Some(3), Some(5)]);
+                Operation::LimitAccount(LimitAccount { key, ledger, account, max_units })
+            }
+            5..7 => {
+                Operation::SuspendAccount(SuspendAccount { key, ledger, account, suspended: self.dice.percent(60) })
+            }
+            7..9 => {
+                let identities = self.some_keys(&Author::Operator(id), &[1, 1, 2]);
+                Operation::RotateOperator(RotateOperator { key, ledger, identities })
+            }
+            _ => return self.order_retirement(id),
+        };
+        self.order(operation);
+    }
+
+    fn some_keys(&mut self, author: &Author, counts: &[usize]) -> Vec<Identity> {
+        let identities = self.dice.shuffled(KEYS.ring(author).iter().map(|secret| secret.identity()));
+        identities.into_iter().take(self.dice.pick(counts)).collect()
+    }
+
+    pub fn order_retirement(&mut self, ledger: LedgerId) {
+        let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
+        self.order(Operation::Retire(Retire { key, ledger, pools: vec![PAST.into()] }));
+    }
+
     pub fn bundle(&mut self, partition: PartitionId) -> Book {
+        let only = self.dice.percent(15).then_some(PAST);
+        self.bundle_of(partition, only)
+    }
+
+    /// One leg for each ledger, in order.
+    pub fn bundle_of(&mut self, partition: PartitionId, only: Option<&str>) -> Book {
         let leg = |&ledger: &LedgerId| Leg {
             ledger: self.network.ledger(ledger).name.clone(),
-            pools: vec![self.dice.pick(&POOLS).into()],
+            pools: vec![only.unwrap_or_else(|| POOLS[self.dice.pick(&[0, 0, 0, 1, 1, 1, 2])]).into()],
             count: Some(self.dice.pick(&[1, 1, 2])),
             ..Leg::default()
         };
@@ -109,7 +166,7 @@ impl World {
         self.order(Operation::Move(Move { key, ledger, all: true, from, to, ..Move::default() }));
     }
 
-    /// Changes a few weights of one ledger, if the faulty stay within its bound.
+    /// Changes a few weights of one ledger, and perhaps its policy on overlap, if the faulty stay within its bound.
     pub fn churn(&mut self) -> Verdict {
         let ledger = self.dice.below(self.cast.weights.len()) as LedgerId;
         self.note_who_has_rejoined();
@@ -127,11 +184,14 @@ impl World {
                 });
             }
         }
+        let min_margin = self.dice.percent(25).then(|| self.dice.pick(&[1, MIN_MARGIN_DEFAULT, 3_000]));
+        let require_overlap = self.dice.percent(25).then(|| self.dice.percent(60));
+        let changes = !validators.is_empty() || min_margin.is_some() || require_overlap.is_some();
         let staffed = weigh(&weights, |id| self.cast.is_correct(id)) > 0;
         let alone = self.clients.planned_weights(ledger).next().is_none() && self.cast.is_sound(ledger);
-        if staffed && alone && !validators.is_empty() && self.is_tolerable(ledger, &weights, |_| false) {
+        if staffed && alone && changes && self.is_tolerable(ledger, &weights, |_| false) {
             let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
-            let change = SetValidators { key, ledger, validators, ..SetValidators::default() };
+            let change = SetValidators { key, ledger, validators, min_margin, require_overlap };
             self.order(Operation::SetValidators(change)).weights = Some(weights);
         }
         Ok(())

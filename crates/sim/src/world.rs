@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use chimera_consensus::{Message, SnapshotJob, Timing};
@@ -14,6 +15,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::process::{Process, ProcessId};
+use crate::rules::Rules;
 use crate::sabotage::Plot;
 use crate::wire::Wire;
 use crate::{Coverage, Verdict, ensure};
@@ -68,6 +70,9 @@ pub struct World {
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
+    pub rules: Rules,
+    /// Some replica has read records back from its snapshot.
+    pub read_cold: Arc<AtomicBool>,
     pub coverage: Coverage,
     pub digest: Hash,
     pub events: u64,
@@ -96,6 +101,8 @@ impl World {
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),
+            rules: Rules::new(&cast.network),
+            read_cold: Arc::default(),
             coverage: Coverage::default(),
             digest: Hash::ZERO,
             events: 0,

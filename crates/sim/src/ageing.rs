@@ -1,0 +1,57 @@
+//! Makes a run old: enough records to fill a chunk, which can go cold, and a week for them to be pruned.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use chimera_inventory::RETENTION_MS;
+use chimera_ops::{Author, Book, Operation};
+use chimera_store::Pieces;
+use chimera_types::{Hash, PartitionId, Shelf};
+
+use crate::Verdict;
+use crate::cast::HOUSE;
+use crate::workload::PAST;
+use crate::world::{SECOND, World};
+
+/// The inventory prunes, and drops from memory, only whole chunks of this many records.
+const CHUNK_RECORDS: usize = 8_192;
+const BATCH_COMMANDS: usize = 1_024;
+const DAY_MS: u64 = RETENTION_MS / 7;
+/// The keys of the bundles that only fill a chunk. They ask for a retired pool, and nobody waits for them.
+pub const BALLAST: &str = "ballast";
+
+/// A replica's snapshot pieces, which tell when records are read back from them.
+pub struct WatchedShelf(pub Pieces, pub Arc<AtomicBool>);
+
+impl Shelf for WatchedShelf {
+    fn has(&self, piece: &Hash) -> bool {
+        Shelf::has(&self.0, piece)
+    }
+
+    fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>> {
+        self.1.store(true, Relaxed);
+        Shelf::read(&self.0, piece, offset, length)
+    }
+}
+
+impl World {
+    /// Needs the past pool retired throughout the partition.
+    pub fn fill_a_chunk(&mut self, partition: PartitionId) -> Verdict {
+        let bundle = self.bundle_of(partition, Some(PAST));
+        let command = |number| {
+            let operation = Operation::Book(Book { key: format!("{BALLAST}{number}"), ..bundle.clone() });
+            operation.compile(&self.network, None).expect("the workload is valid")
+        };
+        let commands: Vec<_> = (0..CHUNK_RECORDS).map(command).collect();
+        let (seat, house) = (self.gateway_seat(partition), Author::Account(HOUSE.into()));
+        commands.chunks(BATCH_COMMANDS).try_for_each(|batch| self.submit(seat, &house, 0, batch))?;
+        self.run_for(SECOND)
+    }
+
+    /// Puts every clock forward, mostly by enough to prune.
+    pub fn let_days_pass(&mut self) {
+        let days = self.dice.pick(&[6, 8, 8, 8, 8]);
+        self.trace(|| format!("{days} days pass"));
+        self.processes.iter_mut().for_each(|process| process.skipped_ms += days * DAY_MS);
+    }
+}

@@ -1,0 +1,110 @@
+//! Compares what replicas show with the books.
+
+use std::collections::BTreeSet;
+
+use chimera_inventory::View;
+use chimera_ops::{Author, BookingState, Operation, Units};
+use chimera_types::{Height, LedgerId};
+
+use crate::books::units_of;
+use crate::workload::POOLS;
+use crate::world::{Seat, World};
+use crate::{Path, Verdict, ensure};
+
+impl World {
+    /// A replica that has every committed block shows a booking as live, or as held, exactly if it is.
+    fn check_a_booking(&mut self, seat: Seat) -> Verdict {
+        let key = format!("k{}", self.dice.below(self.clients.orders.len()));
+        let (order, (height, time_ms)) = (&self.clients.orders[&key], self.books.latest(seat.partition));
+        let inventory = self.processes[seat.process].hosts[&seat.partition].replica.app();
+        let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) else { return Ok(()) };
+        if order.partition != seat.partition || inventory.height(None) != height || self.may_be_pruned(&key, time_ms) {
+            return Ok(());
+        }
+        let (state, live) = (inventory.read_booking(account, &key).state, self.books.bookings.get(&key));
+        let agrees = match state {
+            BookingState::Pending => true,
+            BookingState::Unknown => self.books.outcomes(&key).is_empty(),
+            BookingState::Booked => live.is_some_and(|booking| booking.expires_ms.is_none()),
+            BookingState::Held => live.is_some_and(|booking| booking.expires_ms.is_some()),
+            _ => live.is_none() && !self.books.outcomes(&key).is_empty(),
+        };
+        ensure!(agrees, "P4: at height {height}, {seat:?} shows {key} as {state:?}, and the books have {live:?}");
+        Ok(())
+    }
+
+    /// P2 and P4: on every side, a replica shows as booked just what the committed blocks up to its height booked.
+    pub fn check_reads(&mut self, seat: Seat) -> Verdict {
+        if !self.is_sound(seat.partition) {
+            return Ok(());
+        }
+        let process = &self.processes[seat.process];
+        let replica = &process.hosts[&seat.partition].replica;
+        let (inventory, height) = (replica.app(), replica.app().height(None));
+        for &ledger in self.network.ledgers_of(seat.partition) {
+            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet. A merge names
+            // only what all sides have settled, and takes none of them back.
+            let chain = std::iter::successors(replica.block(&replica.decided(ledger).1), |block| {
+                replica.block(&block.header.draft.link(ledger)?.parent)
+            });
+            let recorded = chain.map(|block| block.header.draft.settled).fold(height, Height::max);
+            for (pool, name) in POOLS.iter().enumerate() {
+                let [committed, booked] =
+                    [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
+                let [settled, latest] =
+                    [View::Committed, View::Decided].map(|view| inventory.read_pool(view, ledger, name));
+                let agrees = settled.booked == committed
+                    && settled.pending.is_empty()
+                    && latest.booked == booked.without(&latest.pending)
+                    && latest.free.intersection(&booked).is_empty();
+                ensure!(
+                    agrees,
+                    "P2: at height {height} of {seat:?}, ledger {ledger} has {booked:?} of {name} booked, and {} shows \
+                     {settled:?} and {latest:?}",
+                    process.name
+                );
+                if !latest.pending.is_empty() {
+                    self.coverage.reach(Path::PendingRead);
+                }
+            }
+        }
+        (0..3).try_for_each(|_| self.check_a_booking(seat))
+    }
+
+    /// P6: after the moves home, a unit is still away only if it is retired, or some block, decided or not, has booked it there.
+    pub fn check_all_came_home(&self, ledger: LedgerId) -> Verdict {
+        let mut booked = BTreeSet::new();
+        for known in self.chains.blocks.values() {
+            let bookings = known.leaves.iter().filter(|leaf| leaf.author.operator().is_none());
+            let partition = known.block.header.draft.partition;
+            booked.extend(bookings.flat_map(|leaf| units_of(leaf, ledger)).map(|unit| (unit, partition)));
+        }
+        let home = self.network.base_chain(ledger);
+        let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
+        let open = |pool| self.rules.retired_ms(ledger, pool).is_none();
+        let left = away.find(|&(&unit, &place)| open(unit.1) && !booked.contains(&(unit, place)));
+        left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
+    }
+
+    /// Once nothing is on its way: a replica's side has exactly the units that belong there, and its policy.
+    pub fn check_stock(&self, seat: Seat, ledger: LedgerId) -> Verdict {
+        let Some(replica) = self.replica(seat) else { return Ok(()) };
+        let set = replica.sets().latest(ledger);
+        let policy = (set.min_margin, set.require_overlap);
+        ensure!(policy == self.rules.policy(set.id), "{seat:?} has the policy {policy:?} in {:?}", set.id);
+        for (pool, name) in POOLS.iter().enumerate() {
+            let view = replica.app().read_pool(View::Decided, ledger, name);
+            let retired = self.rules.retired_ms(ledger, pool).is_some();
+            ensure!(view.retired == retired, "{seat:?} shows ledger {ledger}'s {name} as retired: {}", view.retired);
+            let shown: Units = [view.free, view.booked, view.pending].iter().flat_map(Units::iter).collect();
+            let placed = self.books.places.range((ledger, pool, 0)..=(ledger, pool, u16::MAX));
+            let expected: Units =
+                placed.filter(|(_, place)| **place == seat.partition).map(|(unit, _)| unit.2).collect();
+            ensure!(
+                if retired { shown.without(&expected).is_empty() } else { shown == expected },
+                "{seat:?} has {shown:?} of ledger {ledger}'s {name}, and should have {expected:?}"
+            );
+        }
+        Ok(())
+    }
+}

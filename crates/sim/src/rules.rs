@@ -1,0 +1,237 @@
+//! Keeps its own account of who may do what on each ledger, and judges every outcome by the rules then in force.
+//!
+//! A base chain decides the rules, and each other partition hears of them some blocks later. Only replicas show when,
+//! so outcomes are noted as they come and judged at the end.
+
+use std::collections::BTreeMap;
+
+use chimera_ops::{Author, Effect, Leaf, Operation, Reason, Sent};
+use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
+
+use crate::workload::pool_named;
+use crate::world::{Seat, World};
+use crate::{Path, Verdict, ensure};
+
+#[derive(Debug, Clone, Default)]
+struct Account {
+    identities: Vec<Identity>,
+    max_units: Option<u32>,
+    suspended: bool,
+}
+
+/// One ledger's rules after some operation.
+#[derive(Debug, Clone)]
+struct Version {
+    operators: Vec<Identity>,
+    accounts: BTreeMap<String, Account>,
+    /// When the base chain retired each pool.
+    retired_ms: BTreeMap<usize, u64>,
+    /// The transfers that brought this version to the other partitions.
+    sent: Vec<Sent>,
+}
+
+impl Version {
+    fn admits(&self, author: &Author, signer: &Identity) -> bool {
+        match author {
+            Author::Operator(_) => self.operators.contains(signer),
+            Author::Account(_) => self.account(author).is_some_and(|account| account.identities.contains(signer)),
+        }
+    }
+
+    fn account(&self, author: &Author) -> Option<&Account> {
+        if let Author::Account(name) = author { self.accounts.get(name) } else { None }
+    }
+
+    fn suspends(&self, author: &Author) -> bool {
+        self.account(author).is_some_and(|account| account.suspended)
+    }
+
+    fn caps_below(&self, author: &Author, units: usize) -> bool {
+        self.account(author).and_then(|account| account.max_units).is_some_and(|max| (max as usize) < units)
+    }
+}
+
+/// An outcome that awaits its judgement.
+pub struct Deed {
+    pub leaf: Leaf,
+    pub signer: Identity,
+    pub partition: PartitionId,
+    pub height: Height,
+    pub sets: Vec<SetId>,
+    /// It only repeats its key's outcome.
+    pub repeat: bool,
+    /// For each ledger on which a bundle wants more than it gives back, the least and the most that its account would
+    /// then hold. They differ by the bookings that may have been pruned.
+    pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
+}
+
+pub struct Rules {
+    /// For each ledger, oldest first.
+    versions: Vec<Vec<Version>>,
+    /// The `min_margin` and `require_overlap` from each set on.
+    policies: BTreeMap<SetId, (u32, bool)>,
+    /// How many transfers a side had received from its base chain, at some of its decided heights.
+    arrivals: BTreeMap<(PartitionId, LedgerId, Height), u64>,
+    /// Each with the number of versions that every ledger had by then.
+    deeds: Vec<(Deed, Vec<usize>)>,
+}
+
+impl Rules {
+    pub fn new(network: &Network) -> Rules {
+        let ledgers = &network.genesis().ledgers;
+        let account = |identity| Account { identities: vec![identity], ..Account::default() };
+        let first = |ledger: &chimera_types::Ledger| Version {
+            operators: vec![ledger.operator],
+            accounts: ledger.accounts.iter().map(|(name, identity)| (name.clone(), account(*identity))).collect(),
+            retired_ms: BTreeMap::new(),
+            sent: Vec::new(),
+        };
+        Rules {
+            versions: ledgers.iter().map(|ledger| vec![first(ledger)]).collect(),
+            policies: ledgers.iter().map(|l| (l.set.id, (l.set.min_margin, l.set.require_overlap))).collect(),
+            arrivals: BTreeMap::new(),
+            deeds: Vec::new(),
+        }
+    }
+
+    fn latest(&self, ledger: LedgerId) -> &Version {
+        self.versions[usize::from(ledger)].last().expect("the genesis has rules")
+    }
+
+    pub fn admits(&self, ledger: LedgerId, author: &Author, signer: &Identity) -> bool {
+        self.latest(ledger).admits(author, signer)
+    }
+
+    pub fn retired_ms(&self, ledger: LedgerId, pool: usize) -> Option<u64> {
+        self.latest(ledger).retired_ms.get(&pool).copied()
+    }
+
+    pub fn policy(&self, set: SetId) -> (u32, bool) {
+        *self.policies.range(..=set).next_back().expect("the genesis has a policy").1
+    }
+
+    pub fn note(&mut self, deed: Deed) {
+        self.deeds.push((deed, self.versions.iter().map(Vec::len).collect()));
+    }
+
+    /// Takes in an operator's operation that succeeded. Returns its path, if it changes the rules.
+    pub fn change(&mut self, ledger: LedgerId, operation: &Operation, leaf: &Leaf, time_ms: u64) -> Option<Path> {
+        let mut next = Version { sent: leaf.verdict.sent().into(), ..self.latest(ledger).clone() };
+        let path = match operation {
+            Operation::AdmitAccount(admit) => {
+                next.accounts.entry(admit.account.clone()).or_default().identities = admit.identities.clone();
+                Path::AccountAdmitted
+            }
+            Operation::LimitAccount(limit) => {
+                next.accounts.get_mut(&limit.account)?.max_units = limit.max_units;
+                Path::AccountLimited
+            }
+            Operation::SuspendAccount(suspend) => {
+                next.accounts.get_mut(&suspend.account)?.suspended = suspend.suspended;
+                Path::AccountSuspended
+            }
+            Operation::RotateOperator(rotate) => {
+                next.operators = rotate.identities.clone();
+                Path::OperatorRotated
+            }
+            Operation::Retire(retire) => {
+                retire.pools.iter().for_each(|name| _ = next.retired_ms.entry(pool_named(name)).or_insert(time_ms));
+                Path::Retired
+            }
+            Operation::SetValidators(change) => {
+                let epoch = leaf.verdict.business.as_ref()?.epoch?;
+                let (margin, required) = self.policy(SetId { ledger, epoch: Epoch::MAX });
+                let policy = (change.min_margin.unwrap_or(margin), change.require_overlap.unwrap_or(required));
+                self.policies.insert(SetId { ledger, epoch }, policy);
+                return (policy != (margin, required)).then_some(Path::PolicyChanged);
+            }
+            _ => return None,
+        };
+        self.versions[usize::from(ledger)].push(next);
+        Some(path)
+    }
+
+    /// The versions that a side may have had at some point in the block at `height`. Mostly that is one.
+    fn candidates(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> &[Version] {
+        let at = |height| (partition, ledger, height);
+        let before = self.arrivals.range(at(0)..at(height)).next_back().map_or(0, |(_, count)| *count);
+        let after = self.arrivals.range(at(height)..=at(Height::MAX)).next().map_or(u64::MAX, |(_, count)| *count);
+        let versions = &self.versions[usize::from(ledger)];
+        let has_come = |version: &Version, count| version.sent.iter().all(|s| s.to != partition || s.count <= count);
+        let [first, last] = [before, after].map(|count| versions.partition_point(|v| has_come(v, count)) - 1);
+        &versions[first..=last]
+    }
+}
+
+impl World {
+    pub fn note_arrivals(&mut self, seat: Seat, ledger: LedgerId) {
+        let (base, app) =
+            (self.network.base_chain(ledger), self.processes[seat.process].hosts[&seat.partition].replica.app());
+        if base != seat.partition && self.cast.is_sound(ledger) {
+            let place = (seat.partition, ledger, app.height(Some(ledger)));
+            self.rules.arrivals.insert(place, app.channel(ledger, base).received);
+        }
+    }
+
+    pub fn check_deeds(&mut self) -> Verdict {
+        for (deed, known) in std::mem::take(&mut self.rules.deeds) {
+            let ledgers = deed.sets.iter().map(|set| set.ledger);
+            let in_force = |ledger: LedgerId| match self.network.base_chain(ledger) == deed.partition {
+                true => (ledger, &self.rules.versions[usize::from(ledger)][known[usize::from(ledger)] - 1..][..1]),
+                false => (ledger, self.rules.candidates(deed.partition, ledger, deed.height)),
+            };
+            let concerned = ledgers.filter(|&ledger| deed.leaf.author.operator().is_none_or(|own| own == ledger));
+            let sides: Vec<_> = concerned.map(in_force).collect();
+            let path = self.judge(&deed, &sides).map_err(|problem| {
+                format!("{} at height {} of partition {}: {problem}", deed.leaf.key, deed.height, deed.partition)
+            })?;
+            path.into_iter().for_each(|path| self.coverage.reach(path));
+        }
+        Ok(())
+    }
+
+    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])]) -> Result<Option<Path>, String> {
+        let Leaf { author, verdict, key, .. } = &deed.leaf;
+        let may_all = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
+            sides.iter().all(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
+        };
+        let may_any = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
+            sides.iter().any(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
+        };
+        ensure!(may_all(&|_, rules| rules.admits(author, &deed.signer)), "its signer doesn't speak for {author:?}");
+        let capped = |ledger, rules: &Version, bound: fn(&(usize, usize)) -> usize| {
+            deed.would_hold.get(&ledger).is_some_and(|units| rules.caps_below(author, bound(units)))
+        };
+        let books = matches!(self.clients.operation(&key.to_string()), Some(Operation::Book(_)));
+        let (justified, path) = match verdict.reason {
+            _ if deed.repeat => return Ok(None),
+            Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
+            Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
+            Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
+            Some(_) => return Ok(None),
+            None => {
+                let taken = crate::books::units_of(&deed.leaf, sides[0].0);
+                let open = |l, rules: &Version| taken.iter().all(|u| u.0 != l || !rules.retired_ms.contains_key(&u.1));
+                ensure!(may_all(&open), "it took units of a retired pool");
+                let binds = books || verdict.effect == Some(Effect::Confirmed);
+                ensure!(!binds || may_all(&|_, rules| !rules.suspends(author)), "{author:?} is suspended");
+                ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");
+                ensure!(!(books && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");
+                let original = &self.rules.versions[usize::from(sides[0].0)][0];
+                return Ok((!original.admits(author, &deed.signer)).then_some(Path::SignedWithNewKey));
+            }
+        };
+        ensure!(justified, "nothing justifies {:?}", verdict.reason);
+        Ok(Some(path))
+    }
+
+    fn lacks_overlap(&self, sets: &[SetId]) -> bool {
+        let reaches = |&from: &SetId, &to: &SetId| {
+            let both = self.chains.weights_of(from).iter().copied().zip(self.chains.weights_of(to).iter().copied());
+            chimera_trust::margin(&both.filter(|pair| *pair != (0, 0)).collect::<Vec<_>>()) >= self.rules.policy(from).0
+        };
+        let apart =
+            |one: &SetId| sets.iter().any(|other| other != one && !(reaches(one, other) && reaches(other, one)));
+        sets.iter().any(|set| self.rules.policy(*set).1 && apart(set))
+    }
+}
