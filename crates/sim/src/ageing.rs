@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use chimera_inventory::RETENTION_MS;
 use chimera_ops::{Author, Book, Operation};
 use chimera_store::Pieces;
-use chimera_types::{Hash, PartitionId, Shelf};
+use chimera_types::{Hash, PartitionId, Shelf, Workers};
 
 use crate::Verdict;
 use crate::cast::HOUSE;
@@ -26,6 +26,10 @@ pub struct WatchedShelf(pub Pieces, pub Arc<AtomicBool>);
 impl Shelf for WatchedShelf {
     fn has(&self, piece: &Hash) -> bool {
         Shelf::has(&self.0, piece)
+    }
+
+    fn workers(&self) -> Workers {
+        Workers::ALONE
     }
 
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>> {
