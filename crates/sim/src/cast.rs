@@ -9,6 +9,7 @@ use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::dice::Dice;
+use crate::theme::Theme;
 
 /// A validator's position in the cast, and that of its first process in the world.
 pub type ValidatorId = usize;
@@ -71,22 +72,35 @@ pub struct Cast {
     pub rogue: Option<LedgerId>,
 }
 
+enum Villainy {
+    None,
+    WithinBounds,
+    Ledger,
+}
+
 impl Cast {
-    pub fn draw(dice: &mut Dice) -> Cast {
+    pub fn draw(dice: &mut Dice, theme: Theme) -> Cast {
         let ledgers = if dice.percent(82) { 2 } else { 3 };
-        let villainy = dice.below(100);
         // A ledger can be wholly Byzantine only if it shares little.
-        let shared = dice.pick::<usize>(if villainy < 80 { &[0, 0, 1, 1, 2, 3, 3, 4] } else { &[0, 1] });
-        let weights = draw_weights(dice, ledgers, shared);
+        let (villainy, shared) = match (theme, dice.below(100)) {
+            (Theme::Sabotage { .. }, _) => (Villainy::Ledger, &[0, 0, 1][..]),
+            (Theme::Chance, 85..) => (Villainy::Ledger, &[0, 1][..]),
+            (Theme::Ambush, draw) => (if draw < 70 { Villainy::None } else { Villainy::WithinBounds }, &[0, 0, 1][..]),
+            (Theme::Breach, _) => (Villainy::WithinBounds, &[3][..]),
+            (Theme::Gang(_), _) | (_, 35..) => (Villainy::WithinBounds, &[0, 0, 1, 1, 2, 3, 3, 4][..]),
+            _ => (Villainy::None, &[0, 0, 1, 1, 2, 3, 3, 4][..]),
+        };
+        let (shared, skewed) = (dice.pick(shared), matches!(theme, Theme::Gang(_)) || dice.percent(20));
+        let weights = draw_weights(dice, ledgers, shared, skewed);
         let regions = 1 + dice.below(REGIONS.len());
         let cards: Vec<_> = (0..weights[0].len()).map(|id| KEYS.cards[id][dice.below(regions)].clone()).collect();
         let genesis = genesis(dice, &cards, &weights);
         let network = Network::with_scheme(genesis, Scheme::Simulated).expect("the drawn genesis is well formed");
         let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None };
         match villainy {
-            0..30 => {}
-            30..80 => cast.corrupt_within_bounds(dice),
-            _ => cast.corrupt_a_ledger(dice),
+            Villainy::None => {}
+            Villainy::WithinBounds => cast.corrupt_within_bounds(dice, theme),
+            Villainy::Ledger => cast.corrupt_a_ledger(dice, theme),
         }
         cast
     }
@@ -118,24 +132,25 @@ impl Cast {
     }
 
     /// Shared validators come first half of the time, since they are the ones that can breach a margin.
-    fn corrupt_within_bounds(&mut self, dice: &mut Dice) {
+    fn corrupt_within_bounds(&mut self, dice: &mut Dice, theme: Theme) {
         let mut candidates = dice.shuffled(0..self.cards.len());
-        if dice.percent(50) {
+        if theme == Theme::Breach || dice.percent(50) {
             candidates.sort_by_key(|&id| self.weights.iter().filter(|weights| weights[id] == 0).count());
         }
         for candidate in candidates {
             let faulty = |id| id == candidate || !self.is_correct(id);
             let serves = self.weights.iter().any(|weights| weights[candidate] > 0);
             if serves && self.weights.iter().all(|weights| within_bound(weights, faulty)) {
-                self.adversaries.insert(candidate, dice.pick(&Adversary::ALL));
+                let adversary = if let Theme::Gang(kind) = theme { kind } else { dice.pick(&Adversary::ALL) };
+                self.adversaries.insert(candidate, adversary);
             }
         }
     }
 
-    fn corrupt_a_ledger(&mut self, dice: &mut Dice) {
+    fn corrupt_a_ledger(&mut self, dice: &mut Dice, theme: Theme) {
         let rogue = dice.below(self.weights.len());
         let adversary = dice.pick(&[Adversary::Twin, Adversary::Equivocator]);
-        let adversary = if dice.percent(70) { Adversary::Saboteur } else { adversary };
+        let adversary = if theme != Theme::Chance || dice.percent(40) { Adversary::Saboteur } else { adversary };
         let mut candidates: Vec<_> = (0..self.cards.len()).filter(|&id| self.weights[rogue][id] > 0).collect();
         candidates.sort_by_key(|&id| self.weights.iter().filter(|weights| weights[id] > 0).count());
         for candidate in candidates {
@@ -159,11 +174,11 @@ pub fn within_bound(weights: &Weights, faulty: impl Fn(ValidatorId) -> bool) -> 
 }
 
 /// A core that all ledgers share, from nobody to everybody, and for each ledger some validators of its own.
-fn draw_weights(dice: &mut Dice, ledgers: usize, shared: usize) -> Vec<Weights> {
+fn draw_weights(dice: &mut Dice, ledgers: usize, shared: usize, skewed: bool) -> Vec<Weights> {
     let own = |dice: &mut Dice| (4 - shared + usize::from(dice.percent(20))).min(if ledgers == 2 { 4 } else { 2 });
     let owners: Vec<_> = (0..ledgers).flat_map(|ledger| vec![ledger; own(dice)]).collect();
     // Beside much heavier validators, the spares serve as light ones, which may rest.
-    let (skewed, founders) = (dice.percent(25), shared + owners.len());
+    let founders = shared + owners.len();
     let (spares, scale) = if skewed { (1 + dice.below(3), 8) } else { (dice.below(3), 1) };
     let (spread, core_bonus) = (dice.pick(&[1, 1, 2, 5]), dice.pick(&[0, 0, 1, 3]));
     let weights_of = |ledger| {

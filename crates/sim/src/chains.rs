@@ -19,8 +19,8 @@ use crate::{Path, Verdict, ensure};
 pub struct Known {
     pub block: Arc<Block>,
     pub leaves: Vec<Leaf>,
-    /// Who signed the batch of each leaf.
-    pub signers: Vec<Identity>,
+    /// For each leaf that begins a batch, who signed that.
+    pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
 }
 
@@ -126,7 +126,8 @@ impl World {
             let Entry::Application(bytes) = entry else { continue };
             let Some(batch) = Batch::open(&self.network, seat.partition, bytes) else { continue };
             leaves.extend(receipts_of(&receipts, index).map(|receipt| receipt.leaf));
-            signers.resize(leaves.len(), batch.head.signer);
+            signers.push(Some(batch.head.signer));
+            signers.resize(leaves.len(), None);
         }
         self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, signers, deciders: BTreeSet::new() });
     }

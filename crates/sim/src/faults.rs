@@ -11,10 +11,11 @@ use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
 use crate::dice::Dice;
 use crate::process::ProcessId;
+use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
 use crate::world::{Event, MS, Micros, SECOND, Seat, World};
 
-const STORM_MAX: Micros = 14 * SECOND;
+const STORM_MAX: Micros = 18 * SECOND;
 
 /// Clocks differ by less than acceptors tolerate in the end, and by more for a while.
 const SKEWS_MS: [u64; 4] = [0, 700, 9_000, 40_000];
@@ -69,8 +70,8 @@ pub struct Storm {
 }
 
 impl Storm {
-    pub fn draw(dice: &mut Dice) -> Storm {
-        let share = dice.pick(&[15, 40, 70]);
+    pub fn draw(dice: &mut Dice, theme: Theme) -> Storm {
+        let share = dice.pick(if theme.ambushes() { &[0, 15, 30] } else { &[15, 40, 70] });
         let chosen = Fault::MIX.into_iter().filter(|_| dice.percent(share));
         Storm {
             mix: chosen.flat_map(|(fault, share)| vec![fault; share]).collect(),
@@ -78,7 +79,7 @@ impl Storm {
             until_max: 0,
             mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
             lost: BTreeSet::new(),
-            ambush_at: dice.pick(&[0, Micros::MAX]),
+            ambush_at: if theme.ambushes() { 0 } else { dice.pick(&[0, Micros::MAX, Micros::MAX]) },
             flood_at: 0,
             backups: Vec::new(),
         }
@@ -197,18 +198,22 @@ impl World {
         let chance = match (header.draft.is_merge(), rare) {
             (true, _) => 75,
             (false, true) => 40,
-            (false, false) => 3 * u64::from(!proposal.block.entries.is_empty()),
+            (false, false) if proposal.block.entries.is_empty() => 0,
+            (false, false) if self.theme.ambushes() && self.now > SECOND => 30,
+            (false, false) => 3,
         };
         let ready = (self.storm.ambush_at..self.storm.until).contains(&self.now) && proposal.ballot.sets.len() > 1;
         if !(ready && self.dice.percent(chance)) {
             return;
         }
-        let (ledger, until) =
-            (self.dice.pick(&proposal.ballot.sets).ledger, self.now + self.dice.within(SECOND..3 * SECOND));
-        let (deaf, traffic) = (self.bare_quorum(ledger, Some(seat.process)), Traffic::Partition(seat.partition));
+        // After an outage timeouts are long, and the ledger must have time to go solo again.
+        let length = if header.draft.is_merge() { 5 * SECOND..8 * SECOND } else { SECOND..3 * SECOND };
+        let (ledger, until) = (self.dice.pick(&proposal.ballot.sets).ledger, self.now + self.dice.within(length));
+        let deaf = self.bare_quorum(ledger, Some(seat.process));
+        let traffic = Traffic::Besides(seat.partition, header.hash(), proposal.ballot.term);
         self.storm.ambush_at = until;
         // The storm lasts until the merge that follows can be ambushed too.
-        self.storm.until = self.storm.until.max(until + 2 * SECOND).min(self.storm.until_max);
+        self.storm.until = self.storm.until.max(until + 3 * SECOND).min(self.storm.until_max);
         let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
         self.trouble(!deaf, deaf, traffic, harm, until);
         if self.dice.percent(50) {

@@ -20,6 +20,7 @@ mod rules;
 mod sabotage;
 mod script;
 mod survey;
+mod theme;
 mod trace;
 mod turn;
 mod wire;

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Fewer runs than this may miss a rare path by chance.
-const RUNS_FOR_COVERAGE: u64 = 1_000;
+const RUNS_FOR_COVERAGE: u64 = 192;
 
 /// Simulates Chimera under faults, and checks its promises.
 #[derive(Parser)]

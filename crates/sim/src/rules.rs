@@ -54,7 +54,8 @@ impl Version {
 /// An outcome that awaits its judgement.
 pub struct Deed {
     pub leaf: Leaf,
-    pub signer: Identity,
+    /// Only for the first of a batch, which is authorized as a whole.
+    pub signer: Option<Identity>,
     pub partition: PartitionId,
     pub height: Height,
     pub sets: Vec<SetId>,
@@ -198,7 +199,8 @@ impl World {
         let may_any = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().any(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
         };
-        ensure!(may_all(&|_, rules| rules.admits(author, &deed.signer)), "its signer doesn't speak for {author:?}");
+        let admits = |rules: &Version| deed.signer.is_none_or(|signer| rules.admits(author, &signer));
+        ensure!(may_all(&|_, rules| admits(rules)), "its signer doesn't speak for {author:?}");
         let capped = |ledger, rules: &Version, bound: fn(&(usize, usize)) -> usize| {
             deed.would_hold.get(&ledger).is_some_and(|units| rules.caps_below(author, bound(units)))
         };
@@ -218,7 +220,7 @@ impl World {
                 ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");
                 ensure!(!(books && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");
                 let original = &self.rules.versions[usize::from(sides[0].0)][0];
-                return Ok((!original.admits(author, &deed.signer)).then_some(Path::SignedWithNewKey));
+                return Ok((!admits(original)).then_some(Path::SignedWithNewKey));
             }
         };
         ensure!(justified, "nothing justifies {:?}", verdict.reason);

@@ -11,6 +11,7 @@ use crate::Path;
 use crate::adversary::Adversary;
 use crate::cast::KEYS;
 use crate::dice::Dice;
+use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group};
 use crate::world::{Seat, World};
 
@@ -49,10 +50,15 @@ pub struct Plot {
 }
 
 impl Plot {
-    pub fn draw(dice: &mut Dice) -> Plot {
+    pub fn draw(dice: &mut Dice, theme: Theme) -> Plot {
         use Trick::*;
         let all = [Unrest, Phantom, Handover, RivalSets, LateRivalSet, Fork, Merge, Snapshot];
-        let tricks = dice.shuffled(all).into_iter().take(dice.pick(&[1, 2, 3, all.len()])).collect();
+        let mut tricks: Vec<_> = dice.shuffled(all).into_iter().take(dice.pick(&[0, 1, 2, all.len()])).collect();
+        match theme {
+            Theme::Sabotage { sets: true } => tricks.push(dice.pick(&[RivalSets, LateRivalSet])),
+            Theme::Sabotage { sets: false } => tricks.extend([Fork, Merge]),
+            _ => tricks.push(dice.pick(&all)),
+        }
         Plot { tricks, zeal: dice.pick(&[5, 15, 60]), forks: BTreeMap::new(), decoys: BTreeSet::new() }
     }
 }

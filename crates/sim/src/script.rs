@@ -7,6 +7,7 @@ use chimera_ops::{Book, Leg, Operation};
 use chimera_types::{Height, LedgerId, PartitionId};
 
 use crate::clients::Order;
+use crate::theme::Theme;
 use crate::wire::{Traffic, group};
 use crate::workload::POOLS;
 use crate::world::{MS, Micros, SECOND, Seat, World};
@@ -28,7 +29,7 @@ impl World {
             self.heal()?;
         }
         self.calm_down()?;
-        if self.cast.rogue.is_none() && self.dice.percent(15) {
+        if self.cast.rogue.is_none() && (self.theme == Theme::Age || self.dice.percent(5)) {
             self.grow_old()?;
         }
         if self.read_cold.load(Relaxed) {

@@ -186,9 +186,8 @@ impl World {
             (None, _) => {}
         }
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));
-        // Not between a leader's sending to the hubs and to its own region.
         if let Message::Proposal(proposal) = &message
-            && !to.iter().all(|peer| proposal.hubs.contains(peer))
+            && proposal.hubs[0] == self.processes[seat.process].secret.identity()
         {
             self.ambush(seat, proposal);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_consensus::Message;
-use chimera_types::{Identity, Kind, PartitionId};
+use chimera_types::{Hash, Identity, Kind, PartitionId};
 
 use crate::process::ProcessId;
 use crate::world::{Input, MS, Micros, Seat, World};
@@ -20,6 +20,8 @@ pub fn group(members: impl IntoIterator<Item = ProcessId>) -> Group {
 pub enum Traffic {
     All,
     Partition(PartitionId),
+    /// All of a partition's but the proposal of one block in one term.
+    Besides(PartitionId, Hash, u32),
     Proposals,
     Votes(Kind),
     Quorums(Kind),
@@ -62,7 +64,14 @@ impl Trouble {
     fn hits(&self, seat: Seat, to: ProcessId, message: &Message) -> bool {
         let matches = match (self.traffic, message) {
             (Traffic::All, _) | (Traffic::Proposals, Message::Proposal(_)) => true,
-            (Traffic::Partition(partition), _) => partition == seat.partition,
+            (Traffic::Besides(_, block, term), Message::Proposal(proposal))
+                if proposal.ballot.is_joint()
+                    && (proposal.ballot.term, proposal.block.header.hash()) == (term, block) =>
+            {
+                // When the leader repeats it, it brings the polka.
+                proposal.quorums.iter().any(|quorum| quorum.statement.block == block)
+            }
+            (Traffic::Partition(partition) | Traffic::Besides(partition, ..), _) => partition == seat.partition,
             (Traffic::Votes(kind), Message::Vote(vote, _)) => vote.statement.kind == kind,
             (Traffic::Quorums(kind), Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. }) => {
                 quorum.statement.kind == kind

@@ -17,6 +17,7 @@ use crate::faults::Storm;
 use crate::process::{Process, ProcessId};
 use crate::rules::Rules;
 use crate::sabotage::Plot;
+use crate::theme::Theme;
 use crate::wire::Wire;
 use crate::{Coverage, Verdict, ensure};
 
@@ -55,6 +56,7 @@ pub enum Event {
 
 pub struct World {
     pub dice: Dice,
+    pub theme: Theme,
     pub cast: Cast,
     pub network: Arc<Network>,
     pub timing: Timing,
@@ -82,7 +84,8 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
-        let cast = Cast::draw(&mut dice);
+        let theme = Theme::of(seed);
+        let cast = Cast::draw(&mut dice, theme);
         World {
             network: cast.network.clone(),
             timing: Timing {
@@ -90,14 +93,14 @@ impl World {
                 window: dice.pick(&[4, 4, 6, 6, 8, 16]),
                 ..Timing::default()
             },
-            snapshot_work: dice.pick(&[1_500, 5_000, 20_000, u64::MAX]),
+            snapshot_work: dice.pick(&[1_500, 5_000, 20_000, if theme == Theme::Age { 5_000 } else { u64::MAX }]),
             now: 0,
             queue: BTreeMap::new(),
             scheduled: 0,
             processes: Process::all(&cast, &mut dice),
             wire: Wire::default(),
-            storm: Storm::draw(&mut dice),
-            plot: Plot::draw(&mut dice),
+            storm: Storm::draw(&mut dice, theme),
+            plot: Plot::draw(&mut dice, theme),
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),
@@ -108,6 +111,7 @@ impl World {
             events: 0,
             tracing,
             dice,
+            theme,
             cast,
         }
     }

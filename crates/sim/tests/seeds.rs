@@ -1,22 +1,14 @@
-use chimera_sim::{Path, run, survey};
+use chimera_sim::{run, survey};
 
-/// The rarest path is in about one run of 120, and any change to consensus deals every seed anew. So the test goes on
-/// past the least number of seeds until it has seen every path.
-const SEEDS_MIN: u64 = 300;
-const SEEDS_MAX: u64 = 1_200;
-const BATCH: u64 = 50;
+/// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
+const SEEDS: u64 = 192;
 
 #[test]
 fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
-    let (mut done, mut unreached) = (0, Path::ALL.to_vec());
-    while done < SEEDS_MIN || (done < SEEDS_MAX && !unreached.is_empty()) {
-        let survey = survey(done..done + BATCH, 2, |_| {});
-        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
-        assert!(failures.is_empty(), "{}", failures.join("\n"));
-        unreached.retain(|&path| survey.coverage.count(path) == 0);
-        done += BATCH;
-    }
-    assert_eq!(unreached, []);
+    let survey = survey(0..SEEDS, 2, |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_eq!(survey.coverage.unreached(), []);
 }
 
 #[test]
