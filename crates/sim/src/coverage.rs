@@ -61,6 +61,10 @@ paths! {
     SnapshotRestored,
     TornWrite,
     DamagedLog,
+    /// A correct process restarted on an old copy of its disks.
+    RolledBack,
+    /// That copy was from before its first start.
+    BornAgain,
     RollbackDetected,
     Rejoined,
     InvalidBlock,

@@ -6,14 +6,14 @@ use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
 use chimera_types::{Draft, Kind, LedgerId};
 
-use crate::Verdict;
 use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
 use crate::dice::Dice;
-use crate::process::ProcessId;
+use crate::process::{ProcessId, new_disks};
 use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
 use crate::world::{Event, MS, Micros, SECOND, Seat, World};
+use crate::{Path, Verdict};
 
 const STORM_MAX: Micros = 18 * SECOND;
 
@@ -32,12 +32,13 @@ enum Fault {
     Blackout,
     Wipe,
     Damage,
+    Rollback,
     Churn,
 }
 
 impl Fault {
     /// Each fault, with its share of a storm that has it.
-    const MIX: [(Fault, usize); 11] = [
+    const MIX: [(Fault, usize); 12] = [
         (Fault::Cut, 3),
         (Fault::DarkLedger, 4),
         (Fault::Starve, 5),
@@ -48,6 +49,7 @@ impl Fault {
         (Fault::Blackout, 1),
         (Fault::Wipe, 1),
         (Fault::Damage, 1),
+        (Fault::Rollback, 2),
         (Fault::Churn, 3),
     ];
 }
@@ -65,7 +67,7 @@ pub struct Storm {
     ambush_at: Micros,
     /// The same for the next burst of a flooder.
     pub flood_at: Micros,
-    /// An amnesiac's disks at some earlier time, and whether they had been tampered with.
+    /// A process's disks at some earlier time, and whether they had been tampered with.
     backups: Vec<(ProcessId, Vec<MemoryDirectory>, bool)>,
 }
 
@@ -94,6 +96,10 @@ impl World {
     pub fn strike(&mut self) -> Verdict {
         self.regroup_twins();
         self.roll_back_an_amnesiac();
+        if self.storm.mix.contains(&Fault::Rollback) {
+            let victim = self.victim();
+            self.back_up(victim);
+        }
         let Some(fault) = self.dice.any(self.storm.mix.iter().copied()) else { return Ok(()) };
         let longest = self.dice.pick(&[300 * MS, 2 * SECOND, 4 * SECOND]);
         let (victim, until) = (self.victim(), self.now + self.dice.within(longest / 5..longest));
@@ -111,6 +117,7 @@ impl World {
             Fault::Crash => self.crash_until(victim, until),
             Fault::Blackout => (0..self.processes.len()).for_each(|id| self.crash_until(id, until)),
             Fault::Wipe | Fault::Damage => self.spoil_disks(victim, fault == Fault::Wipe, until),
+            Fault::Rollback => self.roll_back(until),
             Fault::Churn => return self.churn(),
         }
         Ok(())
@@ -264,22 +271,57 @@ impl World {
             self.network.partitions().filter(|&p| self.network.ledgers_of(p).contains(&ledger)).all(|partition| {
                 self.processes[id].hosts.get(&partition).is_some_and(|host| {
                     let member = host.replica.sets().latest(ledger).weight_of(&self.cast.cards[id].identity) > 0;
-                    member && host.replica.is_ready(ledger) && host.job.is_none() && !self.processes[id].tampered
+                    member
+                        && host.replica.is_ready(ledger)
+                        && host.job.is_none()
+                        && !self.processes[id].tampered
+                        && !self.processes[id].excused
                 })
             })
         };
         self.storm.lost = self.storm.lost.iter().copied().filter(|lost| !rejoined(lost)).collect();
     }
 
-    fn spoil_disks(&mut self, victim: ProcessId, wipe: bool, until: Micros) {
+    /// Whether every ledger can do without this process's votes. If so it must, until the process has rejoined.
+    fn write_off(&mut self, victim: ProcessId) -> bool {
         self.note_who_has_rejoined();
-        if let Some(id) = self.processes[victim].validator {
-            let tolerates =
-                |ledger| self.live_weights(ledger).all(|w| self.is_tolerable(ledger, w, |other| other == id));
-            if !self.cast.ledgers().all(tolerates) {
-                return;
-            }
-            self.storm.lost.extend(self.cast.ledgers().map(|ledger| (id, ledger)));
+        let Some(id) = self.processes[victim].validator else { return true };
+        let tolerates = |ledger| self.live_weights(ledger).all(|w| self.is_tolerable(ledger, w, |other| other == id));
+        let tolerable = self.cast.ledgers().all(tolerates);
+        self.storm.lost.extend(self.cast.ledgers().filter(|_| tolerable).map(|ledger| (id, ledger)));
+        tolerable
+    }
+
+    /// Restarts a process on an earlier copy of its disks, or on that from before its first start.
+    fn roll_back(&mut self, until: Micros) {
+        let anyone = self.victim();
+        let earlier = self.dice.any(&self.storm.backups).filter(|_| self.dice.percent(60));
+        let (victim, disks) = match earlier {
+            Some((id, disks, _)) => (*id, disks.iter().map(MemoryDirectory::copy).collect()),
+            None => (anyone, new_disks(&self.network, self.processes[anyone].validator.is_some())),
+        };
+        let born = earlier.is_none();
+        if !self.write_off(victim) {
+            return;
+        }
+        self.crash_until(victim, until);
+        self.trace(|| format!("{} is rolled back, to before its first start: {born}", self.processes[victim].name));
+        self.coverage.reach(if born { Path::BornAgain } else { Path::RolledBack });
+        let process = &mut self.processes[victim];
+        let sides = |partition| self.network.ledgers_of(partition).iter().map(move |&ledger| (partition, ledger));
+        (process.disks, process.tampered) = (disks, true);
+        process.rolled_back = self.network.partitions().flat_map(sides).collect();
+        process.joined.retain(|_| !born);
+    }
+
+    fn back_up(&mut self, id: ProcessId) {
+        let process = &self.processes[id];
+        self.storm.backups.push((id, process.disks.iter().map(MemoryDirectory::copy).collect(), process.tampered));
+    }
+
+    fn spoil_disks(&mut self, victim: ProcessId, wipe: bool, until: Micros) {
+        if !self.write_off(victim) {
+            return;
         }
         self.crash_until(victim, until);
         self.trace(|| format!("{} has its disks spoiled, wiped: {wipe}", self.processes[victim].name));
@@ -312,12 +354,12 @@ impl World {
         let amnesiacs =
             (0..self.processes.len()).filter(|&id| self.processes[id].adversary == Some(Adversary::Amnesiac));
         let Some(id) = self.dice.any(amnesiacs) else { return };
-        let process = &self.processes[id];
-        self.storm.backups.push((id, process.disks.iter().map(MemoryDirectory::copy).collect(), process.tampered));
-        if self.dice.percent(25) {
-            let (id, disks, tampered) = self.storm.backups.swap_remove(self.dice.below(self.storm.backups.len()));
+        self.back_up(id);
+        let own = self.dice.any(self.storm.backups.iter().filter(|(owner, ..)| *owner == id));
+        if let Some((_, disks, tampered)) = own.filter(|_| self.dice.percent(25)) {
+            let restored = (disks.iter().map(MemoryDirectory::copy).collect(), *tampered);
             self.crash_until(id, self.now + 200 * MS);
-            (self.processes[id].disks, self.processes[id].tampered) = (disks, tampered);
+            (self.processes[id].disks, self.processes[id].tampered) = restored;
         }
     }
 }

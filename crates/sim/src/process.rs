@@ -9,7 +9,7 @@ use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
 use chimera_ops::Author;
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId, Secret};
+use chimera_types::{Disk, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedShelf;
@@ -37,6 +37,10 @@ pub struct Process {
     pub joined: BTreeSet<LedgerId>,
     /// A disk of this process was tampered with at some time.
     pub tampered: bool,
+    /// The chains that it hasn't rejoined since its disks were rolled back.
+    pub rolled_back: BTreeSet<(PartitionId, LedgerId)>,
+    /// It voted on one of those, which is allowed only when nobody can show the rollback. It may contradict itself.
+    pub excused: bool,
     pub sync_time_max: Micros,
     pub clock_ahead_ms: u64,
     /// Time that every clock has skipped.
@@ -73,9 +77,11 @@ impl Process {
             validator,
             adversary: validator.and_then(|id| cast.adversaries.get(&id).copied()),
             camp: dice.percent(50),
-            disks: cast.network.partitions().map(|_| new_disk(validator.is_some())).collect(),
+            disks: new_disks(&cast.network, validator.is_some()),
             joined: BTreeSet::new(),
             tampered: false,
+            rolled_back: BTreeSet::new(),
+            excused: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),
             clock_ahead_ms: 0,
             skipped_ms: 0,
@@ -100,6 +106,10 @@ impl Process {
             wall_ms: WALL_START_MS + now / MS + self.skipped_ms + self.clock_ahead_ms,
         }
     }
+}
+
+pub fn new_disks(network: &Network, validator: bool) -> Vec<MemoryDirectory> {
+    network.partitions().map(|_| new_disk(validator)).collect()
 }
 
 /// A validator's is initialized for its key's first start.
@@ -195,7 +205,8 @@ impl World {
         let replica = Replica::open(config, inventory, store, process.now(self.now));
         let first_start =
             replica.status().ledgers.iter().all(|side| side.standing.is_none_or(|s| s == Standing::Ready));
-        let exempt = process.adversary.is_some() || (first_start && process.validator.is_some());
+        let exempt = process.adversary.is_some()
+            || (first_start && process.validator.is_some() && process.rolled_back.is_empty());
         let ledgers =
             self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
         let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();

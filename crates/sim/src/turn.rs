@@ -121,7 +121,8 @@ impl World {
             }
             Output::Evidence(evidence) => {
                 let offender = self.cast.cards.iter().position(|card| card.vote_key == evidence.offender);
-                ensure!(offender.is_some_and(|id| !self.cast.is_correct(id)), "evidence against correct v{offender:?}");
+                let faulty = |id| !self.cast.is_correct(id) || self.processes[id].excused;
+                ensure!(offender.is_some_and(faulty), "evidence against correct v{offender:?}");
                 self.coverage.reach(Path::Evidence);
             }
             Output::Noted(note) => self.take_note(seat, note)?,
@@ -132,7 +133,10 @@ impl World {
     }
 
     fn take_note(&mut self, seat: Seat, note: Note) -> Verdict {
-        let process = &self.processes[seat.process];
+        let process = &mut self.processes[seat.process];
+        if let Note::Rejoined(ledger) = note {
+            process.rolled_back.remove(&(seat.partition, ledger));
+        }
         let (name, peaceful) = (&process.name, self.cast.adversaries.is_empty());
         let path = match note {
             Note::LateTwoA => Path::LateTwoA,
