@@ -12,13 +12,18 @@ use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
 impl World {
+    /// A read goes by the clock, since it already misses what an undecided block has pruned.
+    pub fn may_seem_pruned(&self, key: &str, seat: Seat) -> bool {
+        self.may_be_pruned(key, self.processes[seat.process].now(self.now).wall_ms)
+    }
+
     /// A replica that has every committed block shows a booking as live, or as held, exactly if it is.
     fn check_a_booking(&mut self, seat: Seat) -> Verdict {
         let key = format!("k{}", self.dice.below(self.clients.orders.len()));
-        let (order, (height, time_ms)) = (&self.clients.orders[&key], self.books.latest(seat.partition));
+        let (order, height) = (&self.clients.orders[&key], self.books.latest(seat.partition));
         let inventory = self.processes[seat.process].hosts[&seat.partition].replica.app();
         let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) else { return Ok(()) };
-        if order.partition != seat.partition || inventory.height(None) != height || self.may_be_pruned(&key, time_ms) {
+        if order.partition != seat.partition || inventory.height(None) != height || self.may_seem_pruned(&key, seat) {
             return Ok(());
         }
         let (state, live) = (inventory.read_booking(account, &key).state, self.books.bookings.get(&key));

@@ -36,7 +36,7 @@ pub struct Books {
     keys: BTreeMap<String, (u64, Vec<Leaf>)>,
     /// The units booked in a partition after each committed block that changed them.
     history: BTreeMap<(PartitionId, Height), BTreeSet<Unit>>,
-    latest: BTreeMap<PartitionId, (Height, u64)>,
+    latest: BTreeMap<PartitionId, Height>,
 }
 
 impl Books {
@@ -44,8 +44,8 @@ impl Books {
         self.keys.get(key).map_or(&[], |(_, leaves)| leaves)
     }
 
-    /// The height and time of the partition's last committed block.
-    pub fn latest(&self, partition: PartitionId) -> (Height, u64) {
+    /// The height of the partition's last committed block.
+    pub fn latest(&self, partition: PartitionId) -> Height {
         self.latest.get(&partition).copied().unwrap_or_default()
     }
 
@@ -113,7 +113,7 @@ impl World {
             }
         }
         if committed {
-            self.books.latest.insert(draft.partition, (draft.height, draft.time_ms));
+            self.books.latest.insert(draft.partition, draft.height);
         }
         if committed && (expired || !leaves.is_empty()) {
             let here = self.books.bookings.values().filter(|booking| booking.partition == draft.partition);
