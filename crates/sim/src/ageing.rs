@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chimera_inventory::RETENTION_MS;
-use chimera_ops::{Author, Book, Operation};
+use chimera_ops::{Author, Book, Operation, Withdraw};
 use chimera_store::Pieces;
-use chimera_types::{Hash, PartitionId, Shelf, Workers};
+use chimera_types::{Hash, LedgerId, PartitionId, Shelf, Workers};
 
 use crate::Verdict;
 use crate::cast::HOUSE;
@@ -17,7 +17,7 @@ use crate::world::{SECOND, World};
 const CHUNK_RECORDS: usize = 8_192;
 const BATCH_COMMANDS: usize = 1_024;
 const DAY_MS: u64 = RETENTION_MS / 7;
-/// The keys of the bundles that only fill a chunk. They ask for a retired pool, and nobody waits for them.
+/// The keys of the operations that only fill a chunk. They ask for a retired pool, and nobody waits for them.
 pub const BALLAST: &str = "ballast";
 
 /// A replica's snapshot pieces, which tell when records are read back from them.
@@ -32,6 +32,8 @@ impl Shelf for WatchedShelf {
         Workers::ALONE
     }
 
+    fn read_ahead(&self, _: &Hash, _: usize, _: usize) {}
+
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>> {
         self.1.store(true, Relaxed);
         Shelf::read(&self.0, piece, offset, length)
@@ -39,16 +41,30 @@ impl Shelf for WatchedShelf {
 }
 
 impl World {
-    /// Needs the past pool retired throughout the partition.
-    pub fn fill_a_chunk(&mut self, partition: PartitionId) -> Verdict {
-        let bundle = self.bundle_of(partition, Some(PAST));
-        let command = |number| {
-            let operation = Operation::Book(Book { key: format!("{BALLAST}{number}"), ..bundle.clone() });
-            operation.compile(&self.network, None).expect("the workload is valid")
+    /// Fills a chunk of the accounts' records, or of one operator's. The past pool must be retired in the partition.
+    pub fn fill_a_chunk(&mut self, partition: PartitionId, operator: Option<LedgerId>) -> Verdict {
+        let (bundle, network) = (self.bundle_of(partition, Some(PAST)), &self.network);
+        let operation = |key| match operator {
+            None => Operation::Book(Book { key, ..bundle.clone() }),
+            Some(ledger) => {
+                let (ledger, partition) =
+                    (network.ledger(ledger).name.clone(), network.partition_name(partition).into());
+                Operation::Withdraw(Withdraw {
+                    key,
+                    ledger,
+                    pools: vec![PAST.into()],
+                    count: Some(1),
+                    units: None,
+                    partition,
+                })
+            }
         };
+        let command = |number| operation(format!("{BALLAST}{number}")).compile(network, None).expect("it is valid");
         let commands: Vec<_> = (0..CHUNK_RECORDS).map(command).collect();
-        let (seat, house) = (self.gateway_seat(partition), Author::Account(HOUSE.into()));
-        commands.chunks(BATCH_COMMANDS).try_for_each(|batch| self.submit(seat, &house, 0, batch))?;
+        let (seat, author) =
+            (self.gateway_seat(partition), operator.map_or(Author::Account(HOUSE.into()), Author::Operator));
+        let place = self.valid_key(seat, &author).unwrap_or(0);
+        commands.chunks(BATCH_COMMANDS).try_for_each(|batch| self.submit(seat, &author, place, batch))?;
         self.run_for(SECOND)
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::RETENTION_MS;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Amend, Author, Book, Effect, Leaf, Operation, Reason, Units};
+use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, Operation, Reason, Retire, Units, Withdraw};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::rules::Deed;
@@ -124,15 +124,21 @@ impl World {
     }
 
     /// A key is kept until a week after both its outcome and the retirement of its pools. An amendment has the pools
-    /// of the booking that it found, if it found one.
+    /// of the booking that it found, if it found one. A change of rules is kept for ever, or anybody could send it again.
     pub fn may_be_pruned(&self, key: &str, now_ms: u64) -> bool {
         let old = |since: u64| since + RETENTION_MS <= now_ms;
         let Some((_, leaves)) = self.books.keys.get(key).filter(|(since, _)| old(*since)) else { return false };
+        let past = |ledger: &str, pools: &[String]| {
+            let ledger = self.network.ledger_named(ledger).expect("the workload names real ledgers");
+            pools.iter().all(|name| self.rules.retired_ms(ledger, pool_named(name)).is_some_and(old))
+        };
         match self.clients.operation(key) {
-            Some(Operation::Book(book)) => book.legs.iter().all(|leg| {
-                let ledger = self.network.ledger_named(&leg.ledger).expect("the workload names real ledgers");
-                leg.pools.iter().all(|name| self.rules.retired_ms(ledger, pool_named(name)).is_some_and(old))
-            }),
+            Some(Operation::Book(book)) => book.legs.iter().all(|leg| past(&leg.ledger, &leg.pools)),
+            Some(
+                Operation::Move(Move { ledger, pools, all: false, .. })
+                | Operation::Withdraw(Withdraw { ledger, pools, .. })
+                | Operation::Retire(Retire { ledger, pools, .. }),
+            ) => past(ledger, pools),
             Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => {
                 let (first, found) = (&leaves[0], self.books.outcomes(&amend.booking).first());
                 let before = |found: &&Leaf| (found.height, found.index) < (first.height, first.index);

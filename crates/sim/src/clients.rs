@@ -77,9 +77,9 @@ impl World {
         }
     }
 
-    /// About half of what accounts have sent there.
+    /// About half of what was sent there.
     pub fn repeat_orders_in(&mut self, partition: PartitionId) {
-        let here = |order: &&mut Order| order.partition == partition && order.author.operator().is_none();
+        let here = |order: &&mut Order| order.partition == partition && order.weights.is_none();
         for order in self.clients.orders.values_mut().filter(here).filter(|_| self.dice.percent(50)) {
             (order.answered, order.send_at) = (false, self.now);
         }
@@ -114,15 +114,19 @@ impl World {
             }
         }
         for (seat, author, commands) in batches {
-            let (app, ring) = (self.processes[seat.process].hosts[&seat.partition].replica.app(), KEYS.ring(&author));
-            let valid = self.dice.any((0..RING).filter(|&place| app.may_sign(&author, &ring[place].identity())));
-            let any = self.dice.below(RING);
+            let (valid, any) = (self.valid_key(seat, &author), self.dice.below(RING));
             self.submit(seat, &author, valid.unwrap_or(any), &commands)?;
             if valid.is_some() && self.dice.percent(5) {
                 self.submit(seat, &author, any, &commands)?;
             }
         }
         Ok(())
+    }
+
+    /// The place in the author's ring of a key that the gateway accepts.
+    pub fn valid_key(&mut self, seat: Seat, author: &Author) -> Option<usize> {
+        let app = self.processes[seat.process].hosts[&seat.partition].replica.app();
+        self.dice.any((0..RING).filter(|&place| app.may_sign(author, &KEYS.ring(author)[place].identity())))
     }
 
     /// Signs a batch with the key at `place` in its author's ring.

@@ -45,7 +45,11 @@ impl World {
         self.demand("pools are retired", |world| world.all_answered(|_| true))?;
         self.cast.ledgers().try_for_each(|ledger| self.await_transfers("retirements arrive", ledger))?;
         let partition = self.any_partition();
-        self.fill_a_chunk(partition)?;
+        self.fill_a_chunk(partition, None)?;
+        if self.dice.percent(50) {
+            let ledger = self.dice.pick(self.network.ledgers_of(partition));
+            self.fill_a_chunk(partition, Some(ledger))?;
+        }
         self.let_days_pass();
         self.repeat_orders_in(partition);
         self.rage(4 * SECOND)?;
