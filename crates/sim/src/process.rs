@@ -205,8 +205,7 @@ impl World {
         let replica = Replica::open(config, inventory, store, process.now(self.now));
         let first_start =
             replica.status().ledgers.iter().all(|side| side.standing.is_none_or(|s| s == Standing::Ready));
-        let exempt = process.adversary.is_some()
-            || (first_start && process.validator.is_some() && process.rolled_back.is_empty());
+        let exempt = process.adversary.is_some() || (first_start && process.validator.is_some());
         let ledgers =
             self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
         let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
