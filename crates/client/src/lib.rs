@@ -33,7 +33,7 @@ pub enum Error {
     Unreachable { url: String, cause: String },
     #[error("the gateway's answer is not believable: {0}")]
     Unverified(#[from] VerifyError),
-    /// A route other than those for operations said no.
+    /// A route other than those for operations said no, or a gateway did to a write that an earlier one may have taken.
     #[error("the server answered {status}: {message}")]
     Rejected { status: u16, message: String },
 }

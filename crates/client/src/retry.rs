@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_ops::{Outcome, Request, Status};
+use chimera_ops::{ErrorCode, Outcome, Request, Status};
 
 use crate::Error;
 
@@ -57,11 +57,16 @@ impl Retry {
 
     /// An error says that nothing changed, which is untrue if an earlier attempt may yet commit.
     pub fn conclude(&self, request: &Request, last: Result<Outcome, Error>) -> Result<Outcome, Error> {
-        match (last, request.op.key()) {
-            (Ok(outcome), Some(key)) if self.in_doubt && is_turned_away(&outcome) => {
-                Ok(Outcome { key: Some(key.into()), partition: outcome.partition, ..Outcome::default() })
+        let (Ok(outcome), Some(key), true) = (&last, request.op.key(), self.in_doubt) else { return last };
+        match &outcome.error {
+            Some(_) if is_turned_away(outcome) => {
+                Ok(Outcome { key: Some(key.into()), partition: outcome.partition.clone(), ..Outcome::default() })
             }
-            (last, _) => last,
+            // Only the ledgers say that a key is reused, and they say it of every attempt.
+            Some(error) if outcome.status == Status::Error && error.code != ErrorCode::KeyReused => {
+                Err(Error::Rejected { status: error.code.http_status(), message: error.message.clone() })
+            }
+            _ => last,
         }
     }
 }

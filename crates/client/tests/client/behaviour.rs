@@ -86,6 +86,16 @@ async fn an_error_after_a_pending_attempt_is_reported_as_pending() {
 }
 
 #[tokio::test]
+async fn a_lasting_error_after_a_pending_attempt_does_not_claim_that_nothing_changed() {
+    for streamed in BOTH_WAYS {
+        let first = Gateway::start(|_| Some(Outcome::default())).await;
+        let second = Gateway::start(|_| Some(error(ErrorCode::Unauthorized))).await;
+        let result = send(&config(&[&first.url, &second.url]), streamed, booking()).await;
+        assert!(matches!(result, Err(Error::Rejected { status: 401, .. })), "{result:?}");
+    }
+}
+
+#[tokio::test]
 async fn an_answer_to_something_else_is_not_believed() {
     let bundle = Record::bundle("order-81");
     let lies = [
