@@ -16,5 +16,7 @@ accepts too little stops for good at the first handover that it dislikes.
 - **Tokens go only on local reads.** A linearizable read includes all that was answered before it anyway.
 
 Schemathesis found that the derived schema of a request, an `allOf` over bodies that forbid other fields, could be satisfied by
-nothing. Its settings allow three things that the API intends: 400 for a well-formed name that the network lacks, 503 for a
-linearizable read with `wait_ms` 0, and 200 for a stream whose lines are bad.
+nothing. At first its settings accepted any 400. Now the schema has every limit that JSON Schema can state (`ops/src/constraints.rs`), and
+a check of our own wants 400 for a body that breaks it. A body that fits may get 400 only for what the schema can't say: bytes
+rather than characters, equal keys, ranges, cursors, tokens, cards, and pools times units. The settings also allow 503 for a linearizable
+read with `wait_ms` 0, and 200 for a stream whose lines are bad.

@@ -1,23 +1,68 @@
-"""Steers schemathesis to the localnet's own names, so that its requests get past validation and reach the ledgers."""
+"""Steers schemathesis to the localnet's own names, and holds the gateway's 400s to what the schema says."""
 
+import re
+
+import jsonschema_rs
 import schemathesis
 
 from chimera_client.shapes import Json
 
-NAMES = {"ledger": "hotel", "partition": "hotel+rail"}
+NAMES = {"ledger": "hotel", "partition": "hotel+rail", "from": "hotel+rail", "to": "hotel"}
+
+# All that is wrong with a request and that JSON Schema has no words for.
+BEYOND_THE_SCHEMA = [
+    r"(booking|replaces): must differ from the operation's own key",
+    r"after.*(token|certificate)",
+    r"validators\[\d+\]\.card",
+    r"units: must be inclusive ranges within",
+    r"cursor: must be `now`",
+]
+TOO_MANY_BYTES = re.compile(r"takes \d to \d+ bytes")
+VALIDATORS: dict[str, jsonschema_rs.Draft202012Validator] = {}
 
 
-def localize(value: Json) -> None:
-    """Replaces only texts with texts, so a request stays as valid or invalid by the schema as it was made."""
+def localize(value: Json, field: str = "") -> Json:
+    """Swaps texts for texts and writes 2.0 as 2, so a request stays as valid or invalid by the schema as it was made."""
     if isinstance(value, dict):
-        value.update({field: name for field, name in NAMES.items() if isinstance(value.get(field), str)})
-    for inner in value.values() if isinstance(value, dict) else value if isinstance(value, list) else []:
-        localize(inner)
+        return {name: localize(inner, name) for name, inner in value.items()}
+    if isinstance(value, list):
+        return [localize(inner) for inner in value]
+    if isinstance(value, float) and value.is_integer():
+        return int(value)
+    return NAMES.get(field, value) if isinstance(value, str) else value
 
 
 @schemathesis.hook
 def before_call(context: schemathesis.HookContext, case: Json, kwargs: Json) -> None:
-    localize(case.body)
+    case.body, case.query = localize(case.body), localize(case.query)
+
+
+@schemathesis.hook
+def before_load_schema(context: schemathesis.HookContext, document: Json) -> None:
+    schema = {"$ref": "#/components/schemas/Request", "components": document["components"]}
+    VALIDATORS["request"] = jsonschema_rs.Draft202012Validator(schema)
+
+
+def field_of(body: Json, path: str) -> Json:
+    for step in re.findall(r"\w+", path):
+        body = body[int(step) if step.isdigit() else step]
+    return body
+
+
+@schemathesis.check
+def refusals_match_the_schema(context: schemathesis.CheckContext, response: Json, case: Json) -> None:
+    """A body that breaks the schema gets 400. One that fits gets it only for a reason that the schema can't state."""
+    if (case.method, case.path) != ("POST", "/v1/ops") or not isinstance(case.body, dict):
+        return
+    error = response.json().get("error", {})
+    if response.status_code == 413 or "Bearer" in error.get("message", ""):
+        return
+    if not VALIDATORS["request"].is_valid(case.body):
+        assert response.status_code == 400, "the schema forbids this"
+    elif response.status_code == 400 and TOO_MANY_BYTES.search(error["message"]):
+        assert not field_of(case.body, error["field"]).isascii(), "the schema allows this length"
+    elif response.status_code == 400:
+        assert any(re.match(reason, error["message"]) for reason in BEYOND_THE_SCHEMA), "the schema allows this"
 
 
 @schemathesis.serializer("application/x-ndjson")

@@ -8,6 +8,8 @@ mod batch;
 mod certificate;
 pub mod codec;
 mod compile;
+#[cfg(feature = "openapi")]
+mod constraints;
 mod error;
 mod hash_text;
 mod leaf;
@@ -27,6 +29,8 @@ pub mod wire;
 pub use batch::*;
 pub use certificate::*;
 pub use compile::*;
+#[cfg(feature = "openapi")]
+pub use constraints::constrain;
 pub use error::*;
 pub use leaf::*;
 pub use operation::*;

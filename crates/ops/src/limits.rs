@@ -20,6 +20,8 @@ pub const RANGES_MAX: usize = 1_024;
 /// The keys that one account or operator holds at once.
 pub const IDENTITIES_MAX: usize = 8;
 pub const VALIDATOR_CHANGES_MAX: usize = 1_000;
+/// A margin, in hundredths of a percent.
+pub const MARGIN_MAX: u32 = 10_000;
 /// New cards in one operation, each of which costs every validator a pairing.
 pub const CARDS_MAX: usize = 16;
 

@@ -162,8 +162,9 @@ fn check_validators(op: &SetValidators) -> Checked {
     }
     within("validators", op.validators.len(), 0..=VALIDATOR_CHANGES_MAX, "changes")?;
     within("validators", op.validators.iter().filter(|v| v.card.is_some()).count(), 0..=CARDS_MAX, "cards")?;
-    op.min_margin
-        .map_or(Ok(()), |margin| within("min_margin", margin as usize, 1..=10_000, "hundredths of a percent"))?;
+    op.min_margin.map_or(Ok(()), |margin| {
+        within("min_margin", margin as usize, 1..=MARGIN_MAX as usize, "hundredths of a percent")
+    })?;
     match op.validators.iter().position(|v| v.card.as_ref().is_some_and(|card| card.name != v.name)) {
         Some(index) => Err(OpError::invalid(format_args!("validators[{index}].card"), "is another validator's")),
         None => Ok(()),

@@ -232,6 +232,8 @@ async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Statu
 
 /// This document.
 #[utoipa::path(get, path = "/openapi.json", responses((status = 200, description = "The document", body = Object)))]
-async fn openapi() -> Json<utoipa::openapi::OpenApi> {
-    Json(documented().into_openapi())
+async fn openapi() -> Json<serde_json::Value> {
+    let mut document = serde_json::json!(documented().into_openapi());
+    chimera_ops::constrain(&mut document["components"]["schemas"]);
+    Json(document)
 }
