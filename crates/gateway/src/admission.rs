@@ -9,6 +9,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 pub const WORK_IN_FLIGHT_MAX: u64 = 500_000;
 /// What is admitted however slow the partition is: about 3,000 bookings, which rides out a change of leader.
 pub const WORK_IN_FLIGHT_MIN: u64 = 36_000;
+/// An account's operation is bulky beyond this work, which is that of 32 options of a week's stay, and a journey.
+pub const BULKY_WORK_MIN: u64 = 256;
+/// Bulky operations have this much room of their own, and use no other. The largest goes alone, and so can delay the
+/// ordinary ones in its block but never build a queue before them.
+pub const BULKY_WORK_IN_FLIGHT_MAX: u64 = 24_000;
 pub const BYTES_IN_FLIGHT_MAX: u64 = 32 << 20;
 /// Under overload, admission keeps operations from waiting much longer than this.
 const WAIT_TARGET_MS: u64 = 750;
@@ -34,16 +39,29 @@ pub struct Permit {
 
 impl Default for Gate {
     fn default() -> Gate {
-        let (work, bytes, operations, refused) = Default::default();
-        Gate { work_max: WORK_IN_FLIGHT_MAX.into(), work, bytes, operations, refused }
+        Gate::with_room(WORK_IN_FLIGHT_MAX)
     }
 }
 
 impl Gate {
+    pub fn with_room(work_max: u64) -> Gate {
+        let (work, bytes, operations, refused) = Default::default();
+        Gate { work_max: work_max.into(), work, bytes, operations, refused }
+    }
+
+    /// Whether it would refuse now, which is then counted as a refusal.
+    pub fn refuses(&self) -> bool {
+        let full =
+            self.work.load(Relaxed) >= self.work_max.load(Relaxed) || self.bytes.load(Relaxed) >= BYTES_IN_FLIGHT_MAX;
+        if full {
+            self.refused.store(true, Relaxed);
+        }
+        full
+    }
+
     /// Admits while there is any room, so that the largest operation has the same chance as the smallest.
     pub fn admit(self: &Arc<Gate>, work: u64, bytes: u64) -> Option<Permit> {
-        if self.work.load(Relaxed) >= self.work_max.load(Relaxed) || self.bytes.load(Relaxed) >= BYTES_IN_FLIGHT_MAX {
-            self.refused.store(true, Relaxed);
+        if self.refuses() {
             return None;
         }
         self.work.fetch_add(work, Relaxed);

@@ -42,7 +42,7 @@ pub struct Query {
     /// The time that is left.
     pub wait_ms: u64,
     pub reply: Reply,
-    pub _permit: Permit,
+    pub permit: Permit,
 }
 
 pub enum Task {

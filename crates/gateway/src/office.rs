@@ -10,7 +10,7 @@ use chimera_ops::OpError;
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
 
-use crate::admission::Gate;
+use crate::admission::{BULKY_WORK_IN_FLIGHT_MAX, Gate};
 use crate::authority::Authority;
 use crate::desk::{Step, Vantage};
 use crate::inbox::Inbox;
@@ -37,12 +37,20 @@ pub struct Door {
     pub replica: RwLock<Option<SharedReplica>>,
 }
 
-#[derive(Default)]
 pub struct Counter {
     pub writes: Arc<Gate>,
+    /// Only the account uses it.
+    pub bulky_writes: Arc<Gate>,
     pub reads: Arc<Gate>,
     /// Whether the replica has caught up with this ledger, or for the account with all.
     pub ready: AtomicBool,
+}
+
+impl Default for Counter {
+    fn default() -> Counter {
+        let (writes, reads, ready) = Default::default();
+        Counter { writes, bulky_writes: Gate::with_room(BULKY_WORK_IN_FLIGHT_MAX).into(), reads, ready }
+    }
 }
 
 impl Office {

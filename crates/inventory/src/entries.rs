@@ -149,6 +149,13 @@ impl Inventory {
         Ok(Admission { owner, work: opened.work() })
     }
 
+    /// Spares checking the signature of a batch that this very process has just signed.
+    pub fn note_own_batch(&mut self, bytes: &[u8]) {
+        if let Some(batch) = Batch::open(&self.network, self.partition, bytes) {
+            self.signatures.remember(batch.claim());
+        }
+    }
+
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
         if !self.is_authorized(batch) {

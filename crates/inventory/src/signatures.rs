@@ -29,11 +29,15 @@ impl Signatures {
         if !(self.is_known(&claim) || scheme.signed(&signer, &digest, &signature)) {
             return false;
         }
+        self.remember(claim);
+        true
+    }
+
+    pub fn remember(&mut self, (_, digest, signature): Claim) {
         if self.recent.len() >= REMEMBERED_MAX / 2 {
             self.older = std::mem::take(&mut self.recent);
         }
         self.recent.insert((digest, signature));
-        true
     }
 
     /// Checks, all at once, the signatures of the batches that no later batch of the same signer vouches for.

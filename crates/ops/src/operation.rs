@@ -260,6 +260,15 @@ pub struct OptionView<'a> {
     pub same_units: bool,
 }
 
+impl Book {
+    /// The most work that its options can take; see [`crate::wire::Body::work`].
+    pub fn work(&self) -> u64 {
+        let count = |option: &OptionView| option.units.map_or(option.count.unwrap_or(0) as usize, <[u16]>::len);
+        let options = self.legs.iter().flat_map(Leg::options);
+        options.map(|option| crate::wire::option_work(option.pools.len(), count(&option)) as u64).sum()
+    }
+}
+
 impl Leg {
     pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
         let Leg { pools, count, units, any_of, same_units, .. } = self;

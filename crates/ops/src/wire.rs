@@ -151,6 +151,11 @@ impl Want {
     }
 }
 
+/// Each run of units is an effect of its own, and an option that fails is taken back.
+pub(crate) fn option_work(pools: usize, units: usize) -> usize {
+    pools * units.div_ceil(4)
+}
+
 /// One option of one leg.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Choice {
@@ -316,8 +321,7 @@ impl Body {
         const NEW_POOL: usize = 12;
         let work = match self {
             Body::Book(bundle) => {
-                // Each run of units is an effect of its own, and an option that fails is taken back.
-                let option = |choice: &Choice| usize::from(choice.pools) * choice.want.count().div_ceil(4);
+                let option = |choice: &Choice| option_work(choice.pools.into(), choice.want.count());
                 bundle.choices.iter().map(option).sum::<usize>() + bundle.replaces.as_ref().map_or(0, |_| RELEASE)
             }
             Body::Cancel(_) | Body::Confirm(_) => RELEASE,

@@ -17,41 +17,49 @@ const LEDGERS: [&str; 2] = ["air", "hotel"];
 /// Of each ledger. An ordinary flood can take 65 million units before they are sold out.
 const POOLS: usize = OPTIONS_PER_LEG_MAX * POOLS_PER_OPTION_MAX;
 
-/// The names of a flood's own pools, which both ledgers have. They are short, so that the most fit in an operation.
+/// A flood's own pools, which both ledgers have. Their names are short, so that the most fit in an operation.
 #[derive(Clone)]
-pub struct FloodPools(Arc<[String]>);
+pub struct FloodPools {
+    ample: Arc<[String]>,
+    /// It has one unit.
+    scant: String,
+}
 
 impl FloodPools {
     pub fn new(run: &str) -> FloodPools {
-        FloodPools((0..POOLS).map(|number| format!("{run}/flood/{number:03}")).collect())
+        let ample = (0..POOLS).map(|number| format!("{run}/flood/{number:03}")).collect();
+        FloodPools { ample, scant: format!("{run}/flood/few") }
     }
 
-    pub fn shelves(&self) -> [Shelf; 2] {
-        let size = UNITS_PER_POOL_MAX as u32;
-        LEDGERS.map(|ledger| Shelf { ledger, partition: PARTITION, first: 0, size, pools: self.0.to_vec() })
+    pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
+        let shelf = |ledger, size, pools| Shelf { ledger, partition: PARTITION, first: 0, size, pools };
+        let both = move |ledger| {
+            [shelf(ledger, UNITS_PER_POOL_MAX as u32, self.ample.to_vec()), shelf(ledger, 1, vec![self.scant.clone()])]
+        };
+        LEDGERS.into_iter().flat_map(both)
     }
 
     fn ordinary(&self, rng: &mut Rng) -> Vec<Leg> {
         let leg = |ledger: &str| {
-            let pools = vec![self.0[rng.usize(..POOLS)].clone()];
+            let pools = vec![self.ample[rng.usize(..POOLS)].clone()];
             Leg { ledger: ledger.into(), pools, count: Some(1), ..Leg::default() }
         };
         LEDGERS.map(leg).into()
     }
 
-    /// Every limit is reached. Each option fails only at its last pool, which doesn't exist, but for each leg's last
+    /// Every limit is reached. Each option fails only at its last pool, which is short of units, but for each leg's last
     /// option. The last leg fails altogether, so all is tried, taken back, and there for the next.
     fn largest(&self) -> Vec<Leg> {
         let option = |leg: usize, (index, pools): (usize, &[String])| {
             let mut pools = pools.to_vec();
             if index + 1 < OPTIONS_PER_LEG_MAX || leg + 1 == LEGS_MAX {
-                pools[POOLS_PER_OPTION_MAX - 1].push('!');
+                pools[POOLS_PER_OPTION_MAX - 1].clone_from(&self.scant);
             }
             LegOption { pools, count: Some(UNITS_PER_LEG_MAX as u32), ..LegOption::default() }
         };
         let leg = |leg: usize| Leg {
             ledger: LEDGERS[leg % 2].into(),
-            any_of: self.0.chunks(POOLS_PER_OPTION_MAX).enumerate().map(|pools| option(leg, pools)).collect(),
+            any_of: self.ample.chunks(POOLS_PER_OPTION_MAX).enumerate().map(|pools| option(leg, pools)).collect(),
             ..Leg::default()
         };
         (0..LEGS_MAX).map(leg).collect()

@@ -148,6 +148,7 @@ impl Lane {
             let (entry, count) = self.signer.seal(era, rest.iter().map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
             let writes: Writes = rest.drain(..count).collect();
+            context.replica.app_mut().note_own_batch(&bytes);
             match context.replica.submit(entry) {
                 Ok(hash) => {
                     let expires_ms = writes.iter().map(|write| write.wait_ms).min().unwrap_or(u64::MAX);
@@ -275,7 +276,7 @@ impl Lane {
                 };
                 let task = Task::Arrival(Arrival::new(context.partition, ledger, write.command.key, certified));
                 let wait_ms = write.wait_ms.saturating_sub(context.now_ms);
-                context.forward(context.partition, Query { task, wait_ms, reply, _permit: write.permit });
+                context.forward(context.partition, Query { task, wait_ms, reply, permit: write.permit });
             }
         }
     }

@@ -156,7 +156,8 @@ impl Hook for Desk {
     fn request(&mut self, _: &mut Replica, (): (), _: Now) {}
 
     fn share(&mut self, replica: &SharedReplica) {
-        *self.office.door(self.partition).replica.write() = Some(replica.clone());
+        // A validator's votes must never wait for a reader that has lost its core.
+        *self.office.door(self.partition).replica.write() = self.office.authority.is_gateway().then(|| replica.clone());
     }
 
     fn collect(&mut self, replica: &mut Replica, now: Now) {

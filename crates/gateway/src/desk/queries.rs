@@ -12,8 +12,8 @@ use crate::reply::Answer;
 
 /// Queries time out up to this late, so that many short waits cost one pass.
 const EXPIRY_INTERVAL_MS: u64 = 10;
-/// The queries that one turn runs. Consensus gets its turn before the rest.
-const RUN_PER_TURN_MAX: usize = 256;
+/// The work of the queries that one turn runs, which is a thousand pools. Consensus gets its turn before the rest.
+const WORK_PER_TURN_MAX: u64 = 5_000;
 
 struct Waiting {
     deadline_ms: u64,
@@ -24,6 +24,8 @@ struct Waiting {
 pub struct Queries {
     /// By side, or `None` for the book, and oldest first.
     barriers: BTreeMap<Option<LedgerId>, VecDeque<(u64, Vec<Waiting>)>>,
+    /// These need not queue behind the reads that a barrier has just let through.
+    express: VecDeque<Waiting>,
     runnable: VecDeque<Waiting>,
     blocked: Vec<Waiting>,
     next_expiry_ms: Option<u64>,
@@ -41,8 +43,7 @@ impl Queries {
                     _ => groups.push_back((barrier, vec![waiting])),
                 }
             }
-            // These need not queue behind the reads that a barrier has just let through.
-            _ => self.runnable.push_front(waiting),
+            _ => self.express.push_back(waiting),
         }
     }
 
@@ -53,17 +54,16 @@ impl Queries {
 
     pub fn turn(&mut self, context: &mut Context) {
         self.pass_barriers(context);
-        for _ in 0..RUN_PER_TURN_MAX {
-            let Some(waiting) = self.runnable.pop_front() else { break };
-            self.run(waiting, context);
-        }
+        // Each queue has its own share, so that neither starves the other.
+        self.run_some(|queries| queries.express.pop_front(), context);
+        self.run_some(|queries| queries.runnable.pop_front(), context);
         if self.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= context.now_ms) {
             self.expire(context);
         }
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        if self.runnable.is_empty() { self.next_expiry_ms } else { Some(0) }
+        if self.express.is_empty() && self.runnable.is_empty() { self.next_expiry_ms } else { Some(0) }
     }
 
     fn pass_barriers(&mut self, context: &mut Context) {
@@ -73,6 +73,16 @@ impl Queries {
             while let Some((_, group)) = groups.pop_front_if(|(barrier, _)| fresh(*barrier)) {
                 self.runnable.extend(group);
             }
+        }
+    }
+
+    fn run_some(&mut self, next: fn(&mut Queries) -> Option<Waiting>, context: &mut Context) {
+        let mut work = 0;
+        while work < WORK_PER_TURN_MAX
+            && let Some(waiting) = next(self)
+        {
+            work += waiting.query.permit.work();
+            self.run(waiting, context);
         }
     }
 

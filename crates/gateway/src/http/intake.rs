@@ -9,6 +9,7 @@ use chimera_ops::{ErrorCode, Feed, OpError, Operation, PoolNames, Request, Searc
 use chimera_types::{LedgerId, PartitionId};
 
 use super::Api;
+use crate::admission::BULKY_WORK_MIN;
 use crate::desk::Read;
 use crate::job::{self, Job, Query, Task, Write};
 use crate::metrics::Class;
@@ -102,17 +103,24 @@ impl<'a> Intake<'a> {
         if !authority.signers.contains_key(&operator) {
             return Err(unauthorized("this node holds no key for that; send it to a gateway that does"));
         }
+        let solo = operator.is_none() && self.office.door(partition).solo.load(Relaxed);
+        // Under overload most are refused, and hashing their names first would only add to it.
+        let counter = self.office.counter(partition, operator);
+        let bulky = matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN);
+        let gate = counter.map(|counter| if bulky { &counter.bulky_writes } else { &counter.writes });
+        if gate.as_ref().is_ok_and(|gate| gate.refuses()) && !solo {
+            return Err(job::overloaded());
+        }
         let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
         let command = op.compile(network, salt)?;
         if !command.body.is_valid(network, partition, operator) {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
 
-        if operator.is_none() && self.office.door(partition).solo.load(Relaxed) {
+        if solo {
             return Err(job::solo());
         }
-        let gate = &self.office.counter(partition, operator)?.writes;
-        let permit = gate.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
+        let permit = gate?.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of(op), None, Some(reply));
         let write = Write { command, names, salt, operator, assurance, wait_ms, sealed, reply, permit };
         self.tray(partition).jobs.push(Job::Write(Box::new(write)));
@@ -148,7 +156,7 @@ impl<'a> Intake<'a> {
         let wait_ms = request.wait_ms();
         let read = Read::new(request.op, side, request.consistency.unwrap_or_default(), places);
         let (is_glance, tray) = (read.is_glance(), self.tray(partition));
-        let query = Query { task: Task::Read(read), wait_ms, reply, _permit: permit };
+        let query = Query { task: Task::Read(read), wait_ms, reply, permit };
         if is_glance {
             tray.glances.push(query)
         } else {

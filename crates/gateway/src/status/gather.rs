@@ -131,7 +131,12 @@ impl<'a> Picture<'a> {
             ready: report.ready,
             margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
             sides,
-            in_flight: office.door(id).counters.values().map(|counter| counter.writes.in_flight()).sum(),
+            in_flight: office
+                .door(id)
+                .counters
+                .values()
+                .map(|counter| counter.writes.in_flight() + counter.bulky_writes.in_flight())
+                .sum(),
             oldest_pending_ms: report.oldest_pending_ms,
         }
     }

@@ -96,9 +96,12 @@ fn the_excess_is_turned_away_and_what_was_accepted_commits() {
         let legs = json!([{"ledger": "hotel", "any_of": vec![&option; 32]}]);
         json!({"op": "book", "key": format!("b-{number}"), "legs": legs, "wait_ms": 0}).to_string()
     };
-    let outcomes = stream(&cluster, "", &(0..1_000).map(large).collect::<Vec<_>>());
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 1}]);
+    let small = json!({"op": "book", "key": "small", "legs": legs, "wait_ms": 0}).to_string();
+    let outcomes = stream(&cluster, "", &(0..1_000).map(large).chain([small]).collect::<Vec<_>>());
     let (accepted, excess): (Vec<_>, Vec<_>) = outcomes.iter().partition(|outcome| outcome.http_status() == 202);
     assert!(!accepted.is_empty() && !excess.is_empty());
+    assert!(accepted.iter().any(|outcome| outcome.line == Some(1_000)), "bulky bookings leave room for the others");
     assert!(excess.iter().all(|outcome| outcome.error.as_ref().unwrap().code == ErrorCode::Overloaded));
 
     stopped.iter().for_each(|name| cluster.start_validator(name));
