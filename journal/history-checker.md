@@ -23,6 +23,28 @@ read's height. All 105 were caught. The same history gave no violation with 0.05
 at two points, without its stock, or without half of its clients. It gave one when a key's first attempt was removed and a
 repeat kept, which is why the checker assumes that it has every attempt at a key.
 
+Search, feeds, retirement, expiry and accounts were tried against a real network with one rule broken in its code, under
+`--wide --drills`:
+
+| Broken rule | Caught by | Violations |
+|---|---|--:|
+| A search's cursor repeats its pool | `whole_pages` | 268 |
+| A search adds up partitions without comparing their channels | `counted_once` | 1 |
+| A feed skips a record after a full page | `true_feeds` | 639 |
+| An account's feed shows every account | `true_feeds` | yes |
+| Holds expire 200 ms late | `exact_expiry` | 99 |
+| A retired pool still sells | `retired_pools` | 107 |
+| Suspension is ignored | `account_standing` | 174 |
+| `require_overlap` is ignored | the `lose-overlap` drill | 1 |
+| Validators accept any key for an account | **nothing** | 0 |
+
+The last gave no wrong answer: the gateway with the old key could no longer follow its partitions, so its writes stayed
+pending. `accepted_keys` has failed only on forged histories. `counted_once` is weak too, since any other unit on its way
+hides a double count.
+
+A hold's answer gives away its block's time, as `expires_ms` less `hold_ms`. So expiry is judged to the millisecond without
+the client's clock, where the first version allowed a second early and any lateness.
+
 ## Speed
 
 6.06 million generated lines (3.4 GB) took 36 s on 32 cores, with 69 s of system time: the parsing threads queued on the name
