@@ -57,6 +57,7 @@ export interface Quorum {
   statement: { kind: string; ballot: Ballot; height: number; block: string };
   signers: string;
   signature: string;
+  enclosed?: ValidatorSet[];
 }
 
 export interface Proof {

@@ -37,7 +37,8 @@ export function verifyProof({ header, descendants, quorums }: Proof, sets: Sets)
       polkas.add(place);
     } else {
       for (const ledger of reaching) decidedBy.add(ledger);
-      if (quorate.length < sets.ledgers.length && hasAnchor(sets.voters(ballot), quorate)) anchored.add(place);
+      const partial = quorate.length < sets.ledgers.length && !quorum.enclosed?.length;
+      if (partial && hasAnchor(sets.voters(ballot), quorate)) anchored.add(place);
     }
   }
   const overlap = [...anchored].some((place) => polkas.has(place));

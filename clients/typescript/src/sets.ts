@@ -50,28 +50,42 @@ export class Sets {
     epochs.push({ set, after: header.draft.height });
   }
 
-  voters(ballot: Ballot): ValidatorSet[] {
+  voters(ballot: Ballot, enclosed: ValidatorSet[] = []): ValidatorSet[] {
     ballotBytes(ballot);
     const joint = String(ballot.sets.map((id) => id.ledger)) === String(this.ledgers);
     const solo = ballot.sets.length === 1 && this.ledgers.length > 1;
     ensure(ballot.round === 0 ? joint : solo, "the ballot does not fit the partition");
-    return ballot.sets.map(({ ledger, epoch }) => {
-      const known = this.#epochsOf(ledger)[epoch];
-      if (!known) throw new UnknownSetError("a validator set is unknown: newer handovers are needed");
-      return known.set;
+    return ballot.sets.map((id) => {
+      const set = enclosed.find((own) => sameSet(own.id, id)) ?? this.#epochsOf(id.ledger)[id.epoch]?.set;
+      if (!set) throw new UnknownSetError("a validator set is unknown: newer handovers are needed");
+      return set;
+    });
+  }
+
+  /** The ledgers whose enclosed set isn't the adopted one. It says whose keys signed, and weighs nothing. */
+  #disputed(ballot: Ballot, enclosed: ValidatorSet[]): number[] {
+    const fits = (own: ValidatorSet) => ballot.sets.some((id) => sameSet(id, own.id));
+    ensure(enclosed.length <= ballot.sets.length && enclosed.every(fits), "an enclosed set is not of the ballot");
+    return enclosed.flatMap((own) => {
+      const [hash, epochs] = [setHash(own), this.#epochsOf(own.id.ledger)];
+      const known = epochs[own.id.epoch];
+      if (known && setHash(known.set) === hash) return [];
+      checkSet(own, present(epochs.at(-1), "the ledger has no set").set);
+      return [own.id.ledger];
     });
   }
 
   /** Checks the signature, and returns the ledgers whose quorum the signers are. */
-  verify({ statement, signers, signature }: Quorum): number[] {
+  verify({ statement, signers, signature, enclosed = [] }: Quorum): number[] {
     const digest = voteDigest(this.network, this.partition, statement);
-    const voters = this.voters(statement.ballot);
+    const [disputed, voters] = [this.#disputed(statement.ballot, enclosed), this.voters(statement.ballot, enclosed)];
     const members = [...new Set(voters.flatMap((set) => set.validators.map(member)))].sort();
     const bits = BigInt(`0x${bytesToHex(unhex(signers, Math.ceil(members.length / 8)).reverse())}`);
     ensure(bits >> BigInt(members.length) === 0n, "a signer is no member");
     const signed = new Set(members.filter((_, index) => (bits >> BigInt(index)) & 1n));
 
     const quorate = (set: ValidatorSet) =>
+      !disputed.includes(set.id.ledger) &&
       weightOf(set.validators.filter((validator) => signed.has(member(validator)))) >= quorumOf(set) &&
       this.#servedAt(set.id, statement.height);
     const ledgers = voters.filter(quorate).map((set) => set.id.ledger);

@@ -39,7 +39,8 @@ def verify_proof(proof: Json, sets: Sets) -> Proven:
             polkas.add((_chain.ballot(ballot), block))
         else:
             decided_by.update(reaching)
-            if quorate != sets.ledgers and _has_anchor(sets.voters(ballot), quorate):
+            partial = quorate != sets.ledgers and not quorum.get("enclosed")
+            if partial and _has_anchor(sets.voters(ballot), quorate):
                 anchored.add((_chain.ballot(ballot), block))
     return Proven(target, frozenset(decided_by), decided_by == set(sets.ledgers), bool(polkas & anchored))
 

@@ -35,23 +35,41 @@ class Sets:
             and ledger in self.verify(handover["decision"]),
             "the handover is not decided by the set before it",
         )
-        _check_set(new, {_chain.card(member["card"]) for member in old["validators"]})
+        _check_set(new, old)
         epochs.append((new, header["draft"]["height"]))
 
-    def voters(self, ballot: Json) -> list[Json]:
+    def voters(self, ballot: Json, enclosed: Json = ()) -> list[Json]:
         _chain.ballot(ballot)
         ledgers = [set_id["ledger"] for set_id in ballot["sets"]]
         solo = len(ledgers) == 1 and len(self.ledgers) > 1
         require(ledgers == self.ledgers if ballot["round"] == 0 else solo, "the ballot does not fit the partition")
-        if any(set_id["epoch"] >= len(self._epochs[set_id["ledger"]]) for set_id in ballot["sets"]):
+        voters = [next((own for own in enclosed if own["id"] == id_), self._known(id_)) for id_ in ballot["sets"]]
+        if None in voters:
             raise UnknownSetError("a validator set is unknown: newer handovers are needed")
-        return [self._epochs[set_id["ledger"]][set_id["epoch"]][0] for set_id in ballot["sets"]]
+        return voters
+
+    def _known(self, set_id: Json) -> Json:
+        epochs = self._epochs[set_id["ledger"]]
+        return epochs[set_id["epoch"]][0] if set_id["epoch"] < len(epochs) else None
+
+    def _disputed(self, ballot: Json, enclosed: Json) -> set[int]:
+        """The ledgers whose enclosed set isn't the adopted one. It says whose keys signed, and weighs nothing."""
+        require(isinstance(enclosed, list) and len(enclosed) <= len(ballot["sets"]), "too many sets are enclosed")
+        ledgers = set()
+        for own in enclosed:
+            require(own["id"] in ballot["sets"], "an enclosed set is not of the ballot")
+            own_hash, known = _chain.set_hash(own), self._known(own["id"])
+            if known is None or _chain.set_hash(known) != own_hash:
+                _check_set(own, self._epochs[own["id"]["ledger"]][-1][0])
+                ledgers.add(own["id"]["ledger"])
+        return ledgers
 
     def verify(self, quorum: Json) -> list[int]:
         """Checks the signature, and returns the ledgers whose quorum the signers are."""
         statement = quorum["statement"]
         message = _chain.vote_digest(self.network, self.partition, statement)
-        voters = self.voters(statement["ballot"])
+        disputed = self._disputed(statement["ballot"], quorum.get("enclosed", []))
+        voters = self.voters(statement["ballot"], quorum.get("enclosed", []))
         members = sorted({_member(validator) for voter in voters for validator in voter["validators"]})
         bitmap = unhex(quorum["signers"], (len(members) + 7) // 8)
         bits = int.from_bytes(bitmap, "little")
@@ -63,7 +81,9 @@ class Sets:
             total = sum(validator["weight"] for validator in voter["validators"])
             return bool(signed >= _trust.quorum(total)) and self._served_at(voter["id"], statement["height"])
 
-        ledgers = [voter["id"]["ledger"] for voter in voters if quorate(voter)]
+        ledgers = [
+            voter["id"]["ledger"] for voter in voters if voter["id"]["ledger"] not in disputed and quorate(voter)
+        ]
         require(ledgers, "the signers are no ledger's quorum at that height")
         keys = [vote_key for _, vote_key in signers]
         require(bls_signed(keys, message, unhex(quorum["signature"], 48), VOTE_TAG), "the aggregate signature is wrong")
@@ -79,9 +99,9 @@ def _member(validator: Json) -> tuple[bytes, bytes]:
     return hash32(validator["card"]["identity"]), unhex(validator["card"]["vote_key"], 96)
 
 
-def _check_set(new: Json, known_cards: set[bytes]) -> None:
+def _check_set(new: Json, old: Json) -> None:
     """Sums of keys are sound only if each key's owner has proven possession, whoever decided the set."""
-    validators = new["validators"]
+    validators, known_cards = new["validators"], {_chain.card(member["card"]) for member in old["validators"]}
     require(1 <= len(validators) <= _VALIDATORS_MAX and 1 <= new["min_margin"] <= _trust.WHOLE, "the set is malformed")
     for column in zip(*((validator["card"]["name"], *_member(validator)) for validator in validators), strict=True):
         require(len(set(column)) == len(validators), "the set repeats a name or a key")

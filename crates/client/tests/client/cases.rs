@@ -39,7 +39,7 @@ impl Cases<'_> {
 
 pub fn cases(forge: &Forge) -> Vec<Value> {
     let mut cases = Cases { forge, list: Vec::new() };
-    for add in [marketplace, operators, tampered, quorums, chains, overlap, handovers] {
+    for add in [marketplace, operators, tampered, quorums, chains, overlap, handovers, rivals] {
         add(&mut cases);
     }
     cases.list
@@ -252,6 +252,39 @@ fn handovers(cases: &mut Cases) {
         });
         cases.add(name, "invalid", "true", &record.op, &outcome);
     }
+}
+
+/// The hotel has signed two sets under one number, and the quorum encloses one of them.
+fn rivals(cases: &mut Cases) {
+    let (forge, height) = (cases.forge, HANDOVER_HEIGHT + 5);
+    let [adopted, later] = [1, 2].map(|epoch| ValidatorSet::clone(&forge.sets[&SetId { ledger: HOTEL, epoch }]));
+    let rival = ValidatorSet { id: adopted.id, ..later.clone() };
+    let mut unproven = rival.clone();
+    unproven.validators[2].card.possession = rival.validators[0].card.possession;
+    let moved = |ledger| {
+        let op = json!({"op": "move", "key": "m", "ledger": ledger, "all": true, "from": "hotel+rail", "to": ledger});
+        Record::of(op).at(height)
+    };
+    let bundle = Record::bundle("order-81").at(height);
+    for (name, expect, record, set) in [
+        ("the adopted set enclosed", "valid", &bundle, &adopted),
+        ("a rival set beside own business", "valid", &moved("rail"), &rival),
+        ("a rival set for its own business", "invalid", &moved("hotel"), &rival),
+        ("a rival set for a bundle", "invalid", &bundle, &rival),
+        ("a rival set with an unproven key", "invalid", &moved("rail"), &unproven),
+        ("an enclosed set of another ballot", "invalid", &moved("rail"), &later),
+    ] {
+        cases.proven(name, expect, record, Assurance::Full, |header| {
+            let (vote, enclosed) = (statement(Kind::TwoA, &header), vec![Arc::new(set.clone())]);
+            let quorums = vec![forge.sign_enclosing(HOTEL_RAIL, vote, EVERYONE, enclosed)];
+            Proof { header, descendants: Vec::new(), quorums }
+        });
+    }
+    cases.proven("overlap with an enclosed set", "invalid", &Record::bundle("k"), Assurance::Overlap, |header| {
+        let mut proof = forge.overlapping(header);
+        proof.quorums[1].enclosed.push(forge.sets[&SetId { ledger: RAIL, epoch: 0 }].clone());
+        proof
+    });
 }
 
 /// Answers of `/v1/sets` by name, and whether a verifier takes them in.

@@ -92,8 +92,19 @@ impl Forge {
     }
 
     pub fn sign(&self, partition: PartitionId, statement: Statement, voters: &[usize]) -> Quorum {
-        let committee =
-            Committee::new(Scheme::Bls, statement.ballot.sets.iter().map(|id| self.sets[id].clone()).collect());
+        self.sign_enclosing(partition, statement, voters, Vec::new())
+    }
+
+    /// The enclosed sets stand in for those of their names.
+    pub fn sign_enclosing(
+        &self,
+        partition: PartitionId,
+        statement: Statement,
+        voters: &[usize],
+        enclosed: Vec<Arc<ValidatorSet>>,
+    ) -> Quorum {
+        let set = |id: &SetId| enclosed.iter().find(|set| set.id == *id).unwrap_or(&self.sets[id]).clone();
+        let committee = Committee::new(Scheme::Bls, statement.ballot.sets.iter().map(set).collect());
         let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
         for secret in voters.iter().map(|&voter| &self.secrets[voter]) {
             if let Some(member) = committee.index_of(&secret.identity()) {
@@ -101,7 +112,7 @@ impl Forge {
                 shares.push(secret.share(Scheme::Bls, &statement.digest(&self.network, partition)));
             }
         }
-        Quorum { statement, signers, signature: Scheme::Bls.aggregate(shares.iter()).unwrap(), enclosed: Vec::new() }
+        Quorum { statement, signers, signature: Scheme::Bls.aggregate(shares.iter()).unwrap(), enclosed }
     }
 
     pub fn quorum(&self, kind: Kind, header: &Header, voters: &[usize]) -> Quorum {
