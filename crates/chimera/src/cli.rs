@@ -145,7 +145,7 @@ impl Cli {
             Command::Search(args) => block_on(pools::search(args)),
             Command::Feed(args) => block_on(feed::run(args)),
             Command::Send(args) => block_on(bookings::send(args)),
-            Command::Verify(args) => verify::run(args).map(Termination::report),
+            Command::Verify(args) => verify::run(args),
             Command::Stock(command) => block_on(stock::run(command)),
             Command::Move(args) => block_on(items::move_items(args)),
             Command::Rebalance(args) => block_on(rebalance::run(args)),

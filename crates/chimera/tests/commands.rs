@@ -52,6 +52,9 @@ fn a_certificate_proves_exactly_its_outcome() {
     let own = "--genesis net/genesis.json --op op.json";
     assert!(verify(&outcome, own).ok().out.contains("units 0-1"));
 
+    let several = run(net.home.path(), "verify --genesis net/genesis.json op.json outcome.json".split(' ')).exits(1);
+    assert!(several.err.contains("op.json: not verified") && several.out.starts_with("outcome.json: Verified"));
+
     let forge = |pointer: &str, value: Value| {
         let mut forged = outcome.clone();
         *forged.pointer_mut(pointer).unwrap() = value;

@@ -1,8 +1,9 @@
 //! `chimera verify`: checks an outcome, or evidence of double signing, with no network at hand.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_client::Verifier;
 use chimera_ops::{Operation, Outcome};
 use chimera_types::Evidence;
@@ -15,9 +16,9 @@ use crate::setup::genesis;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// An outcome with its certificate, or evidence of double signing
-    #[arg(value_name = "OUTCOME.json")]
-    file: PathBuf,
+    /// Outcomes with their certificates, or evidence of double signing
+    #[arg(required = true, value_name = "OUTCOME.json")]
+    files: Vec<PathBuf>,
     #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
     /// The answer of /v1/sets, which is needed once validators have changed
@@ -31,37 +32,50 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let verdict = args.check();
-    match (&verdict, args.json) {
-        (Ok(_), true) => print_json(&json!({ "valid": true }))?,
-        (Err(error), true) => print_json(&json!({ "valid": false, "reason": format!("{error:#}") }))?,
-        (Ok(text), false) => println!("{text}"),
-        (Err(_), false) => {}
+/// Reports on every file, in order. Checking the genesis is most of the work, and is done once.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (basis, mut code) = (args.basis(), ExitCode::SUCCESS);
+    for file in &args.files {
+        let basis = basis.as_ref().map_err(|error| anyhow!("{error:#}"));
+        let verdict = basis.and_then(|(verifier, op)| check(file, op.as_ref(), verifier));
+        let label = if args.files.len() > 1 { format!("{}: ", file.display()) } else { String::new() };
+        match (&verdict, args.json) {
+            (Ok(_), true) => print_json(&json!({ "valid": true }))?,
+            (Err(error), true) => print_json(&json!({ "valid": false, "reason": format!("{error:#}") }))?,
+            (Ok(text), false) => println!("{label}{text}"),
+            (Err(_), false) => {}
+        }
+        if let Err(error) = verdict {
+            eprintln!("error: {label}not verified: {error:#}");
+            code = ExitCode::FAILURE;
+        }
     }
-    verdict.map(drop).context("not verified")
+    Ok(code)
 }
 
 impl Args {
-    fn check(&self) -> Result<String> {
+    fn basis(&self) -> Result<(Verifier, Option<Operation>)> {
         let verifier = Verifier::new(genesis::read_checked(&self.genesis)?);
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;
-        let op = self.op.as_deref().map(read_request).transpose()?.map(|request| request.op);
-        let fields: Map<String, Value> = files::read_json(&self.file)?;
-        if fields.contains_key("offender") {
-            ensure!(op.is_none(), "the file is evidence, which answers no operation");
-            return check_evidence(&files::read_json(&self.file)?, &verifier);
-        }
-        // Parsed from the text again, since a map would hide a repeated field.
-        let outcome: Outcome = files::read_json(&self.file)?;
-        let known = serde_json::to_value(&outcome)?;
-        let unread = |(name, value): &(&String, &Value)| known.get(name).is_none() && **value != json!([]);
-        if let Some((name, _)) = fields.iter().find(unread) {
-            bail!("the certificate does not cover the field {name:?}");
-        }
-        check_outcome(&outcome, op.as_ref(), &verifier)
+        Ok((verifier, self.op.as_deref().map(read_request).transpose()?.map(|request| request.op)))
     }
+}
+
+fn check(file: &Path, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
+    let fields: Map<String, Value> = files::read_json(file)?;
+    if fields.contains_key("offender") {
+        ensure!(op.is_none(), "the file is evidence, which answers no operation");
+        return check_evidence(&files::read_json(file)?, verifier);
+    }
+    // Parsed from the text again, since a map would hide a repeated field.
+    let outcome: Outcome = files::read_json(file)?;
+    let known = serde_json::to_value(&outcome)?;
+    let unread = |(name, value): &(&String, &Value)| known.get(name).is_none() && **value != json!([]);
+    if let Some((name, _)) = fields.iter().find(unread) {
+        bail!("the certificate does not cover the field {name:?}");
+    }
+    check_outcome(&outcome, op, verifier)
 }
 
 fn check_outcome(outcome: &Outcome, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
