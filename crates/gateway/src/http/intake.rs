@@ -9,7 +9,7 @@ use chimera_ops::{ErrorCode, Feed, OpError, Operation, PoolNames, Request, Searc
 use chimera_types::{LedgerId, PartitionId};
 
 use super::Api;
-use crate::admission::BULKY_WORK_MIN;
+use crate::admission::{BULKY_WORK_MIN, Gate};
 use crate::desk::Read;
 use crate::job::{self, Job, Query, Task, Write};
 use crate::metrics::Class;
@@ -100,15 +100,17 @@ impl<'a> Intake<'a> {
         let partition = op.partition(network)?;
         let operator = self.ledger(op.operator())?;
         self.require(operator)?;
-        if !authority.signers.contains_key(&operator) {
+        let Some((_, secret)) = authority.signers.get(&operator) else {
             return Err(unauthorized("this node holds no key for that; send it to a gateway that does"));
+        };
+        // Nobody could undo a rotation to a wrong key, so a key goes out only by an order signed with one that stays.
+        if matches!(op, Operation::RotateOperator(rotate) if !rotate.identities.contains(&secret.identity())) {
+            let advice = "must include this gateway's own key: add the new key, restart on it, and then drop the old";
+            return Err(OpError::invalid("identities", advice));
         }
-        let solo = operator.is_none() && self.office.door(partition).solo.load(Relaxed);
+        let gate = self.gate(partition, operator, op);
         // Under overload most are refused, and hashing their names first would only add to it.
-        let counter = self.office.counter(partition, operator);
-        let bulky = matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN);
-        let gate = counter.map(|counter| if bulky { &counter.bulky_writes } else { &counter.writes });
-        if gate.as_ref().is_ok_and(|gate| gate.refuses()) && !solo {
+        if gate.as_ref().is_ok_and(|gate| gate.refuses()) {
             return Err(job::overloaded());
         }
         let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
@@ -117,14 +119,26 @@ impl<'a> Intake<'a> {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
 
-        if solo {
-            return Err(job::solo());
-        }
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of(op), None, Some(reply));
         let write = Write { command, names, salt, operator, assurance, wait_ms, sealed, reply, permit };
         self.tray(partition).jobs.push(Job::Write(Box::new(write)));
         Ok(())
+    }
+
+    /// The gate that a write must pass, if the partition takes such writes now.
+    fn gate(
+        &self,
+        partition: PartitionId,
+        operator: Option<LedgerId>,
+        op: &Operation,
+    ) -> Result<&'a Arc<Gate>, OpError> {
+        if operator.is_none() && self.office.door(partition).solo.load(Relaxed) {
+            return Err(job::solo());
+        }
+        let counter = self.office.counter(partition, operator)?;
+        let bulky = matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN);
+        Ok(if bulky { &counter.bulky_writes } else { &counter.writes })
     }
 
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
