@@ -43,6 +43,20 @@ writes every byte twice, and gained nothing over `fallocate`. A file system with
 20,000 syncs/s is the edge of this disk whatever the method: the median goes from under 1 ms to 17 ms. A sync also costs
 130 to 290 µs of CPU, so 20,000 of them take three to six cores. The driver should sync only when a vote is waiting.
 
+A second look, on an idle machine, counted the disk's requests too: 300 logs, 10,000 syncs/s, 20,000 and 600 bytes in turn. CPU is
+the whole kernel's.
+
+| All direct | p50, ms | p99, ms | CPU for each, µs | Requests for each |
+|---|--:|--:|--:|--:|
+| `fallocate` (as it is) | 0.69 / 0.74 | 3.0 / 3.0 | 111 / 119 | 2.8 |
+| written before | 0.83 / 0.68 | 2.5 / 2.5 | 144 / 128 | 2.7 |
+| zeroing 128 KiB ahead in the same write | 0.98 / 0.88 | 33 / 39 | 154 / 164 | 2.5 |
+| whole sectors in place of whole pages (one run) | 0.90 | 3.6 | 138 | 2.8 |
+| no sync at all, for comparison (one run) | 0.16 | 0.4 | 61 | 1.0 |
+
+Nothing safe was cheaper. Half of the cost is the write itself. The rest is the flush and, probably because this ext4 has no journal,
+a write of the inode for each new modification time. What is left is to sync less often.
+
 A log has no file until its first record. Its segments start at 32 KiB and grow fourfold to 8 MiB.
 
 ## Torn or damaged
