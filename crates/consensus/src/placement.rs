@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use chimera_types::{Committee, Hash, Identity, Network, PartitionId, SealKeys};
 
@@ -10,6 +11,9 @@ use crate::reserve::Room;
 
 /// With more regions than this, the leader serves the rest itself.
 pub(crate) const HUBS_MAX: usize = 8;
+
+/// A nearest quorum has weight to spare, by this part of it.
+const SPARE_PART: u64 = 12;
 
 /// Which region leads, by its rank, over a cycle of ballots. Mostly the best, so that a failed leader's successor is
 /// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is anyone's turn.
@@ -90,6 +94,26 @@ impl Placement {
     /// Whether a member is among the first `count` reserves.
     pub fn rests(&self, member: &Identity, count: u16) -> bool {
         self.turns_to_rest.get(member).is_some_and(|&turn| turn < count.into())
+    }
+
+    /// Among seats at the given round trips: the round trip within which there is a quorum of the set in `slot`, and the
+    /// fewest seats that make one that soon, with some to spare.
+    pub fn nearest_quorum(&self, slot: usize, seats: &[(Duration, usize)]) -> Option<(Duration, Vec<usize>)> {
+        let weight = |seat: usize| u64::from(self.committee.members()[seat].weights[slot]);
+        let quorum = self.committee.quorum_of(self.committee.sets()[slot].id.ledger);
+        let enough = |seats: &[(Duration, usize)], goal: u64| {
+            let mut sum = 0;
+            seats.iter().position(|&(_, seat)| {
+                sum += weight(seat);
+                sum >= goal
+            })
+        };
+        let mut seats: Vec<_> = seats.iter().copied().filter(|&(_, seat)| weight(seat) > 0).collect();
+        seats.sort_unstable();
+        let (radius, _) = seats[enough(&seats, quorum)?];
+        seats.sort_by_key(|&(round_trip, seat)| (round_trip > radius, Reverse(weight(seat))));
+        seats.truncate(enough(&seats, quorum + quorum / SPARE_PART).map_or(seats.len(), |last| last + 1));
+        Some((radius, seats.into_iter().map(|(_, seat)| seat).collect()))
     }
 
     /// The rank of a member's region.

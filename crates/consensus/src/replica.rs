@@ -9,6 +9,7 @@ mod guests;
 mod hubs;
 mod leading;
 mod pending;
+mod pings;
 mod proposals;
 mod reads;
 mod recovery;
@@ -46,6 +47,9 @@ const BUSY_STEP: Duration = Duration::from_millis(25);
 const RELAXED_STEP: Duration = Duration::from_millis(75);
 /// How long a peer counts as down after its connection last broke.
 const DOWN_FOR: Duration = Duration::from_secs(3);
+/// A correct hub passes on a false sum for each block in flight, until it has found the voter at fault.
+const FALSEHOODS_MAX: u32 = 64;
+const FALSEHOOD_PENALTY: Duration = Duration::from_millis(200);
 const IDLE_STEP: Duration = Duration::from_millis(250);
 
 /// What a replica knows about one ledger's chain.
@@ -121,6 +125,8 @@ impl Chains for Knowledge<'_> {
 #[derive(Default)]
 struct Peer {
     heard_at: Option<Duration>,
+    /// When it was first heard on the connection that it has now.
+    connected_at: Option<Duration>,
     /// When its connection last broke, if nothing has come since, and whether that shows it to be down.
     broke_at: Option<Duration>,
     down: bool,
@@ -128,6 +134,8 @@ struct Peer {
     /// When it was last sent a status that it hadn't asked for.
     prompted_at: Option<Duration>,
     caught: bool,
+    /// When it will have worked off the pairings that its false signatures have cost.
+    forgiven_at: Duration,
     /// When it was pinged as the next leader, if nothing has come since.
     hailed_at: Option<Duration>,
     /// Since when a question for reads has had no useful answer.
@@ -166,6 +174,7 @@ pub struct Replica<A, D> {
     peers: BTreeMap<Identity, Peer>,
     /// The account that vouched for each follower.
     guests: BTreeMap<Identity, Identity>,
+    ambient: pings::Ambient,
     learning: deciding::Learning,
     leads: BTreeMap<Ballot, leading::Lead>,
     pending: pending::Pending,
@@ -188,6 +197,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let peer = self.peers.entry(from).or_default();
         (peer.heard_at, peer.broke_at, peer.hailed_at, peer.down) = (Some(now.monotonic), None, None, false);
+        peer.connected_at.get_or_insert(now.monotonic);
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
@@ -226,7 +236,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // After a silence, one break may only be the end of an outage. A second shows that the peer can't be reached.
         let again = state.broke_at.replace(now.monotonic).is_some();
         state.down = again || state.heard_at.is_some_and(|at| now.monotonic < at + timeout);
-        state.introduced = false;
+        (state.introduced, state.connected_at) = (false, None);
         if !state.down {
             return self.probe_if_leader(peer);
         }
@@ -374,6 +384,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn is_down(&self, peer: &Identity) -> bool {
         let lately = |at: Duration| self.now.monotonic < at + DOWN_FOR;
         self.peers.get(peer).is_some_and(|peer| peer.down && peer.broke_at.is_some_and(lately))
+    }
+
+    /// Runs a check of a peer's signatures, unless too many of them have been false lately.
+    fn check_signatures<T>(&mut self, peer: Identity, check: impl FnOnce(&Self) -> Option<T>) -> Option<T> {
+        let now = self.now.monotonic;
+        if self.peers.get(&peer).is_some_and(|peer| peer.forgiven_at > now + FALSEHOODS_MAX * FALSEHOOD_PENALTY) {
+            return None;
+        }
+        let checked = check(self);
+        if let Some(peer) = self.peers.get_mut(&peer).filter(|_| checked.is_none()) {
+            peer.forgiven_at = peer.forgiven_at.max(now) + FALSEHOOD_PENALTY;
+        }
+        checked
     }
 
     fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {

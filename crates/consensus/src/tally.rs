@@ -150,7 +150,7 @@ impl Tallies {
         Some((quorum, ledgers))
     }
 
-    /// Proof that `voter` has also sent a 1b for another block at this place.
+    /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
     pub fn double_vote(&self, voter: &Identity, vote: &Vote, sets: &Sets) -> Option<Evidence> {
         let this = &vote.statement;
         let first = Statement { block: chimera_types::Hash::ZERO, ..this.clone() };
@@ -158,13 +158,12 @@ impl Tallies {
             |other: &Statement| (other.kind, &other.ballot, other.height) == (Kind::OneB, &this.ballot, this.height);
         let mut rivals =
             self.open.range(first..).take_while(|(other, _)| same_place(other)).filter(|(other, _)| *other != this);
-        let evidence = rivals.find_map(|(other, tally)| {
+        rivals.find_map(|(other, tally)| {
             let member = tally.committee.index_of(voter)?;
             let other = Vote { statement: other.clone(), share: tally.shares.get(&member)?.0 };
             let offender = tally.committee.members()[member].card.vote_key;
             Some(Evidence { partition: sets.partition(), offender, votes: [other, vote.clone()] })
-        })?;
-        evidence.verify(sets.network()).then_some(evidence)
+        })
     }
 
     /// Forgets old shares, and votes on blocks below `root`.

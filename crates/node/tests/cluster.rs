@@ -87,7 +87,7 @@ fn a_ledger_is_handed_to_new_validators_that_a_sleeper_finds_by_a_seed() {
     config.seeds = vec![Seed { identity: secret(2).identity(), address: cluster.card(2).address }];
     cluster.start_with(GATEWAY + 1, &config);
     assert_eq!(cluster.nodes[&(GATEWAY + 1)].handle().running(), [HOTEL]);
-    cluster.wait(GATEWAY + 1, HOTEL, |replica| replica.sets().latest(0).id.epoch == 1 && replica.is_ready(0));
+    cluster.wait(GATEWAY + 1, HOTEL, |replica| replica.sets().latest(0).id.epoch == 1 && replica.has_started(0));
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn lone_validator() -> (Cluster, Arc<AtomicBool>) {
     let (config, seen) = (cluster.config(0), decided.clone());
     initialize(&config).unwrap();
     cluster.nodes.insert(0, Node::start(&config, Role::Validator, move |_, _| Witness(seen.clone())).unwrap());
-    cluster.wait(0, HOTEL, |replica| replica.is_ready(0));
+    cluster.wait(0, HOTEL, |replica| replica.has_started(0));
     (cluster, decided)
 }
 

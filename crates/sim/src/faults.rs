@@ -272,7 +272,7 @@ impl World {
                 self.processes[id].hosts.get(&partition).is_some_and(|host| {
                     let member = host.replica.sets().latest(ledger).weight_of(&self.cast.cards[id].identity) > 0;
                     member
-                        && host.replica.is_ready(ledger)
+                        && host.replica.has_started(ledger)
                         && host.job.is_none()
                         && !self.processes[id].tampered
                         && !self.processes[id].excused

@@ -219,7 +219,7 @@ impl World {
             let weights = self.cast.weights_of(replica.sets().latest(ledger));
             ensure!(weights == *self.chains.latest_weights(ledger), "{seat:?} has an old set of ledger {ledger}");
             ensure!(height >= goal, "{seat:?} is at height {height} of ledger {ledger}'s {goal}");
-            ensure!(replica.is_ready(ledger), "{seat:?} isn't ready for ledger {ledger}");
+            ensure!(replica.has_started(ledger), "{seat:?} isn't ready for ledger {ledger}");
         }
         Ok(())
     }

@@ -105,7 +105,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if wanted.is_empty() {
             return self.fetching.finish();
         }
-        if now < *self.fetching.next_at.get_or_insert(now + GRACE)
+        if now < *self.fetching.next_at.get_or_insert(now + GRACE + self.ambient.delay)
             || self.snapshots.is_downloading()
             || self.fetching.are_on_their_way(&wanted, now)
         {
@@ -126,7 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
         let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
-        (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT));
+        (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT + 2 * self.ambient.delay));
         self.send([peer], Message::Fetch { above, block });
         self.bypass_relays();
         self.subscribe();

@@ -69,7 +69,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.is_news(&quorum.statement, &ledgers) {
             return;
         }
-        if self.sets.verify(&quorum).is_err() {
+        if self.check_signatures(from, |replica| replica.sets.verify(&quorum).ok()).is_none() {
             return self.send([from], Message::Spoiled(quorum.statement));
         }
         self.fetching.hint(from);

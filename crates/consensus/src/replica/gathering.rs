@@ -22,11 +22,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.prompt(from);
         }
         if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
-            return self.prompt(from);
+            return self.inform(from);
+        }
+        if statement.kind == Kind::Wish {
+            self.echo_wish(from, &statement.ballot);
         }
         if statement.kind == Kind::OneB
             && !self.peers[&from].caught
             && let Some(evidence) = self.tallies.double_vote(&from, &vote, &self.sets)
+            && self.check_signatures(from, |replica| evidence.verify(&replica.config.network).then_some(())).is_some()
         {
             self.peers.entry(from).or_default().caught = true;
             self.emit(Output::Evidence(evidence.into()));

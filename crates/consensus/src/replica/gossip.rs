@@ -69,11 +69,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Exchanges statuses with a peer that seems to know more or less than this replica, at a limited rate.
     pub(super) fn prompt(&mut self, peer: Identity) {
+        self.send_status_unasked(peer, true);
+    }
+
+    /// The same, for a peer that knows less.
+    pub(super) fn inform(&mut self, peer: Identity) {
+        self.send_status_unasked(peer, false);
+    }
+
+    fn send_status_unasked(&mut self, peer: Identity, reply: bool) {
         let now = self.now.monotonic;
         let prompted_at = &mut self.peers.entry(peer).or_default().prompted_at;
-        if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL) {
+        if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL + 2 * self.ambient.delay) {
             *prompted_at = Some(now);
-            self.send_status([peer], true);
+            self.send_status([peer], reply);
         }
     }
 
@@ -296,13 +305,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if self.leads.keys().any(|ballot| !ballot.is_joint()) {
-            peers.extend(self.everyone().members());
+            let is_quiet =
+                |member: &Identity| self.silence_of(member).is_none_or(|silence| silence > 2 * STATUS_INTERVAL);
+            peers.extend(self.everyone().members().filter(is_quiet));
         }
         self.send_status(peers, true);
-        for ledger in
-            self.mine.clone().into_iter().filter(|&ledger| self.awaits_progress(ledger)).take(1).collect::<Vec<_>>()
-        {
-            self.ping(self.leader(&self.ballot_of(ledger)));
-        }
+        self.sound_out();
     }
 }

@@ -109,7 +109,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The highest block that a region should have voted on by now.
     pub(super) fn due_from(&self, ballot: &Ballot, region: &str) -> Option<Height> {
         let tempo = &self.leads[ballot].tempo;
-        tempo.proposed_by(self.now.monotonic.saturating_sub(self.round_trip_to(region) + LATE_BY + 4 * tempo.drag()))
+        tempo.proposed_by(
+            self.now
+                .monotonic
+                .saturating_sub(self.round_trip_to(region) + LATE_BY + 4 * tempo.drag().max(self.ambient.delay)),
+        )
     }
 
     /// The round trip that the genesis gives, or a generous guess.

@@ -125,7 +125,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (lead, placement, first) = (&self.leads[ballot], self.placement(ballot), ballot.sets[0].ledger);
         let reported = lead.reports.iter().filter_map(|member| placement.committee.index_of(member));
         // After failures, a lock that the first quorum hid may be the cause, so slower members are heard too.
-        let patience = (self.timeout(first) - self.config.timing.timeout) / 4;
+        let patience = (self.timeout(first) - self.patience()) / 4;
         let all = placement.members().all(|member| lead.reports.contains(&member) || self.is_down(&member));
         if placement.committee.quorate(reported).len() < ballot.sets.len()
             || (!all && self.now.monotonic < lead.started_at + patience)
@@ -205,7 +205,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let timing = &self.config.timing;
-        let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing);
+        let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.ambient.delay);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
             return Some(paced);
@@ -358,7 +358,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn retry(&mut self, ballot: &Ballot) {
         let Some(lead) = self.leads.get(ballot) else { return };
         let (now, first) = (self.now.monotonic, ballot.sets[0].ledger);
-        let patience = (self.timeout(first) * 3 / 5).min(self.config.timing.timeout * RETRY_TIMEOUTS_MAX);
+        let patience = (self.timeout(first) * 3 / 5).min(self.patience() * RETRY_TIMEOUTS_MAX);
         if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + patience {
             return;
         }

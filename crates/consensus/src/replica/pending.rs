@@ -11,13 +11,16 @@ use super::Replica;
 use crate::tree::Node;
 use crate::{Message, Output};
 
-const BYTES_PER_SENDER_MAX: usize = 32 << 20;
+/// For each validator, and for all the followers of an account together.
+const BYTES_PER_PAYER_MAX: usize = 64 << 20;
 /// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
 const BLOCK_WORK_AIM: u64 = 60_000;
 /// What an entry is charged beyond its bytes, which bounds their number too.
 const OVERHEAD_BYTES: usize = 512;
 /// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on.
 const WATCHED_PER_SENDER_MAX: usize = 16;
+/// For how many timeouts a complaint needn't be repeated, at most.
+const RAISED_TIMEOUTS: u32 = 4;
 /// How long another's entry is kept by a replica that neither leads nor watches it.
 const QUEUED_LIFETIME: Duration = Duration::from_secs(5);
 /// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
@@ -51,6 +54,7 @@ struct Item {
     hash: Hash,
     bytes: usize,
     sender: Identity,
+    payer: Identity,
     role: Role,
     /// It is done with only once it is stale. A leader may order it before what it depends on, to no effect.
     carried: bool,
@@ -60,6 +64,8 @@ struct Item {
     /// When the current leader was given it.
     offered_at: Option<Duration>,
     offer_at: Duration,
+    /// Until when the last complaint of it, or the first by another replica, will do.
+    raised_until: Option<Duration>,
     /// An undecided block that holds it.
     included_in: Option<Hash>,
 }
@@ -110,9 +116,8 @@ impl Pending {
 
     pub fn remove(&mut self, hash: &Hash) {
         if let Some(item) = self.by_hash.remove(hash).and_then(|arrival| self.items.remove(&arrival)) {
-            // Followers' identities come and go, so one that owes nothing is forgotten.
-            let owed = self.charged.remove(&item.sender).map_or(0, |bytes| bytes - item.bytes - OVERHEAD_BYTES);
-            self.charged.extend((owed > 0).then_some((item.sender, owed)));
+            let owed = self.charged.remove(&item.payer).map_or(0, |bytes| bytes - item.bytes - OVERHEAD_BYTES);
+            self.charged.extend((owed > 0).then_some((item.payer, owed)));
         }
     }
 
@@ -237,7 +242,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if bytes > BLOCK_BYTES_MAX {
             return Err(Refusal::Rejected(Rejection::Invalid));
         }
-        if self.pending.charged.get(&sender).is_some_and(|charged| charged + bytes > BYTES_PER_SENDER_MAX) {
+        let payer = self.guests.get(&sender).copied().unwrap_or(sender);
+        if self.pending.charged.get(&payer).is_some_and(|charged| charged + bytes > BYTES_PER_PAYER_MAX) {
             return Err(Refusal::Overloaded);
         }
         // What waits is usually stale by the time it is due, and is then never verified.
@@ -249,7 +255,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let pending = &mut self.pending;
         pending.arrivals += 1;
-        *pending.charged.entry(sender).or_default() += bytes + OVERHEAD_BYTES;
+        *pending.charged.entry(payer).or_default() += bytes + OVERHEAD_BYTES;
         pending.by_hash.insert(hash, pending.arrivals);
         let (offered_at, offer_at, included_in, carried) = (None, now + delay, None, false);
         let item = Item {
@@ -257,12 +263,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             hash,
             bytes,
             sender,
+            payer,
             role,
             carried,
             admission,
             born_at: now,
             offered_at,
             offer_at,
+            raised_until: None,
             included_in,
         };
         pending.items.insert(pending.arrivals, item);
@@ -282,8 +290,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_complaint(&mut self, from: Identity, entry: Entry) {
         let hash = entry.hash();
-        self.prompt(from);
-        let watched = self.pending.get_mut(&hash).is_some_and(|item| item.role != Role::Queued);
+        // A follower may only have missed a change of leader. One in several validators is enough to tell it.
+        let tells = usize::from(hash.0[0] ^ self.me.0[0]).is_multiple_of(self.validators.len().isqrt().max(1));
+        if tells && !self.is_validator(&from) {
+            self.prompt(from);
+        }
+        let until = self.now.monotonic + RAISED_TIMEOUTS * self.patience();
+        let watched = self.pending.get_mut(&hash).is_some_and(|item| {
+            item.raised_until.get_or_insert(until);
+            item.role != Role::Queued
+        });
         let unheard = self.mine.is_empty() || watched || self.pending.watched_for(&from) >= WATCHED_PER_SENDER_MAX;
         if unheard || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
             return;
@@ -307,7 +323,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let (leader, now) = (self.leader(&ballot), self.now.monotonic);
-        let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.config.timing.timeout / 4;
+        let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.patience() / 4;
         let Some(item) = self.pending.get_mut(hash) else { return };
         item.offered_at.get_or_insert(now);
         item.offer_at = again_at;
@@ -403,28 +419,41 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Shows every validator the oldest entry that each leader has ignored.
     fn complain(&mut self) {
-        let (now, timeout) = (self.now.monotonic, self.config.timing.timeout);
+        let (now, timeout) = (self.now.monotonic, self.patience());
         if now < self.pending.complained_at + timeout {
             return;
         }
-        let mut complaints = BTreeMap::new();
-        for item in self.pending.items.values().filter(|item| item.role == Role::Own && item.included_in.is_none()) {
-            let Some((owner, offered_at)) = item.admission.map(|admission| admission.owner).zip(item.offered_at) else {
-                continue;
-            };
-            let ballot = self.ballot_of(owner.unwrap_or(self.ledgers[0]));
-            // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
-            let shared =
-                !matches!(item.entry, Entry::Marker { .. }) && owner.is_some_and(|owner| self.mine.contains(&owner));
-            let patience = if shared { 4 * timeout } else { timeout } + self.lag(ballot.sets[0].ledger);
-            if now >= offered_at + patience || (!shared && self.is_down(&self.leader(&ballot))) {
-                complaints.entry((ballot, owner)).or_insert_with(|| item.entry.clone());
-            }
+        let mut oldest = BTreeMap::new();
+        for item in self.pending.items.values().filter(|item| item.role == Role::Own && self.is_ignored(item)) {
+            let ballot = self.ballot_of(item.owner().unwrap_or(self.ledgers[0]));
+            oldest.entry((ballot, item.owner())).or_insert(item.hash);
         }
-        for ((ballot, _), entry) in complaints {
+        for ((ballot, _), hash) in oldest {
+            let Some(item) = self.pending.get_mut(&hash) else { continue };
+            if item.raised_until.is_some_and(|until| now < until) {
+                continue;
+            }
+            item.raised_until = Some(now + (now - item.born_at).min(2 * RAISED_TIMEOUTS * timeout) / 2);
+            let entry = item.entry.clone();
             self.pending.complained_at = now;
             let members: Vec<_> = self.placement(&ballot).members().filter(|member| *member != self.me).collect();
             self.send(members, Message::Complain(entry));
         }
+    }
+
+    fn is_ignored(&self, item: &Item) -> bool {
+        let Some(offered_at) = item.offered_at.filter(|_| item.included_in.is_none() && item.admission.is_some())
+        else {
+            return false;
+        };
+        let ledger = item.owner().unwrap_or(self.ledgers[0]);
+        let waited = self.now.monotonic.saturating_sub(offered_at + self.lag(ledger));
+        // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
+        // They take turns, since each complaint goes to all.
+        let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
+        if item.owner().is_some() && !self.mine.is_empty() && !rejoins {
+            return waited >= 3 * self.patience() + carry_delay(&self.me, &item.hash);
+        }
+        waited >= self.patience() || self.is_down(&self.leader(&self.ballot_of(ledger)))
     }
 }

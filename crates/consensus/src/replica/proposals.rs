@@ -95,6 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             moved |= side.hubs != proposal.hubs;
             side.hubs.clone_from(&proposal.hubs);
             side.resting = proposal.resting;
+            side.pace.rested |= rests;
         }
         let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;
         if offers.len() >= WINDOW as usize {

@@ -4,11 +4,10 @@
 //! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
 //! has decided. A false height only keeps its own answer from counting.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId, Member};
+use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
 
 use super::Replica;
 use crate::{Message, Output, Standing};
@@ -16,10 +15,10 @@ use crate::{Message, Output, Standing};
 const ROUNDS_MAX: usize = 64;
 /// How often those who have stopped answering are asked as well.
 const RECALL_INTERVAL: Duration = Duration::from_secs(2);
+/// Timeouts between rounds that go to every validator. In an outage each reader would otherwise keep asking them all.
+const WIDEN_TIMEOUTS: u32 = 4;
 const INTERVALS_BETWEEN_ROUNDS_MAX: u32 = 2;
 const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
-/// Weight beyond a quorum is asked too, by this part of it.
-const SPARE_PART: u64 = 12;
 /// How long after the last read a replica still asks.
 const ACTIVE_FOR: Duration = Duration::from_secs(10);
 /// How long after the last read a validator still follows decisions closely.
@@ -109,10 +108,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // A leader slows down when validators are short of time, and rounds then slow down with its blocks.
             let awaits_block = |side: &super::Side| side.pace.owed_since.is_some_and(|since| since <= reads.asked_at);
             let intervals = if self.sides.values().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
-            return Some(reads.asked_at + timing.read_interval * intervals);
+            return Some(reads.asked_at + timing.read_interval * intervals + self.ambient.delay);
         }
         let waiting = self.ledgers.iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
-        (waiting && reads.is_active(self.now.monotonic)).then_some(reads.asked_at + timing.timeout)
+        (waiting && reads.is_active(self.now.monotonic)).then_some(reads.asked_at + self.patience())
     }
 
     pub(super) fn advance_reads(&mut self) {
@@ -142,65 +141,54 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// The fewest validators that make a quorum soonest, with some to spare. All of a ledger's are asked when those who
-    /// answer aren't enough, or a round is repeated.
+    /// The fewest validators that make a quorum soonest, with some to spare. Now and then all of a ledger's are asked,
+    /// if those who answer aren't enough or a round is repeated.
     fn whom_to_ask(&mut self) -> Vec<Identity> {
         let (everyone, now) = (self.everyone().clone(), self.now.monotonic);
         if std::mem::take(&mut self.reads.roll_call) {
             return everyone.members().collect();
         }
-        let members = everyone.committee.members();
-        let distance = |member: &Member| self.round_trip_to(&member.card.region);
-        let answers = |member: &&Member| {
-            let since = self.peers.get(&member.card.identity).and_then(|peer| peer.unanswered_since);
-            !self.is_down(&member.card.identity)
-                && since.is_none_or(|since| now < since + distance(member) + ANSWER_LATE_BY)
-        };
-        let mut candidates: Vec<_> = members.iter().filter(answers).map(|member| (distance(member), member)).collect();
-        let (mut asked, mut widened) = (Vec::new(), false);
+        let (committee, responsive) = (&everyone.committee, self.responsive());
+        let repeated = self.reads.needed <= self.reads.asked;
+        let may_widen = now >= self.reads.widened_at + WIDEN_TIMEOUTS * self.patience();
+        let (mut seats, mut recall_interval) = (Vec::new(), RECALL_INTERVAL);
         for (slot, &ledger) in self.ledgers.iter().enumerate() {
-            let quorum = everyone.committee.quorum_of(ledger);
-            let enough = |candidates: &[(Duration, &Member)], goal: u64| {
-                let mut sum = 0;
-                let short = |(_, member): &&(Duration, &Member)| {
-                    let before = sum;
-                    sum += u64::from(member.weights[slot]);
-                    before < goal
-                };
-                candidates.iter().take_while(short).count()
-            };
-            let available: u64 = candidates.iter().map(|(_, member)| u64::from(member.weights[slot])).sum();
-            let repeated = self.reads.needed <= self.reads.asked;
             if repeated && self.read_is_fresh(self.reads.needed, ledger) {
                 continue;
             }
-            if (repeated || available < quorum) && now >= self.reads.widened_at + self.config.timing.timeout {
-                widened = true;
-                asked.extend(
-                    members.iter().filter(|member| member.weights[slot] > 0).map(|member| member.card.identity),
-                );
+            let nearest = everyone.nearest_quorum(slot, &responsive);
+            if (repeated || nearest.is_none()) && may_widen {
+                self.reads.widened_at = now;
+                seats
+                    .extend((0..committee.members().len()).filter(|&seat| committee.members()[seat].weights[slot] > 0));
             }
-            if available < quorum {
-                continue;
+            if nearest.is_none() {
+                recall_interval = self.patience();
             }
-            candidates.sort_by_key(|&(distance, _)| distance);
-            let radius =
-                candidates[..enough(&candidates, quorum)].last().map_or(Duration::MAX, |&(distance, _)| distance);
-            candidates.sort_by_key(|&(distance, member)| (distance > radius, Reverse(member.weights[slot])));
-            let chosen = &candidates[..enough(&candidates, quorum + quorum / SPARE_PART)];
-            asked.extend(
-                chosen.iter().filter(|(_, member)| member.weights[slot] > 0).map(|(_, member)| member.card.identity),
-            );
+            seats.extend(nearest.into_iter().flat_map(|(_, seats)| seats));
         }
-        if now >= self.reads.recalled_at + RECALL_INTERVAL {
+        let mut asked: Vec<_> = seats.into_iter().map(|seat| everyone.member(seat)).collect();
+        if now >= self.reads.recalled_at + recall_interval {
             self.reads.recalled_at = now;
             let silent = |peer: &Identity| self.peers.get(peer).is_some_and(|peer| peer.unanswered_since.is_some());
             asked.extend(everyone.members().filter(silent));
         }
-        if widened {
-            self.reads.widened_at = now;
-        }
         asked
+    }
+
+    /// The seats of those who have been answering in time, each with its round trip.
+    fn responsive(&self) -> Vec<(Duration, usize)> {
+        let mut seats = Vec::new();
+        for region in &self.everyone().regions {
+            let round_trip = self.round_trip_to(&region.name);
+            let late_since = self.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * self.ambient.delay);
+            let answers = |(_, member): &(&usize, &Identity)| {
+                let since = self.peers.get(member).and_then(|peer| peer.unanswered_since);
+                !self.is_down(member) && since.is_none_or(|since| since > late_since)
+            };
+            seats.extend(region.seats.iter().zip(&region.members).filter(answers).map(|(&seat, _)| (round_trip, seat)));
+        }
+        seats
     }
 
     fn count_answers(&mut self, ledger: LedgerId) {
@@ -211,14 +199,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let quorum = self.everyone().committee.quorum_of(ledger);
         let (mut fresh, mut stuck) = (self.reads.fresh.get(&ledger).copied(), false);
-        let before = fresh;
+        let (before, patience) = (fresh, self.patience());
         for round in self.reads.rounds.iter_mut().filter(|round| Some(round.id) > before) {
             let Some(count) = round.counts.get_mut(&ledger) else { continue };
             count.covered +=
                 count.ahead.extract_if(.., |(height, _)| *height <= decided).map(|(_, weight)| weight).sum::<u64>();
             if count.covered >= quorum {
                 (fresh, stuck) = (Some(round.id), false);
-            } else if now >= round.asked_at + 2 * self.config.timing.timeout {
+            } else if now >= round.asked_at + 2 * patience {
                 stuck |= count.covered + count.ahead.iter().map(|(_, weight)| weight).sum::<u64>() >= quorum;
             }
         }
@@ -229,12 +217,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.emit(Output::Changed);
             }
         }
-        // A lock that will never be decided is replaced only by a new block.
+        // A lock that will never be decided is replaced only by a new block. All readers ask for the same one.
         if stuck
             && self.has_caught_up(ledger)
             && !self.reads.nudges.get(&ledger).is_some_and(|nudge| self.pending.contains(nudge))
         {
-            let nonce = Hash::of("chimera/1/nudge", &(self.config.nonce, self.reads.asked));
+            let nonce = self.sides[&ledger].decided.1;
             if let Ok(nudge) = self.submit(Entry::Marker { ledger, nonce, rejoin: false }) {
                 self.reads.nudges.insert(ledger, nudge);
             }

@@ -126,6 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             tallies: Default::default(),
             peers: BTreeMap::new(),
             guests: BTreeMap::new(),
+            ambient: Default::default(),
             learning: Default::default(),
             leads: BTreeMap::new(),
             pending: Default::default(),
@@ -217,8 +218,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.sides.iter().filter(|(_, side)| side.standing == Standing::Lost).map(|(&ledger, _)| ledger).collect()
     }
 
-    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
+    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it. A new key
+    /// may be an old copy of one, so it finds out with its first linearizable read.
     pub fn is_ready(&self, ledger: LedgerId) -> bool {
+        self.has_started(ledger) && (self.reads.has_been_fresh(ledger) || !self.start.newborn.contains(&ledger))
+    }
+
+    /// Whether this replica has nothing left to do about a ledger until a client asks.
+    pub fn has_started(&self, ledger: LedgerId) -> bool {
         let fresh = self.reads.has_been_fresh(ledger);
         match self.mine.contains(&ledger) {
             true => self.sides[&ledger].standing == Standing::Ready && (fresh || !self.start.trusted.contains(&ledger)),
@@ -307,7 +314,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn advance_start(&mut self) {
-        if self.ledgers.iter().all(|&ledger| self.is_ready(ledger)) {
+        if self.ledgers.iter().all(|&ledger| self.has_started(ledger)) {
             return;
         }
         let now = self.now.monotonic;
@@ -316,7 +323,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.start.query_at = now + QUERY_INTERVAL;
         }
         let mut unheard = Vec::new();
-        for ledger in self.ledgers.clone().into_iter().filter(|&ledger| !self.is_ready(ledger)).collect::<Vec<_>>() {
+        for ledger in self.ledgers.clone().into_iter().filter(|&ledger| !self.has_started(ledger)).collect::<Vec<_>>() {
             let side = &self.sides[&ledger];
             let votes = self.mine.contains(&ledger);
             if !votes || side.standing == Standing::Ready {

@@ -29,7 +29,7 @@ pub struct LedgerStatus {
     pub decided: Height,
     /// `None` unless this replica is one of the ledger's validators.
     pub standing: Option<Standing>,
-    /// See [`Replica::is_ready`].
+    /// See [`Replica::has_started`].
     pub ready: bool,
 }
 
@@ -51,7 +51,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 leader: committee.members()[leader].card.clone(),
                 decided: side.decided.0,
                 standing: self.mine.contains(&ledger).then_some(side.standing),
-                ready: self.is_ready(ledger),
+                ready: self.has_started(ledger),
             }
         };
         PartitionStatus {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Entry, Height, Statement};
+use chimera_types::{Application, Ballot, Block, Disk, Entry, Height, Identity, Statement};
 
 use super::Replica;
 use crate::Timing;
@@ -54,10 +54,12 @@ impl Tempo {
 
     /// The least time before the next block. A small block costs as much as a full one and keeps fewer clients waiting,
     /// so a quiet partition gives way most.
-    pub fn gap_after(&self, last: &Block, timing: &Timing) -> Duration {
+    pub fn gap_after(&self, last: &Block, timing: &Timing, ambient: Duration) -> Duration {
         let bytes: usize = last.entries.iter().map(Entry::size).sum();
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
-        timing.block_interval * (tenths + 50) / 60 + (self.drag() * tenths / 10).min(timing.timeout / 4)
+        timing.block_interval * (tenths + 50) / 60
+            + (self.drag() * tenths / 10).min(timing.timeout / 4)
+            + ambient * (tenths - 10) / 20
     }
 }
 
@@ -72,21 +74,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The round trip within which a quorum of those who are voting lies.
     fn quorum_round_trip(&self, ballot: &Ballot) -> Duration {
         let (placement, hubs) = (self.placement(ballot), &self.leads[ballot].hubs);
-        let mut regions: Vec<_> =
-            placement.regions.iter().map(|region| (self.round_trip_to(&region.name), region)).collect();
-        regions.sort_by_key(|&(round_trip, _)| round_trip);
-        let (mut voters, mut radius) = (Vec::new(), Duration::ZERO);
-        for (round_trip, region) in regions {
-            if placement.committee.quorate(voters.iter().copied()).len() == ballot.sets.len() {
-                break;
-            }
-            let due = self.due_from(ballot, &region.name);
-            let seats = region.seats.iter().zip(&region.members);
-            voters.extend(
-                seats.filter(|(_, member)| due.is_none_or(|due| hubs.has_voted(member, due))).map(|(seat, _)| seat),
-            );
-            radius = round_trip;
+        let mut voters = Vec::new();
+        for region in &placement.regions {
+            let (round_trip, due) = (self.round_trip_to(&region.name), self.due_from(ballot, &region.name));
+            let votes = |(_, member): &(&usize, &Identity)| due.is_none_or(|due| hubs.has_voted(member, due));
+            voters.extend(region.seats.iter().zip(&region.members).filter(votes).map(|(&seat, _)| (round_trip, seat)));
         }
-        radius
+        let radius = |slot| placement.nearest_quorum(slot, &voters).map(|(radius, _)| radius);
+        let farthest = || placement.regions.iter().map(|region| self.round_trip_to(&region.name)).max();
+        (0..ballot.sets.len()).filter_map(|slot| radius(slot).or_else(farthest)).max().unwrap_or_default()
     }
 }

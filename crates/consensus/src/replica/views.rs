@@ -1,11 +1,13 @@
 //! When to leave a ballot, and for which. None of this bears on safety.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement};
 
 use super::Replica;
 use super::leading::SETTLE_INTERVAL;
+use super::pings::SLOW_PONGS;
 use crate::{Message, Note, Output, Record};
 
 /// After this many fruitless terms a ledger stops trying its partners' leaders.
@@ -28,9 +30,9 @@ const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
 const COLLECTORS_PER_ATTEMPT: usize = 2;
 /// How long own business may put off a solo ledger's wish to be joint again.
 const SOLO_WORK_MAX: Duration = Duration::from_secs(2);
-/// A leader that answers this much later than the round trip, several times in a row, is slow.
-const SLOW_BY: Duration = Duration::from_millis(120);
-const SLOW_PONGS: u32 = 3;
+/// How many solo rounds' leaders are hailed, so that those who are cut off can be passed over together.
+const SOLO_CANDIDATES: u32 = 5;
+const HEARD_LATELY: Duration = Duration::from_millis(100);
 /// How long a working leader stays before a better placed one is called.
 const TENURE_MIN: Duration = Duration::from_secs(10);
 
@@ -45,7 +47,8 @@ pub(super) struct Pace {
     busy_since: Option<Duration>,
     /// Views entered since one did its job.
     failures: u32,
-    /// Views that have followed each other quickly. Each lengthens the timeout, and a calm spell takes one off.
+    /// Views that have followed each other quickly. Each lengthens the timeout. A view that does its job halves them,
+    /// and a calm spell takes one off.
     unrest: u32,
     calm_since: Duration,
     /// This view has decided a block of its own kind.
@@ -55,7 +58,11 @@ pub(super) struct Pace {
     opened_at: Duration,
     /// Times gone solo since the last commit.
     solo_spells: u32,
-    slow_pongs: u32,
+    /// It has rested in this view, and so may have seen no polka for a while.
+    pub rested: bool,
+    /// When it may next join its hub's wish for each ballot.
+    echoes: BTreeMap<(u32, u32), Duration>,
+    pub slow_pongs: u32,
     wishing: Option<Wishing>,
 }
 
@@ -63,6 +70,8 @@ struct Wishing {
     since: Duration,
     next_at: Duration,
     attempts: usize,
+    /// When it first asked for a solo round.
+    solo_since: Option<Duration>,
 }
 
 impl Pace {
@@ -85,6 +94,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let view = (ballot.term, ballot.round);
         let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
         let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
+        let after_outage = view.1 == 0 && self.sides.values().any(|side| side.view.1 > 0);
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let side = self.side_mut(ledger);
@@ -92,7 +102,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let served = side.view.1 > 0 && side.pace.fruitful && view.1 == 0;
             let short = side.ticket.is_some() && !served && now < side.pace.entered_at + calm;
             // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
-            let least = if side.view.1 > 0 && view.1 == 0 { 3 } else { 0 };
+            let least = if after_outage { 3 } else { 0 };
             let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
             let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
             let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
@@ -139,6 +149,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.review_leads();
         let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
+        for &leader in &leaders {
+            if self
+                .peers
+                .get(&leader)
+                .is_none_or(|peer| peer.heard_at.is_none_or(|at| at + HEARD_LATELY < self.now.monotonic))
+            {
+                self.hail(leader);
+            }
+        }
         self.send_status(leaders, false);
         self.subscribe();
         self.reoffer_pending(ledgers);
@@ -147,8 +166,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_progress(&mut self, ledger: LedgerId, block: &Block, committed: bool) {
         let now = self.now.monotonic;
-        let starving =
-            self.pending.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.config.timing.timeout);
+        let starving = self.pending.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.patience());
         let solo = self.sides[&ledger].view.1 > 0;
         let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
         let ledgers = if committed && !solo { self.ledgers.clone() } else { vec![ledger] };
@@ -160,7 +178,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 let spells = (now.saturating_sub(pace.calm_since).as_millis() / calm.as_millis().max(1)) as u32;
                 (pace.unrest, pace.calm_since) = (pace.unrest.saturating_sub(spells), pace.calm_since + calm * spells);
                 if std::mem::take(&mut pace.opening) {
-                    pace.opened_at = now;
+                    (pace.opened_at, pace.unrest) = (now, pace.unrest / 2);
                 }
                 pace.fruitful = true;
                 pace.failures *= u32::from(starving);
@@ -171,7 +189,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn timeout(&self, ledger: LedgerId) -> Duration {
         let doublings = self.sides[&ledger].pace.unrest.saturating_sub(1);
-        self.config.timing.timeout * (1 << doublings)
+        self.patience() * (1 << doublings)
     }
 
     /// Whether this replica is keeping up with a ballot whose leader has just promised another block.
@@ -181,7 +199,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let lately = side
                 .pace
                 .owed_since
-                .is_some_and(|since| self.now.monotonic < since + self.config.timing.timeout / 2 + self.lag(ledger));
+                .is_some_and(|since| self.now.monotonic < since + self.patience() / 2 + self.lag(ledger));
             lately
                 && side
                     .proposed
@@ -213,10 +231,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ignored = self.pending.watched_since(ledger, ballot.is_joint());
         // One that rests sees no polkas, only the decisions that proposals bring now and then.
         let side = &self.sides[&ledger];
-        let unseen = SETTLE_INTERVAL * u32::from(!lag.is_zero());
+        let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.config.timing.timeout) + lag;
+        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) + lag;
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
@@ -237,15 +255,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         .find_map(|(holds, reason)| holds.then_some(reason))
     }
 
-    /// Whether the leader hasn't answered the ping that came with our wish. A whole region often fails together.
-    fn ignores_hail(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
-        let (placement, leader) = (self.placement(ballot), self.leader(ballot));
-        let hailed_at = self.peers.get(&leader).and_then(|peer| peer.hailed_at);
-        hailed_at.zip(placement.region_of(&leader)).is_some_and(|(at, region)| {
-            let patience = self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) * 2 / 5;
-            let recent = self.sides[&ledger].pace.entered_at < at + self.timeout(ledger);
-            recent && self.now.monotonic >= at + patience
-        })
+    fn solo_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
+        let (term, round) = self.sides[&ledger].view;
+        (1..=SOLO_CANDIDATES).map(|step| self.ballot_at(ledger, (term, round.saturating_add(step)))).collect()
+    }
+
+    /// The solo rounds to wish for: the first whose leader answers, and in case others see that differently, the next.
+    fn solo_wishes(&self, ledger: LedgerId, waited: Duration) -> Vec<Ballot> {
+        let candidates = self.solo_candidates(ledger);
+        let alive = |ballot: &&Ballot| !self.ignores_hail(ledger, ballot) && !self.is_down(&self.leader(ballot));
+        let first_alive = candidates.iter().find(alive).unwrap_or(&candidates[0]);
+        let next = candidates.first().filter(|_| waited >= self.patience());
+        [first_alive].into_iter().chain(next).cloned().collect()
     }
 
     /// Why a new term would be better than this working ballot, if it would.
@@ -286,31 +307,40 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 needs_solo |= self.sides[&ledger].view.1 > 0;
                 continue;
             };
+            let ambient = self.ambient.delay;
             let may_go_solo = self.ledgers.len() > 1 && grievance.is_some();
             let side = self.side_mut(ledger);
-            let wishing = side.pace.wishing.get_or_insert(Wishing { since: now, next_at: now, attempts: 0 });
+            let wishing =
+                side.pace.wishing.get_or_insert(Wishing { since: now, next_at: now, attempts: 0, solo_since: None });
             if grievance.is_none() {
                 wishing.since = now;
             }
-            let (term, round) = side.view;
+            let round = side.view.1;
             let long_waits = side.pace.unrest >= LONG_WAIT_UNREST;
             let given_up = side.pace.failures >= if long_waits { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO };
             let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
             // A solo round that gets no ticket may lack only validators who are waiting in the next term.
             let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
             needs_solo |= !joint;
-            if now < wishing.next_at {
+            let newly_solo = solo && wishing.solo_since.is_none();
+            let solo_since = solo.then(|| *wishing.solo_since.get_or_insert(now));
+            if now < wishing.next_at && !newly_solo {
                 continue;
             }
             let attempt = wishing.attempts;
             wishing.attempts += 1;
-            wishing.next_at = now + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
-            let views = [(joint, (self.next_term(), 0)), (solo, (term, round.saturating_add(1)))];
-            for (_, view) in views.into_iter().filter(|&(wanted, _)| wanted) {
-                wishes.push((self.ballot_at(ledger, view), attempt));
-            }
+            wishing.next_at =
+                now + ambient + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
+            let joint = joint.then(|| self.ballot_at(ledger, (self.next_term(), 0)));
+            let solo = solo_since.map_or_else(Vec::new, |since| self.solo_wishes(ledger, now - since));
+            wishes.extend(joint.into_iter().chain(solo).map(|ballot| (ballot, attempt)));
             if attempt == 0 {
                 self.note(Note::Wished(reason));
+            }
+            // Most wishes get their ticket before the second attempt.
+            if attempt == usize::from(round == 0) && may_go_solo {
+                let candidates: Vec<_> = self.solo_candidates(ledger).iter().map(|next| self.leader(next)).collect();
+                candidates.into_iter().for_each(|leader| self.hail(leader));
             }
         }
         // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
@@ -327,13 +357,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn wish(&mut self, ballot: Ballot, attempt: usize) {
         if attempt == 0 {
-            let next = self.leader(&ballot);
-            self.peers.entry(next).or_default().hailed_at = Some(self.now.monotonic);
-            self.ping(next);
+            self.hail(self.leader(&ballot));
         }
         let placement = self.placement(&ballot);
         let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
         to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
+        // Those who rest hear of blocks too late to judge the leader in time.
+        let side = &self.sides[&ballot.sets[0].ledger];
+        to.extend(
+            self.everyone()
+                .audience(&side.hubs, &self.me)
+                .into_iter()
+                .filter(|member| self.everyone().rests(member, side.resting)),
+        );
         if attempt > 0 {
             // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
             let turn = (self.now.wall_ms / 2_000) as usize;
@@ -342,6 +378,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
         self.send(to, Message::Vote(vote, Vec::new()));
+    }
+
+    /// One that rests joins its hub's wish. The reserves are too light to make a ticket, even with every faulty validator.
+    pub(super) fn echo_wish(&mut self, hub: Identity, ballot: &Ballot) {
+        let Some(&ledger) = self.mine.iter().find(|&&ledger| ballot.rank(ledger).is_some()) else { return };
+        let near = self.everyone().region_of(&hub) == self.everyone().region_of(&self.me);
+        if self.lag(ledger).is_zero() || !near || !self.sides[&ledger].hubs.contains(&hub) {
+            return;
+        }
+        let next =
+            *ballot == self.ballot_at(ledger, (self.next_term(), 0)) || self.solo_candidates(ledger).contains(ballot);
+        let (now, view) = (self.now.monotonic, (ballot.term, ballot.round));
+        let echoes = &mut self.side_mut(ledger).pace.echoes;
+        if next && echoes.get(&view).is_none_or(|&at| now >= at) {
+            echoes.insert(view, now + WISH_INTERVAL_MIN / 2);
+            self.wish(ballot.clone(), 0);
+        }
     }
 
     /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.
@@ -355,29 +408,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 let next = if round == 0 { (self.next_term(), 0) } else { (term, round.saturating_add(1)) };
                 self.wish(self.ballot_at(ledger, next), 0);
             }
-        }
-    }
-
-    pub(super) fn probe_if_leader(&mut self, peer: Identity) {
-        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == peer) {
-            self.ping(peer);
-        }
-    }
-
-    pub(super) fn ping(&mut self, peer: Identity) {
-        self.send([peer], Message::Ping { sent_us: self.now.monotonic.as_micros() as u64 });
-    }
-
-    pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
-        let took = self.now.monotonic.saturating_sub(Duration::from_micros(sent_us));
-        for ledger in self.mine.clone() {
-            let ballot = self.ballot_of(ledger);
-            let placement = self.placement(&ballot);
-            let Some(region) = placement.region_of(&from).filter(|_| self.leader(&ballot) == from) else { continue };
-            let expected = self.round_trip_to(&placement.regions[region].name);
-            let slow_by = SLOW_BY + (self.timeout(ledger) - self.config.timing.timeout);
-            let pace = &mut self.side_mut(ledger).pace;
-            pace.slow_pongs = if took > expected + slow_by { pace.slow_pongs + 1 } else { 0 };
         }
     }
 }

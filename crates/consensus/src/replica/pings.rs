@@ -1,0 +1,114 @@
+//! What pings show: that a leader is slow or gone, or that everyone is slow.
+//!
+//! When validators are short of CPU or bandwidth, a new leader doesn't help, and the change costs more of both. So
+//! timeouts and the pace follow the *ambient* delay: how late several peers answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Disk, Identity, LedgerId};
+
+use super::Replica;
+use crate::Message;
+
+const SAMPLES_MAX: usize = 5;
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
+/// Faulty peers can make the delay seem this long.
+const AMBIENT_MAX: Duration = Duration::from_millis(1_500);
+/// A change of leader takes about this many round trips.
+const TRIPS_PER_TIMEOUT: u32 = 6;
+/// The round trips to a peer's first answer, with the connection to make.
+const COLD_TRIPS: u32 = 3;
+/// How long an unanswered hail counts against a peer that is hailed again.
+const HAIL_MEMORY: Duration = Duration::from_secs(3);
+/// A leader that answers this much later than the round trip, several times in a row, is slow.
+const SLOW_BY: Duration = Duration::from_millis(120);
+pub(super) const SLOW_PONGS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Ambient {
+    /// For a few peers: when each last answered, and how much later than the round trip.
+    samples: VecDeque<(Identity, Duration, Duration)>,
+    /// Their lower median.
+    pub delay: Duration,
+}
+
+impl Ambient {
+    fn record(&mut self, peer: Identity, lateness: Duration, now: Duration) {
+        self.samples.retain(|&(other, ..)| other != peer);
+        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.push_front((peer, now, lateness));
+        self.revise(now);
+    }
+
+    pub fn revise(&mut self, now: Duration) {
+        self.samples.retain(|&(_, at, _)| now < at + SAMPLE_LIFETIME);
+        let mut delays: Vec<_> = self.samples.iter().map(|&(.., lateness)| lateness).collect();
+        delays.sort_unstable();
+        self.delay = if delays.len() < 2 { Duration::ZERO } else { delays[(delays.len() - 1) / 2].min(AMBIENT_MAX) };
+    }
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// How long to wait for anything before any ballot has failed.
+    pub(super) fn patience(&self) -> Duration {
+        self.config.timing.timeout + TRIPS_PER_TIMEOUT * self.ambient.delay
+    }
+
+    pub(super) fn ping(&mut self, peers: impl IntoIterator<Item = Identity>) {
+        self.send(peers, Message::Ping { sent_us: self.now.monotonic.as_micros() as u64 });
+    }
+
+    pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
+        let (sent, now, everyone) = (Duration::from_micros(sent_us), self.now.monotonic, self.everyone());
+        let connected = self.peers[&from].connected_at.is_some_and(|at| at <= sent);
+        let Some(region) = everyone.region_of(&from).filter(|_| connected && from != self.me) else { return };
+        let lateness = now.saturating_sub(sent + self.round_trip_to(&everyone.regions[region].name));
+        self.ambient.record(from, lateness, now);
+        for ledger in self.mine.clone() {
+            if self.leader(&self.ballot_of(ledger)) == from {
+                let slow = lateness > SLOW_BY + (self.timeout(ledger) - self.config.timing.timeout);
+                let pace = &mut self.side_mut(ledger).pace;
+                pace.slow_pongs = if slow { pace.slow_pongs + 1 } else { 0 };
+            }
+        }
+    }
+
+    /// Pings a peer that may soon lead.
+    pub(super) fn hail(&mut self, peer: Identity) {
+        let now = self.now.monotonic;
+        let hailed_at = &mut self.peers.entry(peer).or_default().hailed_at;
+        *hailed_at = Some(hailed_at.filter(|&at| now < at + HAIL_MEMORY).unwrap_or(now));
+        self.ping([peer]);
+    }
+
+    /// Whether a ballot's leader has left a hail unanswered. A whole region or ledger often fails together.
+    pub(super) fn ignores_hail(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
+        let (placement, leader) = (self.placement(ballot), self.leader(ballot));
+        let Some((peer, region)) = self.peers.get(&leader).zip(placement.region_of(&leader)) else { return false };
+        let trips = if peer.connected_at.is_some() { 1 } else { COLD_TRIPS };
+        let patience = trips * self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) * 2 / 5;
+        peer.hailed_at.is_some_and(|at| self.now.monotonic >= at + patience)
+    }
+
+    pub(super) fn probe_if_leader(&mut self, peer: Identity) {
+        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == peer) {
+            self.ping([peer]);
+        }
+    }
+
+    /// While there is work, pings the leaders, and others to compare them with.
+    pub(super) fn sound_out(&mut self) {
+        self.ambient.revise(self.now.monotonic);
+        let busy = !self.pending.is_empty() || self.reads.is_recent(self.now.monotonic);
+        let mut peers = Vec::new();
+        for &ledger in self.ledgers.iter().filter(|&&ledger| busy || self.awaits_progress(ledger)) {
+            let (ballot, hubs) = (self.ballot_of(ledger), &self.sides[&ledger].hubs);
+            peers.extend([self.leader(&ballot), self.successor(&ballot)]);
+            let turn = (self.now.wall_ms / 1_000) as usize + usize::from(self.me.0[0]);
+            peers.extend(hubs.get(1 + turn % hubs.len().saturating_sub(1).max(1)));
+        }
+        peers.retain(|peer| *peer != self.me);
+        self.ping(peers);
+    }
+}
