@@ -13,19 +13,22 @@ use crate::probes;
 use crate::session::Session;
 
 const PAUSE: Duration = Duration::from_millis(400);
-const PAGE_MAX: u32 = 200;
+/// Pages are short, so that there are many cursors, unless the follower is behind.
+const SHORT_PAGE_MAX: u32 = 200;
+const PAGE_MAX: u32 = 1_024;
 
 pub struct Follower {
     story: Story,
     ledger: Option<String>,
     /// Every cursor so far, from the feed's start.
     cursors: Vec<Value>,
+    is_behind: bool,
 }
 
 impl Follower {
     fn new(session: &Arc<Session>, partition: &str, ledger: Option<&String>, rng: Rng) -> Self {
         let story = Story { session: session.clone(), rng, partition: partition.into() };
-        Self { story, ledger: ledger.cloned(), cursors: vec![Value::Null] }
+        Self { story, ledger: ledger.cloned(), cursors: vec![Value::Null], is_behind: false }
     }
 
     pub fn of_account(session: &Arc<Session>, rng: &mut Rng) -> Vec<Self> {
@@ -39,8 +42,8 @@ impl Follower {
 
     /// The request for the page after one of the cursors.
     fn request(&mut self, cursor: usize) -> Value {
-        let mut op =
-            json!({"op": "feed", "partition": self.story.partition, "limit": self.story.rng.u32(1..=PAGE_MAX)});
+        let limit = if self.is_behind { PAGE_MAX } else { self.story.rng.u32(1..=SHORT_PAGE_MAX) };
+        let mut op = json!({"op": "feed", "partition": self.story.partition, "limit": limit});
         let optional = [("ledger", json!(self.ledger)), ("cursor", self.cursors[cursor].clone())];
         optional.into_iter().filter(|(_, value)| !value.is_null()).for_each(|(field, value)| op[field] = value);
         op
@@ -49,7 +52,8 @@ impl Follower {
     /// Says whether there is more to read now.
     fn turn(&mut self, page: &Value) -> bool {
         self.cursors.extend(page.get("next").cloned());
-        page["more"] == true
+        self.is_behind = page["more"] == true;
+        self.is_behind
     }
 
     pub async fn follow(mut self, stop: watch::Receiver<()>) -> Self {
