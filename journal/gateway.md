@@ -22,8 +22,7 @@ The first guess was that a small pool would cost little. It seems to pay for wak
 cores. In the last pair of runs the gateway was backlogged, so batches were large and the two came out equal. The chosen version
 also yields less often, and the two changes were not measured apart. Its price is that one connection gets at most one core.
 
-Of the API's time, 40% is `Request::parse`, which builds a JSON tree first so that errors can name their field, and 35% is writing
-outcomes. Over a fifth, across both, is the allocator. A parser without the tree is the next step.
+[What a request costs](gateway-cost.md) has the later profile, and the figures for floods and overload.
 
 ## Admission
 
