@@ -22,6 +22,7 @@ mod status;
 mod tempo;
 mod views;
 mod voting;
+mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

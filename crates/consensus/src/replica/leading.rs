@@ -244,19 +244,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             true => Default::default(),
             false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
         };
-        let mut settled_early = false;
-        if after_merge && !draft.is_merge() {
-            draft.settled = parent.height();
-        } else if !draft.is_merge() {
-            let settleable = self.settleable(&draft, parent);
-            let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
-                || now >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
-            // A move can't take a unit whose cancellation is unsettled, so it brings the verdict forward.
-            settled_early = picked.has_own_business && now >= self.leads[ballot].settled_early_at + SETTLE_INTERVAL / 3;
-            if (stale || settled_early) && !self.is_wary_of_verdicts(ballot, parent) {
-                draft.settled = settleable;
-            }
-        }
+        let early = picked.has_own_business && now >= self.leads[ballot].settled_early_at + SETTLE_INTERVAL / 3;
+        let settled_early = early && !draft.is_merge() && !after_merge;
+        draft.settled = self.height_to_settle(ballot, &draft, parent, early);
         draft.body = body_digest(&picked.hashes);
         let execution = self.app.execute(&draft, &picked.entries);
         let Some(lead) = self.leads.get_mut(ballot) else { return };
@@ -282,6 +272,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.note(Note::InvalidBlock(problem));
             }
         }
+    }
+
+    /// Verdicts cost validators a pairing, so they are recorded seldom. A move can't take a unit whose cancellation is
+    /// unsettled, so it brings the verdict `early`.
+    fn height_to_settle(&self, ballot: &Ballot, draft: &Draft, parent: &Node, early: bool) -> Height {
+        if draft.is_merge() {
+            return draft.settled;
+        }
+        if ballot.is_joint() && parent.draft().is_merge() {
+            return parent.height();
+        }
+        let settleable = self.settleable(draft, parent);
+        let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
+            || self.now.monotonic >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
+        if (stale || early) && !self.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }
     }
 
     /// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader

@@ -1,20 +1,15 @@
-//! When to leave a ballot, and for which. None of this bears on safety.
+//! Entering a ballot, and judging whether it works. None of this bears on safety.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement};
+use chimera_types::{Application, Ballot, Block, Disk, Identity, LedgerId, Quorum};
 
 use super::Replica;
 use super::leading::SETTLE_INTERVAL;
 use super::pings::SLOW_PONGS;
-use crate::{Message, Note, Output, Record};
+use super::wishes::Wishes;
+use crate::{Message, Output, Record};
 
-/// After this many fruitless terms a ledger stops trying its partners' leaders.
-const TERMS_BEFORE_SOLO: u32 = 4;
-/// The same, once timeouts have grown this much.
-const LONG_TERMS_BEFORE_SOLO: u32 = 2;
-const LONG_WAIT_UNREST: u32 = 4;
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
@@ -24,14 +19,8 @@ const SILENT_TIMEOUTS_MAX: u32 = 16;
 const CALM_TIMEOUTS: u32 = 6;
 /// How long a new view may take over its first block before the entries that it leaves out count against it.
 const OPENING_TIMEOUTS: u32 = 3;
-const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
-const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
-/// How many more validators each repeat of a wish goes to, in case those before were faulty.
-const COLLECTORS_PER_ATTEMPT: usize = 2;
 /// How long own business may put off a solo ledger's wish to be joint again.
 const SOLO_WORK_MAX: Duration = Duration::from_secs(2);
-/// How many solo rounds' leaders are hailed, so that those who are cut off can be passed over together.
-const SOLO_CANDIDATES: u32 = 5;
 const HEARD_LATELY: Duration = Duration::from_millis(100);
 /// How long a working leader stays before a better placed one is called.
 const TENURE_MIN: Duration = Duration::from_secs(10);
@@ -44,12 +33,12 @@ pub(super) struct Pace {
     /// Since when the leader owes a proposal.
     pub owed_since: Option<Duration>,
     /// Since when there has been something to decide.
-    busy_since: Option<Duration>,
+    pub busy_since: Option<Duration>,
     /// Views entered since one did its job.
-    failures: u32,
+    pub failures: u32,
     /// Views that have followed each other quickly. Each lengthens the timeout. A view that does its job halves them,
     /// and a calm spell takes one off.
-    unrest: u32,
+    pub unrest: u32,
     calm_since: Duration,
     /// This view has decided a block of its own kind.
     pub fruitful: bool,
@@ -60,18 +49,8 @@ pub(super) struct Pace {
     solo_spells: u32,
     /// It has rested in this view, and so may have seen no polka for a while.
     pub rested: bool,
-    /// When it may next join its hub's wish for each ballot.
-    echoes: BTreeMap<(u32, u32), Duration>,
     pub slow_pongs: u32,
-    wishing: Option<Wishing>,
-}
-
-struct Wishing {
-    since: Duration,
-    next_at: Duration,
-    attempts: usize,
-    /// When it first asked for a solo round.
-    solo_since: Option<Duration>,
+    pub wishes: Wishes,
 }
 
 impl Pace {
@@ -150,11 +129,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
         for &leader in &leaders {
-            if self
-                .peers
-                .get(&leader)
-                .is_none_or(|peer| peer.heard_at.is_none_or(|at| at + HEARD_LATELY < self.now.monotonic))
-            {
+            if self.silence_of(&leader).is_none_or(|silence| silence > HEARD_LATELY) {
                 self.hail(leader);
             }
         }
@@ -211,7 +186,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Whether the current ballot has something left to decide.
-    fn has_undecided(&self, ledger: LedgerId) -> bool {
+    pub(super) fn has_undecided(&self, ledger: LedgerId) -> bool {
         let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));
         let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
         let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
@@ -224,7 +199,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Why this ledger's ballot has failed, if it has.
-    fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
+    pub(super) fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
         let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
         let lag = self.lag(ledger);
         let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger) + lag;
@@ -255,22 +230,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         .find_map(|(holds, reason)| holds.then_some(reason))
     }
 
-    fn solo_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
-        let (term, round) = self.sides[&ledger].view;
-        (1..=SOLO_CANDIDATES).map(|step| self.ballot_at(ledger, (term, round.saturating_add(step)))).collect()
-    }
-
-    /// The solo rounds to wish for: the first whose leader answers, and in case others see that differently, the next.
-    fn solo_wishes(&self, ledger: LedgerId, waited: Duration) -> Vec<Ballot> {
-        let candidates = self.solo_candidates(ledger);
-        let alive = |ballot: &&Ballot| !self.ignores_hail(ledger, ballot) && !self.is_down(&self.leader(ballot));
-        let first_alive = candidates.iter().find(alive).unwrap_or(&candidates[0]);
-        let next = candidates.first().filter(|_| waited >= self.patience());
-        [first_alive].into_iter().chain(next).cloned().collect()
-    }
-
     /// Why a new term would be better than this working ballot, if it would.
-    fn preference(&self, ledger: LedgerId) -> Option<&'static str> {
+    pub(super) fn preference(&self, ledger: LedgerId) -> Option<&'static str> {
         let (side, ballot, now) = (&self.sides[&ledger], self.ballot_of(ledger), self.now.monotonic);
         let age = now.saturating_sub(side.pace.entered_at);
         if !ballot.is_joint() {
@@ -292,122 +253,5 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Who leads the ballot that follows when this one's leader fails.
     pub(super) fn successor(&self, ballot: &Ballot) -> Identity {
         self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
-    }
-
-    pub(super) fn watch_ballots(&mut self) {
-        let now = self.now.monotonic;
-        let (mut wishes, mut needs_solo) = (Vec::new(), false);
-        for ledger in self.mine.clone() {
-            let undecided = self.has_undecided(ledger);
-            let pace = &mut self.side_mut(ledger).pace;
-            pace.busy_since = undecided.then(|| pace.busy_since.unwrap_or(now));
-            let (grievance, timeout) = (self.grievance(ledger), self.timeout(ledger));
-            let Some(reason) = grievance.or_else(|| self.preference(ledger)) else {
-                self.side_mut(ledger).pace.wishing = None;
-                needs_solo |= self.sides[&ledger].view.1 > 0;
-                continue;
-            };
-            let ambient = self.ambient.delay;
-            let may_go_solo = self.ledgers.len() > 1 && grievance.is_some();
-            let side = self.side_mut(ledger);
-            let wishing =
-                side.pace.wishing.get_or_insert(Wishing { since: now, next_at: now, attempts: 0, solo_since: None });
-            if grievance.is_none() {
-                wishing.since = now;
-            }
-            let round = side.view.1;
-            let long_waits = side.pace.unrest >= LONG_WAIT_UNREST;
-            let given_up = side.pace.failures >= if long_waits { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO };
-            let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
-            // A solo round that gets no ticket may lack only validators who are waiting in the next term.
-            let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
-            needs_solo |= !joint;
-            let newly_solo = solo && wishing.solo_since.is_none();
-            let solo_since = solo.then(|| *wishing.solo_since.get_or_insert(now));
-            if now < wishing.next_at && !newly_solo {
-                continue;
-            }
-            let attempt = wishing.attempts;
-            wishing.attempts += 1;
-            wishing.next_at =
-                now + ambient + (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
-            let joint = joint.then(|| self.ballot_at(ledger, (self.next_term(), 0)));
-            let solo = solo_since.map_or_else(Vec::new, |since| self.solo_wishes(ledger, now - since));
-            wishes.extend(joint.into_iter().chain(solo).map(|ballot| (ballot, attempt)));
-            if attempt == 0 {
-                self.note(Note::Wished(reason));
-            }
-            // Most wishes get their ticket before the second attempt.
-            if attempt == usize::from(round == 0) && may_go_solo {
-                let candidates: Vec<_> = self.solo_candidates(ledger).iter().map(|next| self.leader(next)).collect();
-                candidates.into_iter().for_each(|leader| self.hail(leader));
-            }
-        }
-        // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
-        wishes.retain(|(ballot, _)| !((needs_solo && ballot.is_joint()) || self.is_shunned(ballot)));
-        wishes.sort();
-        wishes.dedup_by(|one, other| one.0 == other.0);
-        wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));
-    }
-
-    /// A joint wish counts for all of this validator's ledgers, so a Byzantine one must not take the others far.
-    fn next_term(&self) -> u32 {
-        self.mine.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
-    }
-
-    fn wish(&mut self, ballot: Ballot, attempt: usize) {
-        if attempt == 0 {
-            self.hail(self.leader(&ballot));
-        }
-        let placement = self.placement(&ballot);
-        let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
-        to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
-        // Those who rest hear of blocks too late to judge the leader in time.
-        let side = &self.sides[&ballot.sets[0].ledger];
-        to.extend(
-            self.everyone()
-                .audience(&side.hubs, &self.me)
-                .into_iter()
-                .filter(|member| self.everyone().rests(member, side.resting)),
-        );
-        if attempt > 0 {
-            // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
-            let turn = (self.now.wall_ms / 2_000) as usize;
-            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(turn * COLLECTORS_PER_ATTEMPT + i)));
-            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(attempt * COLLECTORS_PER_ATTEMPT + i)));
-        }
-        let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
-        self.send(to, Message::Vote(vote, Vec::new()));
-    }
-
-    /// One that rests joins its hub's wish. The reserves are too light to make a ticket, even with every faulty validator.
-    pub(super) fn echo_wish(&mut self, hub: Identity, ballot: &Ballot) {
-        let Some(&ledger) = self.mine.iter().find(|&&ledger| ballot.rank(ledger).is_some()) else { return };
-        let near = self.everyone().region_of(&hub) == self.everyone().region_of(&self.me);
-        if self.lag(ledger).is_zero() || !near || !self.sides[&ledger].hubs.contains(&hub) {
-            return;
-        }
-        let next =
-            *ballot == self.ballot_at(ledger, (self.next_term(), 0)) || self.solo_candidates(ledger).contains(ballot);
-        let (now, view) = (self.now.monotonic, (ballot.term, ballot.round));
-        let echoes = &mut self.side_mut(ledger).pace.echoes;
-        if next && echoes.get(&view).is_none_or(|&at| now >= at) {
-            echoes.insert(view, now + WISH_INTERVAL_MIN / 2);
-            self.wish(ballot.clone(), 0);
-        }
-    }
-
-    /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.
-    pub(super) fn on_leader_down(&mut self, peer: &Identity) {
-        if self.peers[peer].heard_at.is_none() {
-            return;
-        }
-        for ledger in self.mine.clone() {
-            if self.leader(&self.ballot_of(ledger)) == *peer {
-                let (term, round) = self.sides[&ledger].view;
-                let next = if round == 0 { (self.next_term(), 0) } else { (term, round.saturating_add(1)) };
-                self.wish(self.ballot_at(ledger, next), 0);
-            }
-        }
     }
 }

@@ -1,0 +1,166 @@
+//! Which ballot to ask for when the current one fails, and whom to tell. None of this bears on safety.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Disk, Hash, Identity, Kind, LedgerId, Statement};
+
+use super::Replica;
+use crate::{Message, Note};
+
+/// After this many fruitless terms a ledger stops trying its partners' leaders.
+const TERMS_BEFORE_SOLO: u32 = 4;
+/// The same, once timeouts have grown this much.
+const LONG_TERMS_BEFORE_SOLO: u32 = 2;
+const LONG_WAIT_UNREST: u32 = 4;
+const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
+const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
+/// How many more validators each repeat of a wish goes to, in case those before were faulty.
+const COLLECTORS_PER_ATTEMPT: usize = 2;
+/// How many solo rounds' leaders are hailed, so that those who are cut off can be passed over together.
+const SOLO_CANDIDATES: u32 = 5;
+
+/// One ledger's wishes in its current view.
+#[derive(Default)]
+pub(super) struct Wishes {
+    own: Option<Wishing>,
+    /// When it may next join its hub's wish for each view.
+    echoes: BTreeMap<(u32, u32), Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Wishing {
+    since: Duration,
+    next_at: Duration,
+    attempts: usize,
+    /// When it first asked for a solo round.
+    solo_since: Option<Duration>,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub(super) fn watch_ballots(&mut self) {
+        let (mut wishes, mut needs_solo) = (Vec::new(), false);
+        for ledger in self.mine.clone() {
+            needs_solo |= self.watch_ballot(ledger, &mut wishes);
+        }
+        // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
+        wishes.retain(|(ballot, _)| !((needs_solo && ballot.is_joint()) || self.is_shunned(ballot)));
+        wishes.sort();
+        wishes.dedup_by(|one, other| one.0 == other.0);
+        wishes.into_iter().for_each(|(ballot, attempt)| self.wish(ballot, attempt));
+    }
+
+    /// Adds the ballots that a ledger wishes for now, each with its attempt. Returns whether it needs to be solo.
+    fn watch_ballot(&mut self, ledger: LedgerId, wishes: &mut Vec<(Ballot, usize)>) -> bool {
+        let (now, undecided) = (self.now.monotonic, self.has_undecided(ledger));
+        let pace = &mut self.side_mut(ledger).pace;
+        pace.busy_since = undecided.then(|| pace.busy_since.unwrap_or(now));
+        let earlier = pace.wishes.own.take();
+        let (grievance, timeout, round) = (self.grievance(ledger), self.timeout(ledger), self.sides[&ledger].view.1);
+        let Some(reason) = grievance.or_else(|| self.preference(ledger)) else { return round > 0 };
+        let mut wishing = earlier.unwrap_or(Wishing { since: now, next_at: now, attempts: 0, solo_since: None });
+        if grievance.is_none() {
+            wishing.since = now;
+        }
+        let (may_go_solo, given_up) = (self.ledgers.len() > 1 && grievance.is_some(), self.has_given_up(ledger));
+        let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
+        // A solo round that gets no ticket may lack only validators who are waiting in the next term.
+        let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
+        if now >= wishing.next_at || (solo && wishing.solo_since.is_none()) {
+            let attempt = wishing.attempts;
+            wishing.attempts += 1;
+            let interval = (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
+            wishing.next_at = now + interval + self.ambient.delay;
+            wishes.extend(joint.then(|| (self.ballot_at(ledger, (self.next_term(), 0)), attempt)));
+            if solo {
+                let waited = now - *wishing.solo_since.get_or_insert(now);
+                wishes.extend(self.solo_wishes(ledger, waited).into_iter().map(|ballot| (ballot, attempt)));
+            }
+            if attempt == 0 {
+                self.note(Note::Wished(reason));
+            }
+            // Most wishes for a term get their ticket before the second attempt.
+            if attempt == usize::from(round == 0) && may_go_solo {
+                self.solo_candidates(ledger).iter().for_each(|next| self.hail(self.leader(next)));
+            }
+        }
+        self.side_mut(ledger).pace.wishes.own = Some(wishing);
+        !joint
+    }
+
+    fn has_given_up(&self, ledger: LedgerId) -> bool {
+        let pace = &self.sides[&ledger].pace;
+        pace.failures >= if pace.unrest >= LONG_WAIT_UNREST { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO }
+    }
+
+    fn solo_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
+        let (term, round) = self.sides[&ledger].view;
+        (1..=SOLO_CANDIDATES).map(|step| self.ballot_at(ledger, (term, round.saturating_add(step)))).collect()
+    }
+
+    /// The solo rounds to wish for: the first whose leader answers, and in case others see that differently, the next.
+    fn solo_wishes(&self, ledger: LedgerId, waited: Duration) -> Vec<Ballot> {
+        let candidates = self.solo_candidates(ledger);
+        let alive = |ballot: &&Ballot| !self.ignores_hail(ledger, ballot) && !self.is_down(&self.leader(ballot));
+        let first_alive = candidates.iter().find(alive).unwrap_or(&candidates[0]);
+        let next = candidates.first().filter(|_| waited >= self.patience());
+        [first_alive].into_iter().chain(next).cloned().collect()
+    }
+
+    /// A joint wish counts for all of this validator's ledgers, so a Byzantine one must not take the others far.
+    fn next_term(&self) -> u32 {
+        self.mine.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
+    }
+
+    fn wish(&mut self, ballot: Ballot, attempt: usize) {
+        if attempt == 0 {
+            self.hail(self.leader(&ballot));
+        }
+        let placement = self.placement(&ballot);
+        let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
+        to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
+        // Those who rest hear of blocks too late to judge the leader in time.
+        let side = &self.sides[&ballot.sets[0].ledger];
+        let region = self.everyone().audience(&side.hubs, &self.me);
+        to.extend(region.into_iter().filter(|member| self.everyone().rests(member, side.resting)));
+        if attempt > 0 {
+            // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
+            let turn = (self.now.wall_ms / 2_000) as usize;
+            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(turn * COLLECTORS_PER_ATTEMPT + i)));
+            to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(attempt * COLLECTORS_PER_ATTEMPT + i)));
+        }
+        let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
+        self.send(to, Message::Vote(vote, Vec::new()));
+    }
+
+    /// One that rests joins its hub's wish. The reserves are too light to make a ticket, even with every faulty validator.
+    pub(super) fn echo_wish(&mut self, hub: Identity, ballot: &Ballot) {
+        let Some(&ledger) = self.mine.iter().find(|&&ledger| ballot.rank(ledger).is_some()) else { return };
+        let near = self.everyone().region_of(&hub) == self.everyone().region_of(&self.me);
+        if self.lag(ledger).is_zero() || !near || !self.sides[&ledger].hubs.contains(&hub) {
+            return;
+        }
+        let next =
+            *ballot == self.ballot_at(ledger, (self.next_term(), 0)) || self.solo_candidates(ledger).contains(ballot);
+        let (now, view) = (self.now.monotonic, (ballot.term, ballot.round));
+        let echoes = &mut self.side_mut(ledger).pace.wishes.echoes;
+        if next && echoes.get(&view).is_none_or(|&at| now >= at) {
+            echoes.insert(view, now + WISH_INTERVAL_MIN / 2);
+            self.wish(ballot.clone(), 0);
+        }
+    }
+
+    /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.
+    pub(super) fn on_leader_down(&mut self, peer: &Identity) {
+        if self.peers[peer].heard_at.is_none() {
+            return;
+        }
+        for ledger in self.mine.clone() {
+            if self.leader(&self.ballot_of(ledger)) == *peer {
+                let (term, round) = self.sides[&ledger].view;
+                let next = if round == 0 { (self.next_term(), 0) } else { (term, round.saturating_add(1)) };
+                self.wish(self.ballot_at(ledger, next), 0);
+            }
+        }
+    }
+}
