@@ -76,6 +76,8 @@ struct Side {
     pad_to: Height,
     /// The newest proposal of the current ballot.
     proposed: Option<Mark>,
+    /// The last proposal of the term before, if that worked until its leader stopped.
+    bequest: Option<Hash>,
     /// Proposals that await this replica's 1b, oldest first.
     offers: VecDeque<Statement>,
     hubs: Vec<Identity>,
@@ -98,6 +100,7 @@ impl Side {
             resume_at: None,
             pad_to: 0,
             proposed: None,
+            bequest: None,
             offers: VecDeque::new(),
             hubs: Vec::new(),
             resting: 0,
@@ -246,6 +249,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.on_leader_down(&peer);
         self.on_source_down(&peer);
+        self.offer_to_successor(&peer);
         self.next_step = now.monotonic;
     }
 

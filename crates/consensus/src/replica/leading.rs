@@ -122,6 +122,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Makes the first proposal, on each ledger's highest polka, once enough members have reported theirs.
     fn open_ballot(&mut self, ballot: &Ballot) {
+        if let Some(block) = self.inheritance(ballot) {
+            return self.propose(ballot, block);
+        }
         let (lead, placement, first) = (&self.leads[ballot], self.placement(ballot), ballot.sets[0].ledger);
         let reported = lead.reports.iter().filter_map(|member| placement.committee.index_of(member));
         // After failures, a lock that the first quorum hid may be the cause, so slower members are heard too.
@@ -161,6 +164,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(links) = links.filter(|links| links.iter().map(|link| link.set).eq(ballot.sets.iter().copied())) {
             self.build(ballot, links);
         }
+    }
+
+    /// The last block of a leader that has stopped. If that leader was correct, it extends every lock, so reports
+    /// needn't be waited for. If not, acceptors refuse it, and the next leader waits.
+    fn inheritance(&self, ballot: &Ballot) -> Option<Arc<Block>> {
+        let last = self.tree.get(&self.sides[&ballot.sets[0].ledger].bequest?)?;
+        let fits = |ledger: LedgerId| {
+            let (side, lock) = (&self.sides[&ledger], self.acceptor.votes(ledger).lock);
+            let mut known = lock.into_iter().chain(self.best(ledger)).filter(|mark| mark.height > side.decided.0);
+            let mut undecided = self.tree.chain(ledger, &last.hash).take_while(|node| node.height() > side.decided.0);
+            side.bequest == Some(last.hash)
+                && last.height() > side.decided.0
+                && self.has_caught_up(ledger)
+                && self.tree.extends(ledger, &last.hash, &side.decided.1)
+                && known.all(|mark| self.tree.extends(ledger, &last.hash, &mark.block))
+                && undecided.all(|node| !node.draft().is_merge() && node.next_sets.is_empty())
+        };
+        (last.draft().sets() == ballot.sets && ballot.ledgers().all(fits)).then(|| last.block.clone())
     }
 
     /// A reported lock above every provable polka, to try building on. Only a faulty hub, which passed on good seals with

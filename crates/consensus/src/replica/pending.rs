@@ -323,13 +323,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let (leader, now) = (self.leader(&ballot), self.now.monotonic);
+        let mut to: Vec<_> =
+            [leader].into_iter().chain(self.is_down(&leader).then(|| self.successor(&ballot))).collect();
         let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.patience() / 4;
         let Some(item) = self.pending.get_mut(hash) else { return };
         item.offered_at.get_or_insert(now);
         item.offer_at = again_at;
         let entry = item.entry.clone();
-        if leader != self.me {
-            self.send([leader], Message::Submit(entry));
+        to.retain(|peer| *peer != self.me);
+        self.send(to, Message::Submit(entry));
+    }
+
+    /// What was on its way to a leader that is now down can be waiting for the next one when its term begins.
+    pub(super) fn offer_to_successor(&mut self, down: &Identity) {
+        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == *down) {
+            let offered = self.pending.items.values_mut().filter(|item| item.offered_at.is_some());
+            offered.for_each(|item| item.offer_at = self.now.monotonic);
         }
     }
 

@@ -54,8 +54,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn hold_back(&mut self, proposal: &Arc<Proposal>, to: &mut Vec<Identity>) {
         let (placement, now) = (self.placement(&proposal.ballot).clone(), self.now.monotonic);
         let bytes = proposal.block.entries.iter().map(chimera_types::Entry::size).sum::<usize>();
-        let can_wait =
-            |member: &mut Identity| placement.rests(member, proposal.resting) && !self.gossip.is_subscriber(member);
+        let heir = self.successor(&proposal.ballot);
+        let can_wait = |member: &mut Identity| {
+            placement.rests(member, proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)
+        };
         for member in to.extract_if(.., can_wait) {
             // Each member has its own phase, so that they don't all work at once.
             let phase = HOLD * u32::from(member.0[0] ^ self.me.0[0]) / 256;

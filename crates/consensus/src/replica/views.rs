@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Identity, LedgerId, Quorum};
+use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, LedgerId, Quorum};
 
 use super::Replica;
 use super::leading::SETTLE_INTERVAL;
@@ -15,6 +15,8 @@ const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
 /// A proposal takes one trip where a decision takes three, and faulty leaders may come several in a row.
 const SILENT_TIMEOUTS_MAX: u32 = 16;
+/// A leader that is under way may leave this much of a timeout between blocks. Its slowest pace takes half.
+const SILENT_FIFTHS: u32 = 3;
 /// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
 const CALM_TIMEOUTS: u32 = 6;
 /// How long a new view may take over its first block before the entries that it leaves out count against it.
@@ -76,7 +78,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let after_outage = view.1 == 0 && self.sides.values().any(|side| side.view.1 > 0);
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
+            let bequest = self.bequest(ledger).filter(|_| view == (self.sides[&ledger].view.0.saturating_add(1), 0));
             let side = self.side_mut(ledger);
+            side.bequest = bequest;
             // A solo round that did its work is meant to be short.
             let served = side.view.1 > 0 && side.pace.fruitful && view.1 == 0;
             let short = side.ticket.is_some() && !served && now < side.pace.entered_at + calm;
@@ -104,6 +108,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
             self.on_new_ballots(&entering);
         }
+    }
+
+    fn bequest(&self, ledger: LedgerId) -> Option<Hash> {
+        let side = &self.sides[&ledger];
+        let silent = side.pace.owed_since.is_some_and(|since| self.now.monotonic >= since + self.patience() / 2);
+        let stopped = silent || self.is_down(&self.leader(&self.ballot_of(ledger)));
+        side.proposed.filter(|_| stopped && side.view.1 == 0 && side.pace.fruitful).map(|last| last.block)
     }
 
     /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:
@@ -209,7 +220,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) + lag;
+        let fifths = if pace.fruitful && side.proposed.is_some() { SILENT_FIFTHS } else { 5 };
+        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) * fifths / 5 + lag;
         let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
         [
             (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
