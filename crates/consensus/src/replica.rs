@@ -283,7 +283,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn deadline(&self) -> Duration {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let relaxed = self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
+        let flowing = self.sides.values().all(|side| side.proposed.is_some());
+        let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
         let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
         let step = if relaxed { self.next_step.max(self.now.monotonic + pause()) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)

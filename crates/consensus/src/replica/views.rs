@@ -249,7 +249,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !ballot.is_joint() {
             let back_off = self.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
             let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
-            return (side.pace.fruitful && age >= back_off && drained && self.rivals.is_empty())
+            // After a restart nothing shows what the round has done, and an idle leader owes nothing.
+            let idle = !self.awaits_progress(ledger) && age >= CALM_TIMEOUTS * self.timeout(ledger);
+            return ((side.pace.fruitful || idle) && age >= back_off && drained && self.rivals.is_empty())
                 .then_some("partners may be back");
         }
         let (placement, next) = (self.placement(&ballot), self.successor(&ballot));
