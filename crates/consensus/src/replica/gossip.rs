@@ -221,7 +221,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Whom to follow, and whether for proposals. A follower takes blocks from its region's tree, and hears the hub,
-    /// the leader and its successor. A validator follows its hub only while it has reads waiting, or a relay fails.
+    /// the leader and the next two. A validator follows its hub only while it has reads waiting, or a relay fails.
     fn sources(&self) -> BTreeMap<Identity, bool> {
         let mut sources = BTreeMap::new();
         // Decisions that come without their blocks show a hub's silence soonest.
@@ -246,7 +246,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             sources.entry(hub).or_default();
             if !voter {
                 *sources.entry(leader).or_default() |= self.is_down(&hub) || silent(&hub);
-                sources.entry(self.successor(&ballot)).or_default();
+                // The leader after next is in another region, in case this one's is lost.
+                let next = |step| placement.leader(ballot.term.saturating_add(step), ballot.round);
+                [next(1), next(2)].into_iter().for_each(|leader| _ = sources.entry(leader).or_default());
             }
         }
         sources.remove(&self.me);
