@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Block, Disk, Hash, Height, Identity, Kind, LedgerId, Quorum};
+use chimera_types::{Application, Block, Disk, Hash, Height, Identity, Kind, LedgerId, Quorum, SetId};
 
 use super::Replica;
 use crate::Message;
@@ -144,22 +144,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         *self.fetching.target.insert(kept.or(decided).unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1))
     }
 
-    /// Validators take turns, and on every other turn a near one. Those that just retired may have what new ones lack.
+    /// Ledgers take turns, so that one can't crowd out another with validators who never answer. Every other turn goes
+    /// to a near validator. Those that just retired may have what new ones lack.
     pub(super) fn next_peer(&mut self) -> Identity {
         self.fetching.peer_turn += 1;
-        let turn = self.fetching.peer_turn;
-        let reachable = |peer: &&Identity| **peer != self.me && !self.is_down(peer);
-        let usable = |peer: &&Identity| reachable(peer) && !self.fetching.unhelpful.contains(*peer);
-        let region = self.everyone().regions.iter().find(|region| region.name == self.config.region);
-        let mut peers: Vec<_> = region.iter().flat_map(|region| &region.members).filter(usable).collect();
-        if peers.is_empty() || turn % 2 == 1 {
-            peers = self.validators.iter().filter(usable).collect();
+        let (turn, sides) = (self.fetching.peer_turn, self.ledgers.len());
+        let latest = self.sets.latest(self.ledgers[turn / 2 % sides]).id;
+        let recent = [latest, SetId { epoch: latest.epoch.saturating_sub(1), ..latest }];
+        let cards = recent.iter().filter_map(|&id| self.sets.get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
+        let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == self.config.region)).collect();
+        let usable =
+            |peer: &Identity| *peer != self.me && !self.is_down(peer) && !self.fetching.unhelpful.contains(peer);
+        let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();
+        if turn % 2 == 0 && peers.iter().any(|peer| all[peer]) {
+            peers.retain(|peer| all[peer]);
         }
-        let peer = peers.get((turn / 2 + usize::from(self.me.0[0])) % peers.len().max(1)).map(|peer| **peer);
-        peer.unwrap_or_else(|| {
-            self.fetching.unhelpful.clear();
-            self.everyone().member(turn)
-        })
+        if peers.is_empty() {
+            self.fetching.unhelpful.retain(|peer| !all.contains_key(peer));
+            peers.extend(all.keys());
+        }
+        peers[(turn / 2 / sides + usize::from(self.me.0[0])) % peers.len()]
     }
 
     pub(super) fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
