@@ -91,6 +91,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
             side.pace = Pace {
                 entered_at: now,
+                progressed_at: side.pace.progressed_at,
                 owed_since: Some(now),
                 failures,
                 unrest,
