@@ -4,9 +4,13 @@
 read, so the only sign of demand is sales, and a partition that has run out shows none.
 
 **Options.** Levelling free units whenever a partition is empty halves what the others hold in each round, so the last
-of 200 rooms arrives after many rounds, or never. Following the ledger's feed shows each sale at once, but has to be
-read from its start. Neither was built. The rebalancer polls `search` on its gateway's own replica, which costs the
-validators nothing.
+of 200 rooms arrives after many rounds, or never. That was not built. The rebalancer polls `search` on its gateway's own
+replica, which costs the validators nothing.
+
+**Which pools to read.** A sweep of 1,024 pools a round passed every test on a small inventory, and was blind on a large one.
+So the feed gained the cursor `now`, and names the pools to read; the counts still come from `search`. Among 250,000 pools,
+with the rushed pool last in the sweep, 200 rooms sold in 22.1, 22.4 and 22.1 s with the sweep alone, and in 0.90, 0.89 and
+0.89 s with the feed, taking turns. The sweep stays for pools that sold out before the start.
 
 **Choice.** Each pool and partition has a count of recent sales that halves every two seconds. A partition whose free
 units are no more than that count is offered eight times the count, and if the offers exceed what is free, the pool is

@@ -16,18 +16,18 @@ key gives its first result.
 refused as already stocked, each of its rows is looked up in its partition, stocked alone if it isn't there, and on a
 second refusal looked up in the ledger's other partitions, since it may have been moved.
 
-**Measured** with a release build on `small` with WAN delay, on 32 shared cores at a load average of 230 to 330. The file
-had 1,000,100 rows and 190 distinct ranges. One run each.
+**The window.** The first test file had 190 distinct ranges in a million rows, so its chunks were full, and 128 operations in
+flight loaded it in 30 s. That was a file tuned to the design. When each night has its own allotment, a chunk holds a handful
+of pools, and 128 of those leave the network idle for a round trip at a time. The window now counts pools: 32,768, a little
+under what a gateway admits. A larger window of operations would have overloaded the gateway with full chunks.
 
-| Step | Seconds |
-|---|--:|
-| Check the file | 0.8 |
-| Load it | 29.6 |
-| Load it again | 15.0 |
-| Move 500,052 pools home | 10.6 |
-| Send them back | 12.6 |
+| Untuned rows, `small` with WAN delay, a shared machine | 128 operations | 32,768 pools |
+|---|--:|--:|
+| Import 20,000, taking turns | 11.7, 11.9, 11.6 s | 0.66, 0.64, 0.66 s |
+| Import 120,000, once | 65.7 s | 2.8 s |
+| Send half of those back after bringing them home, once | 30.8 s | 1.5 s |
 
-A validator of the hotel then held about 420 MiB.
+A million such rows take 18 s on a quiet machine, and took 24 s on a shared one.
 
 **Limits.** A file in which nearly every chunk has changed takes the slow path for nearly every row; that was not timed.
 A row whose units were all withdrawn is stocked again if its chunk has changed, because the ledger no longer knows them.
