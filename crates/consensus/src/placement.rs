@@ -16,7 +16,8 @@ pub(crate) const HUBS_MAX: usize = 8;
 const SPARE_PART: u64 = 12;
 
 /// Which region leads, by its rank, over a cycle of ballots. Mostly the best, so that a failed leader's successor is
-/// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is anyone's turn.
+/// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is the turn of
+/// any other region's member.
 const CYCLE: [Option<usize>; 6] = [Some(0), Some(0), Some(1), Some(0), Some(0), None];
 
 pub(crate) struct Region {
@@ -81,7 +82,10 @@ impl Placement {
     pub fn leader(&self, term: u32, round: u32) -> Identity {
         let turn = term as usize + round as usize;
         let (cycle, step) = (turn / CYCLE.len(), turn % CYCLE.len());
-        let Some(rank) = CYCLE[step] else { return self.member(cycle) };
+        let Some(rank) = CYCLE[step] else {
+            let others: Vec<_> = self.regions.iter().skip(1).flat_map(|region| &region.members).collect();
+            return others.get(cycle % others.len().max(1)).map_or_else(|| self.member(cycle), |member| **member);
+        };
         let turns = |steps: &[Option<usize>]| steps.iter().filter(|&&other| other == Some(rank)).count();
         let nth = cycle * turns(&CYCLE) + turns(&CYCLE[..step]);
         // A region too small to fill its turns in a row shares them with the next ones.

@@ -89,9 +89,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             chosen.extend(hub.map(|&hub| (hub, record(hub))));
         }
         let hubs: Vec<_> = [self.me].into_iter().chain(chosen.keys().copied()).collect();
+        // A hub that was inherited, or just chosen, may be in a region that is cut off.
+        let is_alive = |feeder: Identity| {
+            let due =
+                placement.region_of(&feeder).and_then(|rank| self.due_from(ballot, &placement.regions[rank].name));
+            now >= chosen[&feeder].warm_at && due.is_some_and(|due| state.has_voted(&feeder, due))
+        };
         let is_fed = |hub: &Identity| {
-            let feeder = self.feeder_of(&placement, &hubs, hub);
-            now >= chosen[hub].direct_until && feeder.is_some_and(|feeder| now >= chosen[&feeder].warm_at)
+            now >= chosen[hub].direct_until && self.feeder_of(&placement, &hubs, hub).is_some_and(is_alive)
         };
         let indirect = chosen.keys().copied().filter(is_fed).collect();
         if let Some(lead) = self.leads.get_mut(ballot) {

@@ -79,11 +79,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let bequest = self.bequest(ledger).filter(|_| view == (self.sides[&ledger].view.0.saturating_add(1), 0));
+            // Two leaders in a row may be lost with their region, which says nothing about the timeout.
+            let absent = self.sides[&ledger].pace.failures <= 2 && self.ignores_hail(ledger, &self.ballot_of(ledger));
             let side = self.side_mut(ledger);
             side.bequest = bequest;
             // A solo round that did its work is meant to be short.
             let served = side.view.1 > 0 && side.pace.fruitful && view.1 == 0;
-            let short = side.ticket.is_some() && !served && now < side.pace.entered_at + calm;
+            let short = side.ticket.is_some() && !served && !absent && now < side.pace.entered_at + calm;
             // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
             let least = if after_outage { 3 } else { 0 };
             let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
