@@ -39,6 +39,7 @@ pub struct Chains {
     chains: BTreeMap<(PartitionId, LedgerId), Chain>,
     /// Each set that a correct validator has adopted.
     weights: BTreeMap<SetId, Weights>,
+    latest: Vec<Arc<ValidatorSet>>,
     one_bs: BTreeMap<(PartitionId, Ballot, Height), Vec<(ValidatorId, Hash)>>,
     two_as: BTreeMap<Statement, Group>,
     /// Blocks with a proof of overlap assurance, under a margin that holds.
@@ -56,6 +57,7 @@ impl Chains {
             wrong_blocks: BTreeSet::new(),
             chains: sides.map(|side| (side, origin(side.0))).collect(),
             weights: cast.ledgers().map(|ledger| SetId { ledger, epoch: 0 }).zip(cast.weights.clone()).collect(),
+            latest: cast.ledgers().map(|ledger| network.ledger(ledger).set.clone()).collect(),
             one_bs: BTreeMap::new(),
             two_as: BTreeMap::new(),
             assured: BTreeSet::new(),
@@ -77,6 +79,10 @@ impl Chains {
 
     pub fn weights_of(&self, set: SetId) -> &Weights {
         &self.weights[&set]
+    }
+
+    pub fn latest_set(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
+        &self.latest[usize::from(ledger)]
     }
 
     pub fn latest_weights(&self, ledger: LedgerId) -> &Weights {
@@ -170,6 +176,17 @@ impl World {
     pub fn record_sets(&mut self, seat: Seat) {
         for handover in self.host(seat).replica.sets().history() {
             self.chains.weights.entry(handover.set.id).or_insert_with(|| self.cast.weights_of(&handover.set));
+            let (set, latest) = (&handover.set, &mut self.chains.latest[usize::from(handover.set.id.ledger)]);
+            if set.id > latest.id {
+                let rotated = |new: &Validator| {
+                    let same_name = |old: &&Validator| old.card.name == new.card.name;
+                    latest.validators.iter().find(same_name).is_some_and(|old| old.card.identity != new.card.identity)
+                };
+                if set.validators.iter().any(rotated) {
+                    self.coverage.reach(Path::ValidatorRotated);
+                }
+                *latest = set.clone();
+            }
         }
     }
 

@@ -58,6 +58,8 @@ paths! {
     BreachedMargin,
     Handover,
     HandoverWhileSolo,
+    /// A validator got a new key under its old name.
+    ValidatorRotated,
     SnapshotRestored,
     TornWrite,
     DamagedLog,

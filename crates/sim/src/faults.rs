@@ -139,7 +139,8 @@ impl World {
         let seats: Vec<_> = self.seats().collect();
         let status = self.dice.any(seats).and_then(|seat| self.replica(seat)).map(|replica| replica.status());
         let leader = status.and_then(|status| self.dice.any(status.ledgers)).filter(|_| self.dice.percent(50));
-        let leader = leader.and_then(|side| self.cast.cards.iter().position(|card| *card == side.leader));
+        let leader =
+            leader.and_then(|side| self.cast.cards.iter().position(|card| card.identity == side.leader.identity));
         leader.unwrap_or_else(|| self.dice.below(self.processes.len()))
     }
 

@@ -6,10 +6,10 @@ use chimera_ops::{
     AdmitAccount, Amend, Author, Book, Leg, LimitAccount, Move, Operation, Retire, RotateOperator, SetValidators,
     Stock, SuspendAccount, ValidatorChange, Withdraw,
 };
-use chimera_types::{Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
+use chimera_types::{Card, Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
 
 use crate::Verdict;
-use crate::cast::{ACCOUNTS, KEYS, weigh};
+use crate::cast::{ACCOUNTS, KEYS, Weights, weigh};
 use crate::world::World;
 
 pub const POOLS: [&str; 3] = ["first", "second", PAST];
@@ -171,19 +171,8 @@ impl World {
         let ledger = self.dice.below(self.cast.weights.len()) as LedgerId;
         self.note_who_has_rejoined();
         let mut weights = self.chains.latest_weights(ledger).clone();
-        let mut validators = Vec::new();
-        for id in self.dice.shuffled(0..weights.len()).into_iter().take(self.dice.pick(&[1, 1, 2, 4, 12])) {
-            let (weight, card) = (self.dice.pick(&[0, 0, 1, 1, 2, 4]), &self.cast.cards[id]);
-            // An adversary may be expelled meanwhile, and must not come back by a change that was planned before.
-            if weight != weights[id] && self.cast.is_correct(id) {
-                weights[id] = weight;
-                validators.push(ValidatorChange {
-                    name: card.name.clone(),
-                    weight,
-                    card: (weight > 0).then(|| card.clone()),
-                });
-            }
-        }
+        let rotation = self.dice.percent(30).then(|| self.rotate_a_key(ledger, &mut weights)).flatten();
+        let validators = rotation.map_or_else(|| self.reweigh(ledger, &mut weights), |change| vec![change]);
         let min_margin = self.dice.percent(25).then(|| self.dice.pick(&[1, MIN_MARGIN_DEFAULT, 3_000]));
         let require_overlap = self.dice.percent(25).then(|| self.dice.percent(60));
         let changes = !validators.is_empty() || min_margin.is_some() || require_overlap.is_some();
@@ -195,5 +184,38 @@ impl World {
             self.order(Operation::SetValidators(change)).weights = Some(weights);
         }
         Ok(())
+    }
+
+    fn reweigh(&mut self, ledger: LedgerId, weights: &mut Weights) -> Vec<ValidatorChange> {
+        let (set, mut changes) = (self.chains.latest_set(ledger).clone(), Vec::new());
+        for id in self.dice.shuffled(0..weights.len()).into_iter().take(self.dice.pick(&[1, 1, 2, 4, 12])) {
+            let (weight, own) = (self.dice.pick(&[0, 0, 1, 1, 2, 4]), &self.cast.cards[id]);
+            let cards = || set.validators.iter().map(|validator| &validator.card);
+            let name_is_free = cards().all(|card| card.name != own.name);
+            let card = cards().find(|card| card.identity == own.identity).or(name_is_free.then_some(own));
+            // An adversary may be expelled meanwhile, and must not come back by a change that was planned before.
+            if let Some(card) = card.filter(|_| weight != weights[id] && self.cast.is_correct(id)) {
+                weights[id] = weight;
+                changes.push(ValidatorChange {
+                    name: card.name.clone(),
+                    weight,
+                    card: (weight > 0).then(|| card.clone()),
+                });
+            }
+        }
+        changes
+    }
+
+    /// Gives a member's name and weight to the key of one that isn't a member.
+    fn rotate_a_key(&mut self, ledger: LedgerId, weights: &mut Weights) -> Option<ValidatorChange> {
+        let correct = (0..weights.len()).filter(|&id| self.cast.is_correct(id));
+        let (members, others): (Vec<_>, Vec<_>) = correct.partition(|&id| weights[id] > 0);
+        let (old, new) = (self.dice.any(members)?, self.dice.any(others)?);
+        let mut members = self.chains.latest_set(ledger).validators.iter();
+        let name = members.find(|member| member.card.identity == self.cast.cards[old].identity)?.card.name.clone();
+        let Card { region, address, .. } = self.cast.cards[new].clone();
+        weights.swap(old, new);
+        let card = Card::new(name.clone(), region, address, &KEYS.validators[new]);
+        Some(ValidatorChange { name, weight: weights[new], card: Some(card) })
     }
 }
