@@ -62,6 +62,15 @@ impl Keys {
     }
 }
 
+/// Validators that never answer, for a Byzantine ledger to stuff its set with.
+pub static GHOSTS: LazyLock<Vec<Card>> = LazyLock::new(|| {
+    let ghost = |id: usize| {
+        let secret = Secret::from_seed(Hash::of("ghost", &(id as u64)).0);
+        Card::new(format!("ghost{id}"), REGIONS[id % REGIONS.len()].into(), format!("ghost{id}:0"), &secret)
+    };
+    (0..200).map(ghost).collect()
+});
+
 pub struct Cast {
     pub network: Arc<Network>,
     pub cards: Vec<Card>,

@@ -204,7 +204,7 @@ impl World {
         let header = &proposal.block.header;
         let rare = !header.results.handovers.is_empty() || self.follows_merge(&header.draft);
         let chance = match (header.draft.is_merge(), rare) {
-            (true, _) => 75,
+            (true, _) => 90,
             (false, true) => 40,
             (false, false) if proposal.block.entries.is_empty() => 0,
             (false, false) if self.theme.ambushes() && self.now > SECOND => 30,
@@ -216,12 +216,14 @@ impl World {
         }
         // After an outage timeouts are long, and the ledger must have time to go solo again.
         let length = if header.draft.is_merge() { 5 * SECOND..8 * SECOND } else { SECOND..3 * SECOND };
-        let (ledger, until) = (self.dice.pick(&proposal.ballot.sets).ledger, self.now + self.dice.within(length));
-        let deaf = self.bare_quorum(ledger, Some(seat.process));
+        let (until, sets) = (self.now + self.dice.within(length), self.dice.shuffled(&proposal.ballot.sets));
+        // A leader that went deaf too would hear no votes.
+        let quorums: Vec<_> = sets.iter().map(|set| self.bare_quorum(set.ledger, Some(seat.process))).collect();
+        let deaf = quorums.into_iter().min_by_key(|quorum| quorum >> seat.process & 1).unwrap_or(0);
         let traffic = Traffic::Besides(seat.partition, header.hash(), proposal.ballot.term);
         self.storm.ambush_at = until;
         // The storm lasts until the merge that follows can be ambushed too.
-        self.storm.until = self.storm.until.max(until + 3 * SECOND).min(self.storm.until_max);
+        self.storm.until = self.storm.until.max(until + 4 * SECOND).min(self.storm.until_max);
         let harm = Harm::Lose { percent: 100, refused: self.dice.percent(50) };
         self.trouble(!deaf, deaf, traffic, harm, until);
         if self.dice.percent(50) {

@@ -9,7 +9,7 @@ use chimera_types::*;
 
 use crate::Path;
 use crate::adversary::Adversary;
-use crate::cast::KEYS;
+use crate::cast::{GHOSTS, KEYS};
 use crate::dice::Dice;
 use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group};
@@ -27,6 +27,8 @@ enum Trick {
     Phantom,
     /// A handover at a block that no chain has, which the saboteurs follow too.
     Handover,
+    /// Such a handover to a set that is nearly all validators who never answer.
+    Stuffing,
     /// Different sets under the next number for different replicas, before the ledger really hands over.
     RivalSets,
     /// Another set under the same number, just as the real one is proposed.
@@ -52,10 +54,10 @@ pub struct Plot {
 impl Plot {
     pub fn draw(dice: &mut Dice, theme: Theme) -> Plot {
         use Trick::*;
-        let all = [Unrest, Phantom, Handover, RivalSets, LateRivalSet, Fork, Merge, Snapshot];
+        let all = [Unrest, Phantom, Handover, Stuffing, RivalSets, LateRivalSet, Fork, Merge, Snapshot];
         let mut tricks: Vec<_> = dice.shuffled(all).into_iter().take(dice.pick(&[0, 1, 2, all.len()])).collect();
         match theme {
-            Theme::Sabotage { sets: true } => tricks.push(dice.pick(&[RivalSets, LateRivalSet])),
+            Theme::Sabotage { sets: true } => tricks.push(dice.pick(&[RivalSets, RivalSets, LateRivalSet])),
             Theme::Sabotage { sets: false } => tricks.extend([Fork, Merge]),
             _ => tricks.push(dice.pick(&all)),
         }
@@ -88,6 +90,13 @@ impl World {
             Trick::Handover => {
                 let (handover, audience) = (self.false_handover(seat, None)?, self.audience());
                 return self.show(seat, audience, Message::Handovers(vec![handover]));
+            }
+            Trick::Stuffing => {
+                let set = self.rogue_set(seat).filter(|set| set.validators.len() < GHOSTS.len())?;
+                let real = set.validators.iter().map(|real| Validator { weight: real.weight * 1_000, ..real.clone() });
+                let ghosts = GHOSTS.iter().map(|card| Validator { card: card.clone(), weight: 1 });
+                let handover = self.false_handover(seat, Some((real.chain(ghosts).collect(), None)))?;
+                return self.show(seat, EVERYONE, Message::Handovers(vec![handover]));
             }
             Trick::RivalSets => {
                 let some = self.some();
