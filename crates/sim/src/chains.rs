@@ -142,14 +142,8 @@ impl World {
     pub fn record_vote(&mut self, seat: Seat, statement: &Statement) -> Verdict {
         let (voter, Statement { kind, ballot, height, block }) = (seat.process, statement);
         ensure!(!self.chains.wrong_blocks.contains(block), "v{voter} voted for wrong outcomes");
-        let process = &mut self.processes[voter];
-        let blind = ballot.ledgers().any(|ledger| {
-            let member =
-                process.hosts[&seat.partition].replica.sets().latest(ledger).weight_of(&process.secret.identity());
-            member > 0 && process.rolled_back.contains(&(seat.partition, ledger))
-        });
-        process.excused |= blind && matches!(kind, Kind::OneB | Kind::TwoA);
-        if *kind == Kind::OneB && !process.excused {
+        self.check_right_to_vote(seat, statement)?;
+        if *kind == Kind::OneB && !self.processes[voter].excused {
             let votes = self.chains.one_bs.entry((seat.partition, ballot.clone(), *height)).or_default();
             let twice = votes.iter().any(|(earlier, other)| *earlier == voter && other != block);
             ensure!(!twice, "correct v{voter} made evidence against itself at height {height} of {ballot:?}");

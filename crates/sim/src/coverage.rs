@@ -69,6 +69,8 @@ paths! {
     BornAgain,
     RollbackDetected,
     Rejoined,
+    /// A restarted validator voted on the strength of its log, since its ledger needed it.
+    TrustedLog,
     InvalidBlock,
     Evidence,
     /// A correct leader let light validators rest.

@@ -16,6 +16,7 @@ mod faults;
 mod flood;
 mod process;
 mod reads;
+mod restarts;
 mod rules;
 mod sabotage;
 mod script;

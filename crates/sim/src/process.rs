@@ -39,7 +39,7 @@ pub struct Process {
     pub tampered: bool,
     /// The chains that it hasn't rejoined since its disks were rolled back.
     pub rolled_back: BTreeSet<(PartitionId, LedgerId)>,
-    /// It voted on one of those, which is allowed only when nobody can show the rollback. It may contradict itself.
+    /// It voted on one of those, as `restarts` allows, and so may contradict itself.
     pub excused: bool,
     pub sync_time_max: Micros,
     pub clock_ahead_ms: u64,
@@ -183,6 +183,16 @@ impl World {
         if store.damaged() {
             ensure!(process.tampered, "{} took a torn write for damage", process.name);
             self.coverage.reach(Path::DamagedLog);
+        }
+        let copy = Store::open_in(Arc::new(process.disks[usize::from(partition)].copy()), durability);
+        let records = copy.map_err(|error| error.to_string())?.recovered().len();
+        for &ledger in self.network.ledgers_of(partition) {
+            let seat = Seat { process: id, partition };
+            match records {
+                // Its key's first start.
+                1 => self.restarts.end(seat, ledger),
+                _ => self.restarts.begin(seat, ledger, records == 0 || store.damaged(), self.now),
+            }
         }
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.

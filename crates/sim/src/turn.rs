@@ -56,6 +56,7 @@ impl World {
             self.host(seat).courier.observe(&output);
             self.take_output(seat, output)?;
         }
+        self.note_readiness(seat);
         self.finish_reads(seat)?;
         self.finish_token_reads(seat)?;
         self.drive_disk(seat)?;
@@ -103,6 +104,7 @@ impl World {
             Output::Decided { ledger, hash, block } => {
                 self.digest = Hash::of("run", &(self.digest, self.now, seat.process as u64, hash));
                 self.check_decided(ledger, hash, &block)?;
+                self.restarts.note_decision(seat, ledger, self.now);
                 self.note_arrivals(seat, ledger);
                 self.answer(seat, hash, Some(ledger))?;
                 if self.dice.percent(5) {
@@ -135,6 +137,7 @@ impl World {
     fn take_note(&mut self, seat: Seat, note: Note) -> Verdict {
         let process = &mut self.processes[seat.process];
         if let Note::Rejoined(ledger) = note {
+            self.restarts.end(seat, ledger);
             process.rolled_back.remove(&(seat.partition, ledger));
         }
         let (name, peaceful) = (&process.name, self.cast.adversaries.is_empty());

@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::process::{Process, ProcessId};
+use crate::restarts::Restarts;
 use crate::rules::Rules;
 use crate::sabotage::Plot;
 use crate::theme::Theme;
@@ -72,6 +73,7 @@ pub struct World {
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
+    pub restarts: Restarts,
     pub rules: Rules,
     /// Some replica has read records back from its snapshot.
     pub read_cold: Arc<AtomicBool>,
@@ -104,6 +106,7 @@ impl World {
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),
+            restarts: Restarts::default(),
             rules: Rules::new(&cast.network),
             read_cold: Arc::default(),
             coverage: Coverage::default(),

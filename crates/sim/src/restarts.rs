@@ -1,0 +1,86 @@
+//! Judges when a restarted validator begins to vote again.
+//!
+//! It must wait until its ledger has decided a new block without it. It may trust an intact log only if the ledger
+//! stands still, or lacks a quorum of others who are ready. If that log was old, it then counts against the bound.
+
+use std::collections::BTreeMap;
+
+use chimera_types::{Kind, LedgerId, SetId, Statement};
+
+use crate::cast::within_bound;
+use crate::world::{Micros, SECOND, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+/// How long without a decision counts as standing still.
+const STALL: Micros = 3 * SECOND;
+/// How long a peer's word that it isn't ready may be on its way.
+const DELAY_MAX: Micros = 10 * SECOND;
+
+struct Wait {
+    since: Micros,
+    decided_at: Micros,
+    stalled: bool,
+    /// The log was empty or damaged.
+    lost: bool,
+}
+
+#[derive(Default)]
+pub struct Restarts {
+    /// Those that have neither rejoined nor voted since they started.
+    waits: BTreeMap<(Seat, LedgerId), Wait>,
+    unready_at: BTreeMap<(Seat, LedgerId), Micros>,
+}
+
+impl Restarts {
+    pub fn begin(&mut self, seat: Seat, ledger: LedgerId, lost: bool, now: Micros) {
+        self.waits.insert((seat, ledger), Wait { since: now, decided_at: now, stalled: false, lost });
+    }
+
+    pub fn end(&mut self, seat: Seat, ledger: LedgerId) {
+        self.waits.remove(&(seat, ledger));
+    }
+
+    pub fn note_decision(&mut self, seat: Seat, ledger: LedgerId, now: Micros) {
+        if let Some(wait) = self.waits.get_mut(&(seat, ledger)) {
+            wait.stalled |= now >= wait.decided_at + STALL;
+            wait.decided_at = now;
+        }
+    }
+}
+
+impl World {
+    pub fn note_readiness(&mut self, seat: Seat) {
+        let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
+        let unready = replica.sets().ledgers().iter().filter(|&&ledger| !replica.is_ready(ledger));
+        self.restarts.unready_at.extend(unready.map(|&ledger| ((seat, ledger), self.now)));
+    }
+
+    /// A correct validator sends a vote.
+    pub fn check_right_to_vote(&mut self, seat: Seat, statement: &Statement) -> Verdict {
+        let counted = statement.ballot.sets.iter().filter(|_| matches!(statement.kind, Kind::OneB | Kind::TwoA));
+        for &set in counted.filter(|set| self.cast.rogue != Some(set.ledger)).collect::<Vec<_>>() {
+            let (ledger, sets) = (set.ledger, self.processes[seat.process].hosts[&seat.partition].replica.sets());
+            let process = &self.processes[seat.process];
+            if sets.get(set).is_none_or(|set| set.weight_of(&process.secret.identity()) == 0) {
+                continue;
+            }
+            if let Some(wait) = self.restarts.waits.remove(&(seat, ledger)) {
+                let unready_at = |process| self.restarts.unready_at.get(&(Seat { process, ..seat }, ledger));
+                let absent =
+                    |id| !self.cast.is_correct(id) || unready_at(id).is_some_and(|at| at + DELAY_MAX >= wait.since);
+                let mut all = (0..).map_while(|epoch| sets.get(SetId { ledger, epoch }));
+                let needed = all.any(|set| !within_bound(&self.cast.weights_of(set), absent));
+                let stalled = wait.stalled || self.now >= wait.decided_at + STALL;
+                ensure!(
+                    !wait.lost && (needed || stalled),
+                    "{seat:?} votes for ledger {ledger} before it has rejoined; lost: {}",
+                    wait.lost
+                );
+                self.coverage.reach(Path::TrustedLog);
+            }
+            let blind = process.rolled_back.contains(&(seat.partition, ledger));
+            self.processes[seat.process].excused |= blind;
+        }
+        Ok(())
+    }
+}
