@@ -9,7 +9,7 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | A 1b was checked only for the offered block, though it decides the ancestors too. One Byzantine leader could hide a false verdict or time in a parent (P2, P3). | Check every ancestor that has no polka. |
 | A reader that had adopted a handover above its own height took answers from new members who knew nothing yet (P4). | Count no answer until the handover is reached. |
 | A Byzantine partner withheld its votes on block R, had a merge decided whose other side forked below R, and then released them. Replicas made R their root and lost their own ledger's decided block (P6). | The root moves only to a height that every ledger's chain has settled. A joint block settles only what all decided in one ballot, and a merge on top of it may bring in nothing that forks lower. |
-| A copy of a disk from before the key's first start voted at once when restored. | A first start turns into a restart on signs that the key has served: see Restarts in the protocol. Treating every first start as a restart would close the last 10 s too; it wasn't tried. |
+| A copy of a disk from before the key's first start voted at once when restored. | A first start turns into a restart on signs that the key has served: see Restarts in the protocol. |
 
 ## By fault runs on real processes
 
@@ -54,6 +54,44 @@ The first 1,500 seeds reached a void block in 18 runs and a dropped merge in 2, 
 Cutting a ledger off at the moment of a proposal, and drawing less overlap, raised that to 75 and 17 in 1,500. The polka bug
 appeared in the first run after.
 
+## With a wider workload and a stronger partner
+
+Accounts, keys, retirement, pruning and old disks joined the workload, and the wholly Byzantine ledger learned rival sets, rival
+merges and false snapshots. None of these forked a chain or booked a unit twice.
+
+| Bug | Seeds that failed | Fix |
+|---|---|---|
+| A partner signed two sets under one number. A joint ticket under one took half of the honest ledger into a term that the other half couldn't verify, and neither half was a quorum again (P6). | 4 of 2,000 | Replicas find the rival handover, stay solo for good, and enclose the disputed sets in joint quorums. |
+| A false set enlisted honest validators. They wished for term 2³² − 1 on its behalf, and took their own ledger there (P6). | 1 of 2,000 | A joint wish is for the term after the lowest of a validator's ledgers. |
+| Two replicas sent each other a handover that one couldn't adopt, and a status, for ever. | 4 of 2,000 | Handovers go only to a peer on the same line, and such statuses are rate-limited. |
+| A partner alone certified a snapshot, in a solo ballot and at any height. No later one was news, so the log was never dropped again. | 17 of 800 | A snapshot's quorum must be joint. |
+| The first fix for rival sets let anybody enclose a made-up set, and so claim `overlap` for ledgers that aren't connected. | by reading | No overlap assurance on an enclosed set. |
+| Handovers were replayed by height, and a partner can name any. The honest *base chain's* snapshots then couldn't be restored. | 1 of 600 | Keep them in the order of their adoption. |
+| A partner stuffed its set with 200 validators that never answer. A replica that was behind asked each in turn, for 750 ms (P6). | 2 of 1,600 | Ledgers take turns in being asked. |
+| A booking that named a pool before it was stocked was pruned after a week, while the pool was on sale. A retry could then book. | 9 of 600 | Such a key is kept. |
+| Once operators' keys were pruned too, anybody could send an old signed batch again, and readmit a revoked key or a removed validator. | 5 of 800 | A key that names no pool is kept. |
+| A validator restored from before its first start answered reads at height 0 (P4). | 24 of 300 | It answers only after a linearizable read. It still votes at once, and counts against the bound. |
+| A change of leader erased the time of the last progress. A restarted validator took that for a stall, and trusted its log though the ledger was moving. | about 1 of 100 | The time outlives the view. |
+
+Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
+
+| Break | Seeds that failed |
+|---|--:|
+| A suspension is ignored | 84 |
+| A token is taken one block early | 65 |
+| A limit is one too high | 53 |
+| Execution doesn't check a batch's signer | 53 |
+| `min_margin` isn't changed | 26 |
+| `require_overlap` is inverted | 23 |
+| Keys are pruned after half a week | 2 |
+
+### Reaching the rare paths
+
+A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,
+where a ledger needs about 4 s to go solo again after an outage. Ambushes of a merge now last 5 to 8 s and spare the leader, and
+every other seed has a theme. Of 1,600 seeds, 138 drop a merge, and the rarest path, a rival merge, is in 62. The test is a
+fixed 192 seeds.
+
 ## Where the simulator was wrong
 
 | Check | Why it was wrong | Now |
@@ -65,7 +103,10 @@ appeared in the first run after.
 | Transfers have arrived once a gateway is at the latest height and shows none on its way. | The same moving goal, kept moving by a twin's requests to rejoin. | The heights of the moment when the check began. |
 | A flipped bit in the first half of a log is always noticed. | In a young log that can be the last write, which looks torn. It made a correct validator vote twice, by a rollback that the guarantees exclude. | Any byte before the last write. |
 | A disk that nobody has tampered with is never called damaged. | A wipe cleared that mark, and an amnesiac then restored a damaged copy. | The mark goes with the copy. |
-| Seeds 0 to 299 reach every path. | A merge is dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | It goes on until every path is seen, for 1,200 seeds at most. A path can now get four times rarer unnoticed. |
+| Seeds 0 to 299 reach every path. | A merge was dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | Themes; see above. |
+| Each operation's signer is valid when it runs. | A batch is authorized as a whole, and may rotate its own key away. | Each batch's signer. |
+| A read knows a key until a committed block may have pruned it. | A read already misses what an undecided block has pruned, which is also after the week. | Until the replica's clock says that it may be pruned. |
+| A saboteur that ignores its false sets answers every status. | It and a correct peer then answered each other at the speed of the network, and the run hit its limit of events. | It drops three statuses in ten. A correct replica still answers each status that it gets; the node's rations bound that. |
 
 ## The long run
 
@@ -88,8 +129,5 @@ at one failure in 8,000 or so before it, more rare stalls are likely.
 
 ## Known and not fixed
 
-- A Byzantine ledger can sign two different validator sets under one number. Votes name sets only by number, so a replica or
-  client that adopted one can't verify joint quorums under the other, its own ledger's included. No chain forks, but that
-  replica may stop following the shared partition. The remedy is for a ballot to name the hashes of its sets.
-  Deciding again in a solo ballot isn't enough: two groups of one ledger can hold conflicting locks from joint ballots, each
-  behind a polka that the other can't verify, and then no solo block is fresh for a quorum.
+- A partner's solo chain, and the forks of a Byzantine one, stay in every replica's memory until the next merge. After rival sets there
+  is none. The simulator doesn't measure memory.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Now, Record, Standing};
+use chimera_consensus::{Config, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
 use chimera_ops::Author;
@@ -213,9 +213,7 @@ impl World {
             timing: self.timing,
         };
         let replica = Replica::open(config, inventory, store, process.now(self.now));
-        let first_start =
-            replica.status().ledgers.iter().all(|side| side.standing.is_none_or(|s| s == Standing::Ready));
-        let exempt = process.adversary.is_some() || (first_start && process.validator.is_some());
+        let exempt = process.adversary.is_some();
         let ledgers =
             self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
         let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
