@@ -13,6 +13,10 @@ const SLACK: Duration = Duration::from_millis(8);
 /// How much of a second the best time is forgotten in each second, so that a lost region doesn't look like load.
 const FORGETTING: u32 = 200;
 const FULL_BLOCK_BYTES: usize = 30_000;
+/// A large block takes longer to send and execute even if nothing is queued. To pause for that would make the next one
+/// larger still, until blocks are full and few.
+const LARGE_BLOCK_BYTES: usize = 60_000;
+const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -57,8 +61,9 @@ impl Tempo {
     pub fn gap_after(&self, last: &Block, timing: &Timing, ambient: Duration) -> Duration {
         let bytes: usize = last.entries.iter().map(Entry::size).sum();
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
+        let queued = self.drag().saturating_sub(TIME_PER_BYTE * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32);
         timing.block_interval * (tenths + 50) / 60
-            + (self.drag() * tenths / 10).min(timing.timeout / 4)
+            + (queued * tenths / 10).min(timing.timeout / 4)
             + ambient * (tenths - 10) / 20
     }
 }
