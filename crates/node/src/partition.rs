@@ -1,5 +1,6 @@
 //! The loop of one partition's thread.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,7 +11,7 @@ use chimera_consensus::{Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event};
 use chimera_store::{Durability, Store};
-use chimera_types::{Hash, Identity, PartitionId, encode};
+use chimera_types::{Hash, Identity, Network, PartitionId, encode};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::launcher::Launcher;
@@ -20,6 +21,9 @@ use crate::report::Report;
 use crate::storage::{Letter, Storage};
 use crate::{Courier, Hook, Replica, SharedReplica, random};
 
+/// A hub handles every validator's votes on every block, so a large partition has fewer blocks by default.
+const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
+const BLOCK_INTERVAL_DEFAULT_MAX: Duration = Duration::from_millis(80);
 const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
 /// How long a partition that a peer woke may take to learn that this validator is one of its members.
@@ -49,6 +53,18 @@ fn read_clocks(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall_ms: wall.as_millis() as u64 }
 }
 
+fn timing(network: &Network, partition: PartitionId, block_interval_ms: Option<u64>) -> Timing {
+    let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
+    let validators: BTreeSet<_> = sets.flat_map(|set| &set.validators).map(|v| v.card.identity).collect();
+    let least = Timing::default();
+    let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * validators.len() as u32)
+        .clamp(least.block_interval, BLOCK_INTERVAL_DEFAULT_MAX);
+    let block_interval = block_interval_ms.map_or(by_size, Duration::from_millis);
+    let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
+    // A round of questions costs validators about as many messages as a block does.
+    Timing { block_interval, read_interval: block_interval, timeout, ..least }
+}
+
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
@@ -61,11 +77,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = Inventory::new(network.clone(), partition, inventory);
-    let mut timing = Timing::default();
-    timing.block_interval = config.block_interval_ms.map_or(timing.block_interval, Duration::from_millis);
-    // A round of questions costs validators about as many messages as a block does.
-    timing.read_interval = timing.block_interval;
-    timing.timeout = timing.timeout.max(timing.block_interval * BLOCKS_PER_TIMEOUT_MIN);
+    let timing = timing(&network, partition, config.block_interval_ms);
     let config = chimera_consensus::Config {
         network,
         partition,
