@@ -116,11 +116,11 @@ async fn follow_modes(connection: Connection, modes: watch::Sender<Vec<String>>)
 
 impl Rebalancer {
     async fn round(&mut self) -> Result<()> {
+        let solo = self.solo.borrow().clone();
         let mut names = self.next_page().await?;
-        names.extend(self.just_sold().await?);
+        names.extend(self.just_sold(&solo).await?);
         names.extend(std::mem::take(&mut self.selling));
         let names: Vec<String> = names.into_iter().collect();
-        let solo = self.solo.borrow().clone();
         let mut wanted = BTreeMap::<Transfer, Vec<String>>::new();
         for names in names.chunks(POOLS_PER_CHUNK_MAX) {
             self.observe(names, &solo).await?;
@@ -144,10 +144,11 @@ impl Rebalancer {
     }
 
     /// The sweep alone would take a minute to notice a rush among a million pools. A feed that is ahead by more than a
-    /// page is skipped to its end, since a pool in a rush will show again.
-    async fn just_sold(&mut self) -> Result<BTreeSet<String>> {
+    /// page is skipped to its end, since a pool in a rush will show again. A solo partition sells nothing, and a gateway
+    /// that started meanwhile can't read its feed.
+    async fn just_sold(&mut self, solo: &[String]) -> Result<BTreeSet<String>> {
         let mut names = BTreeSet::new();
-        for (at, partition) in self.partitions.iter().cloned().enumerate() {
+        for (at, partition) in self.partitions.iter().cloned().enumerate().filter(|(_, name)| !solo.contains(name)) {
             let (ledger, cursor) = (Some(self.ledger.clone()), Some(self.feeds[at].clone()));
             let page = self.read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX) })).await?;
             self.feeds[at] = page.next.filter(|_| page.more != Some(true)).unwrap_or(Feed::NOW.into());
