@@ -3,6 +3,7 @@
 mod common;
 
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use chimera_localnet::Request;
 use common::*;
@@ -156,4 +157,22 @@ fn a_validator_recovers_from_an_empty_disk_and_votes_again() {
     // Without core-1, every quorum of the hotel needs the wiped validator's vote.
     net.control().ask(Request::Kill("core-1".into())).unwrap();
     net.bundle("after", "rail");
+}
+
+#[test]
+fn a_validator_that_cannot_vote_yet_counts_as_missing() {
+    let net = Net::up(&["--no-restart"]);
+    // Without core-1 the hotel has no quorum to vouch for the empty disk.
+    for request in [Request::Kill("core-1".into()), Request::Wipe("core-2".into()), Request::Start("core-2".into())] {
+        net.control().ask(request).unwrap();
+    }
+    let missing = || net.run("status --json", &[]).ok().json()["ledgers"][1]["missing"].clone();
+    let url = net.validator("core-2").url;
+    eventually("core-2 to serve", || (net.run("status --url", &[&url]).code == 0).then_some(()));
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(4) {
+        assert_eq!(missing(), json!(["core-1", "core-2"]));
+    }
+    net.control().ask(Request::Start("core-1".into())).unwrap();
+    eventually("all to vote", || (missing() == json!([])).then_some(()));
 }

@@ -144,6 +144,8 @@ struct Peer {
     hailed_at: Option<Duration>,
     /// Since when a question for reads has had no useful answer.
     unanswered_since: Option<Duration>,
+    /// When it last answered such a question as a voter of each ledger.
+    answered_at: BTreeMap<LedgerId, Duration>,
     /// It was sent this follower's credentials.
     introduced: bool,
 }

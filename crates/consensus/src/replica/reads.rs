@@ -91,10 +91,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.reads.needed
     }
 
-    /// Begins a read that asks every validator, so that [`Replica::silence_of`] tells who is reachable.
+    /// Begins a read that asks every validator, so that [`Replica::last_answer_of`] tells who could vote.
     pub fn call_roll(&mut self) -> u64 {
         self.reads.roll_call = true;
         self.begin_read()
+    }
+
+    /// How long ago a validator answered a read for the ledger, unless its connection has broken since. One that is
+    /// still recovering is heard from, but gives no such answer.
+    pub fn last_answer_of(&self, validator: &Identity, ledger: LedgerId) -> Option<Duration> {
+        let peer = self.peers.get(validator).filter(|peer| peer.broke_at.is_none())?;
+        peer.answered_at.get(&ledger).map(|&at| self.now.monotonic.saturating_sub(at))
     }
 
     /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
@@ -252,6 +259,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             self.peers.entry(from).or_default().unanswered_since = None;
         }
+        let answered = self.ledgers.iter().filter(|ledger| heights.iter().any(|(of, _)| of == *ledger));
+        self.peers.entry(from).or_default().answered_at =
+            answered.map(|&ledger| (ledger, self.now.monotonic)).collect();
         let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };
         if !round.answered.insert(from) {
             return;

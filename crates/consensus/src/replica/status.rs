@@ -63,8 +63,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// How long ago a peer was last heard, unless its connection has broken since. A read hears from every validator.
-    pub fn silence_of(&self, peer: &Identity) -> Option<Duration> {
+    /// How long ago a peer was last heard, unless its connection has broken since.
+    pub(super) fn silence_of(&self, peer: &Identity) -> Option<Duration> {
         let peer = self.peers.get(peer).filter(|peer| peer.broke_at.is_none())?;
         peer.heard_at.map(|at| self.now.monotonic.saturating_sub(at))
     }

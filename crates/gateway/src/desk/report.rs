@@ -20,6 +20,9 @@ const ROLL_CALL_LIFE_MS: u64 = 3_000;
 /// Further requests for a report get none.
 const WAITING_MAX: usize = 1_024;
 
+/// Whether each validator of each ledger answered as one that can vote.
+pub type Roll = BTreeMap<(LedgerId, Identity), bool>;
+
 pub struct Report {
     pub status: PartitionStatus,
     pub sets: Sets,
@@ -27,7 +30,7 @@ pub struct Report {
     pub oldest_pending_ms: Option<u64>,
     pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// Empty without a roll call.
-    pub reachable: BTreeMap<Identity, bool>,
+    pub reachable: Roll,
 }
 
 #[derive(Default)]
@@ -71,7 +74,7 @@ impl Reporter {
     }
 
     /// Who is reachable, once that is known. An idle partition is silent, but a read asks every validator.
-    fn call_roll(&mut self, context: &mut Context) -> Option<BTreeMap<Identity, bool>> {
+    fn call_roll(&mut self, context: &mut Context) -> Option<Roll> {
         let now_ms = context.now_ms;
         self.called_ms.take_if(|called_ms| now_ms >= *called_ms + ROLL_CALL_LIFE_MS);
         let called_ms = *self.called_ms.get_or_insert_with(|| {
@@ -80,14 +83,16 @@ impl Reporter {
         });
         let (replica, since) = (&*context.replica, Duration::from_millis(now_ms - called_ms + 1));
         let sets = context.ledgers().iter().map(|&ledger| replica.sets().latest(ledger));
-        let members = sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity);
-        let heard = |member| (member, replica.silence_of(&member).is_some_and(|silence| silence <= since));
-        let roll: BTreeMap<_, _> = members.map(heard).collect();
+        let members = sets.flat_map(|set| set.validators.iter().map(|v| (set.id.ledger, v.card.identity)));
+        let heard = |(ledger, member)| {
+            ((ledger, member), replica.last_answer_of(&member, ledger).is_some_and(|age| age <= since))
+        };
+        let roll: Roll = members.map(heard).collect();
         (now_ms >= called_ms + ROLL_CALL_WAIT_MS || roll.values().all(|&heard| heard)).then_some(roll)
     }
 }
 
-fn report(lanes: &[Lane], reachable: BTreeMap<Identity, bool>, context: &Context) -> Report {
+fn report(lanes: &[Lane], reachable: Roll, context: &Context) -> Report {
     let ends =
         context.ledgers().iter().flat_map(|&ledger| context.vantage().peers(ledger).map(move |peer| (ledger, peer)));
     let oldest_ms = lanes.iter().filter_map(Lane::oldest_sealed_ms).min();

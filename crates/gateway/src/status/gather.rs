@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::*;
-use crate::desk::Report;
+use crate::desk::{Report, Roll};
 use crate::job::Job;
 use crate::office::Office;
 use crate::reply::Outbox;
@@ -70,37 +70,38 @@ struct Picture<'a> {
     network: &'a Network,
     reports: &'a Reports,
     latest: BTreeMap<LedgerId, &'a Arc<ValidatorSet>>,
-    /// The validators that any partition has word of, and whether one of them reaches it.
-    reachable: BTreeMap<Identity, bool>,
+    /// The validators that any partition has word of, and whether they can vote in all of a ledger's partitions.
+    reachable: Roll,
     /// The validators without which some set in service has no reachable quorum.
     needed: BTreeSet<Identity>,
 }
 
 impl<'a> Picture<'a> {
     fn new(network: &'a Network, reports: &'a Reports) -> Picture<'a> {
-        let (latest, reachable, needed) = Default::default();
-        let mut picture = Picture { network, reports, latest, reachable, needed };
-        for (identity, reached) in reports.values().flat_map(|report| &report.reachable) {
-            *picture.reachable.entry(*identity).or_default() |= reached;
-        }
+        let (latest, needed) = Default::default();
+        let mut picture = Picture { network, reports, latest, reachable: merge_rolls(reports), needed };
         let serving: BTreeMap<_, _> = reports.values().flat_map(Report::serving).map(|set| (set.id, set)).collect();
         for set in serving.into_values() {
             picture.latest.insert(set.id.ledger, set);
             let (reachable, quorum) = (picture.reachable_weight(set).unwrap_or(0), quorum(set));
-            let needed = |v: &&Validator| reachable.saturating_sub(picture.weight_if_reachable(v)) < quorum;
+            let needed = |v: &&Validator| reachable.saturating_sub(picture.weight_if_reachable(set, v)) < quorum;
             let needed: Vec<_> = set.validators.iter().filter(needed).map(|v| v.card.identity).collect();
             picture.needed.extend(needed);
         }
         picture
     }
 
-    fn weight_if_reachable(&self, validator: &Validator) -> u64 {
-        if self.reachable.get(&validator.card.identity) == Some(&true) { validator.weight.into() } else { 0 }
+    fn reaches(&self, set: &ValidatorSet, validator: &Validator) -> Option<bool> {
+        self.reachable.get(&(set.id.ledger, validator.card.identity)).copied()
+    }
+
+    fn weight_if_reachable(&self, set: &ValidatorSet, validator: &Validator) -> u64 {
+        if self.reaches(set, validator) == Some(true) { validator.weight.into() } else { 0 }
     }
 
     fn reachable_weight(&self, set: &ValidatorSet) -> Option<u64> {
-        let known = set.validators.iter().any(|validator| self.reachable.contains_key(&validator.card.identity));
-        known.then(|| set.validators.iter().map(|validator| self.weight_if_reachable(validator)).sum())
+        let known = set.validators.iter().any(|validator| self.reaches(set, validator).is_some());
+        known.then(|| set.validators.iter().map(|validator| self.weight_if_reachable(set, validator)).sum())
     }
 
     fn name(&self, ledger: LedgerId) -> String {
@@ -146,10 +147,10 @@ impl<'a> Picture<'a> {
             name: validator.card.name.clone(),
             region: validator.card.region.clone(),
             weight: validator.weight,
-            reachable: self.weight_if_reachable(validator) > 0,
+            reachable: self.reaches(set, validator) == Some(true),
             safe_to_stop: !self.needed.contains(&validator.card.identity),
         };
-        let missing = set.validators.iter().filter(|v| self.reachable.get(&v.card.identity) == Some(&false));
+        let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
         LedgerStatus {
             name: self.name(set.id.ledger),
             epoch: set.id.epoch,
@@ -189,6 +190,20 @@ impl<'a> Picture<'a> {
         });
         sides.filter(|side| side.epoch < side.latest_epoch).collect()
     }
+}
+
+/// A partition in which nobody answers, perhaps because it doesn't admit this node, says nothing against anyone.
+fn merge_rolls(reports: &Reports) -> Roll {
+    let rolls = reports.values().map(|report| &report.reachable);
+    let (answered, silent): (Vec<_>, Vec<_>) = rolls.partition(|roll| roll.values().any(|&reached| reached));
+    let mut merged = Roll::new();
+    for (&seat, &reached) in answered.into_iter().flatten() {
+        *merged.entry(seat).or_insert(true) &= reached;
+    }
+    for &seat in silent.into_iter().flat_map(Roll::keys) {
+        merged.entry(seat).or_insert(false);
+    }
+    merged
 }
 
 fn weight(set: &ValidatorSet) -> u64 {
