@@ -72,6 +72,8 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | Once operators' keys were pruned too, anybody could send an old signed batch again, and readmit a revoked key or a removed validator. | 5 of 800 | A key that names no pool is kept. |
 | A validator restored from before its first start answered reads at height 0 (P4). | 24 of 300 | It answers only after a linearizable read. It still votes at once, and counts against the bound. |
 | A change of leader erased the time of the last progress. A restarted validator took that for a stall, and trusted its log though the ledger was moving. | about 1 of 100 | The time outlives the view. |
+| A validator that restarted in an idle solo round had nothing to wait for, and never asked to leave it. | 1 of about 1,000 | It wishes for a joint term. |
+| A hash of the ballot chose whether to build on locks that nobody could prove. For terms 14 to 20 it always said no, and each took 16 s. | 1 of 36,000 | Steps of the golden ratio, which make the same one of two choices twice in a row at most. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 
@@ -106,6 +108,7 @@ fixed 192 seeds.
 | Seeds 0 to 299 reach every path. | A merge was dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | Themes; see above. |
 | Each operation's signer is valid when it runs. | A batch is authorized as a whole, and may rotate its own key away. | Each batch's signer. |
 | A read knows a key until a committed block may have pruned it. | A read already misses what an undecided block has pruned, which is also after the week. | Until the replica's clock says that it may be pruned. |
+| No correct validator's votes are evidence. | One on an old disk, in a wholly Byzantine ledger, wasn't excused as it is in a sound one. | It is. |
 | A saboteur that ignores its false sets answers every status. | It and a correct peer then answered each other at the speed of the network, and the run hit its limit of events. | It drops three statuses in ten. A correct replica still answers each status that it gets; the node's rations bound that. |
 
 ## The long run

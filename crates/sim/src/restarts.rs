@@ -58,13 +58,13 @@ impl World {
     /// A correct validator sends a vote.
     pub fn check_right_to_vote(&mut self, seat: Seat, statement: &Statement) -> Verdict {
         let counted = statement.ballot.sets.iter().filter(|_| matches!(statement.kind, Kind::OneB | Kind::TwoA));
-        for &set in counted.filter(|set| self.cast.rogue != Some(set.ledger)).collect::<Vec<_>>() {
+        for &set in counted {
             let (ledger, sets) = (set.ledger, self.processes[seat.process].hosts[&seat.partition].replica.sets());
             let process = &self.processes[seat.process];
             if sets.get(set).is_none_or(|set| set.weight_of(&process.secret.identity()) == 0) {
                 continue;
             }
-            if let Some(wait) = self.restarts.waits.remove(&(seat, ledger)) {
+            if let Some(wait) = self.restarts.waits.remove(&(seat, ledger)).filter(|_| self.cast.is_sound(ledger)) {
                 let unready_at = |process| self.restarts.unready_at.get(&(Seat { process, ..seat }, ledger));
                 let absent =
                     |id| !self.cast.is_correct(id) || unready_at(id).is_some_and(|at| at + DELAY_MAX >= wait.since);

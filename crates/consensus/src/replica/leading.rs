@@ -208,8 +208,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             claims.iter().any(|other| other > *lock && self.tree.extends(ledger, &other.block, &lock.block))
         };
         let highest: Vec<_> = claims.iter().filter(|lock| !outdone(lock)).collect();
-        let turn = Hash::of("chimera/1/claim", &(ballot.term, ballot.round)).0[0];
-        highest.get(usize::from(turn) % (highest.len() + 1)).map(|lock| **lock)
+        // Steps of the golden ratio reach each choice within a few ballots, and keep no rhythm with the cycle of leaders.
+        let fraction = ballot.term.wrapping_add(ballot.round).wrapping_mul(0x9E37_79B9);
+        let turn = (u64::from(fraction) * (highest.len() as u64 + 1)) >> u32::BITS;
+        highest.get(turn as usize).map(|lock| **lock)
     }
 
     /// When the next block of an open ballot should be made, if anything calls for one and nothing forbids it.
