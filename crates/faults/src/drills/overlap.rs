@@ -1,8 +1,10 @@
 //! A ledger requires overlap, and its partner's validators change until there is none, and then change back.
 
 use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
 use futures_util::future::try_join_all;
 
+use crate::load::ample_booking;
 use crate::probes;
 use crate::rounds::Scene;
 use crate::session::Session;
@@ -34,7 +36,7 @@ pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
         async |is_required| cluster.set_validators(ledger, &[format!("--require-overlap={is_required}")]).await;
     require(true).await?;
     if is_connected(pair) {
-        probes::commit_in(session, std::slice::from_ref(pair), &mut scene.rng).await?;
+        book_in(session, pair, &mut scene.rng).await?;
     }
     cluster.set_validators(partner, &weights(factor, if outsiders.is_empty() { factor } else { 1 })).await?;
 
@@ -48,11 +50,20 @@ pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
 
     cluster.set_validators(partner, &weights(1, 0)).await?;
     if is_connected(pair) {
-        probes::commit_in(session, std::slice::from_ref(pair), &mut scene.rng).await?;
+        book_in(session, pair, &mut scene.rng).await?;
         scene.round.notes.insert("resumed after ms", session.now_ms() - scene.round.undone_ms);
     }
     require(false).await?;
     scene.undo().await
+}
+
+/// A certified refusal doesn't count here, since it may be for want of overlap.
+async fn book_in(session: &Session, partition: &str, rng: &mut Rng) -> Result<()> {
+    probes::wait_for("a bundle to be booked", async || {
+        let outcome = probes::insist(session, &ample_booking(session, partition), rng).await.ok()?;
+        (outcome["status"] == "committed").then_some(())
+    })
+    .await
 }
 
 /// A height of the partition at which the handover that took the margin away is behind it.
