@@ -22,6 +22,8 @@ pub struct Pieces(Arc<Shared>);
 struct Shared {
     directory: Arc<dyn Directory>,
     files: Mutex<BTreeMap<Hash, Status>>,
+    /// Those that were there at the start, and haven't been read since.
+    unchecked: Mutex<BTreeSet<Hash>>,
     temporaries: AtomicU64,
     last_read: Mutex<Option<(Hash, Box<dyn File>)>>,
 }
@@ -48,12 +50,23 @@ fn file_name(hash: &Hash) -> String {
 impl Pieces {
     pub(crate) fn open(directory: Arc<dyn Directory>, names: &[String]) -> Pieces {
         let hashes = names.iter().filter_map(|name| name.strip_suffix(PIECE_SUFFIX)?.parse().ok());
+        let unchecked = Mutex::new(hashes.clone().collect());
         let files = Mutex::new(hashes.map(|hash| (hash, Status::Stored)).collect());
-        Pieces(Arc::new(Shared { directory, files, temporaries: AtomicU64::new(0), last_read: Mutex::default() }))
+        Pieces(Arc::new(Shared {
+            directory,
+            files,
+            unchecked,
+            temporaries: AtomicU64::new(0),
+            last_read: Mutex::default(),
+        }))
     }
 
     /// Writes a piece under its [`Hash::of_bulk`], unless it is there already. It counts as stored after [`Self::sync`].
     pub fn put(&self, hash: Hash, piece: &[u8]) -> Result<(), StoreError> {
+        // Its records may be dropped from memory next, so a damaged file must not stand in for it.
+        if lock(&self.0.unchecked).contains(&hash) {
+            self.get(&hash);
+        }
         if let Some(status) = lock(&self.0.files).get_mut(&hash) {
             if *status != Status::Named {
                 *status = Status::Stored;
@@ -86,6 +99,7 @@ impl Pieces {
 
     /// A damaged piece is forgotten, so that putting it again repairs it.
     pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
+        lock(&self.0.unchecked).remove(hash);
         lock(&self.0.files).get(hash)?;
         let read = self.0.directory.open(&file_name(hash), Access::Read).and_then(|file| read_whole(&*file));
         let piece = read.ok().filter(|piece| Hash::of_bulk(piece) == *hash);

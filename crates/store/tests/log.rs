@@ -165,6 +165,12 @@ fn pieces_are_dropped_after_the_sync_unless_put_again_and_are_repaired() {
     store.put_piece(kept, "a".into());
     flush(&mut store);
     assert_eq!(open(&directory).piece(&kept).unwrap(), "a");
+
+    // Damage from before the start is repaired by a put, though nobody has read the piece.
+    directory.tamper(&format!("{kept}.piece"), |bytes| bytes[0] ^= 1).unwrap();
+    let mut store = open(&directory);
+    store.pieces().put(kept, b"a").unwrap();
+    assert_eq!(store.piece(&kept).unwrap(), "a");
 }
 
 #[test]
