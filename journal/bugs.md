@@ -74,6 +74,8 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | A change of leader erased the time of the last progress. A restarted validator took that for a stall, and trusted its log though the ledger was moving. | about 1 of 100 | The time outlives the view. |
 | A validator that restarted in an idle solo round had nothing to wait for, and never asked to leave it. | 1 of about 1,000 | It wishes for a joint term. |
 | A hash of the ballot chose whether to build on locks that nobody could prove. For terms 14 to 20 it always said no, and each took 16 s. | 1 of 36,000 | Steps of the golden ratio, which make the same one of two choices twice in a row at most. |
+| A piece that was damaged on disk stood in for the same piece of a later snapshot. Its records were dropped from memory, and the next read of them stopped the node. | 2 of 96,000 | A piece from before the start is checked before a snapshot relies on it. |
+| After a power loss, two validators of three had executed an abandoned block that held an import. So they called it early, and didn't join the third in asking for a leader (P6). | 1 of 96,000 | A carried entry that waits behind an undecided block counts as something to decide. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

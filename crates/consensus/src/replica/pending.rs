@@ -161,6 +161,11 @@ impl Pending {
         self.items.values().filter(|item| item.role == Role::Watched && item.sender == *sender).count()
     }
 
+    /// Whether this replica carries an entry that the application hasn't admitted.
+    pub fn carries_early(&self) -> bool {
+        self.items.values().any(|item| item.carried && item.admission.is_none())
+    }
+
     pub fn oldest_own(&self) -> Option<Duration> {
         self.items.values().find(|item| item.role == Role::Own).map(|item| item.born_at)
     }

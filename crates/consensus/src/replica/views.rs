@@ -204,7 +204,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));
         let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
         let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
-        goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
+        // Entries are screened against the block executed last. An abandoned one can hide them until the next.
+        let hidden = side.latest != side.decided.1 && self.pending.carries_early();
+        hidden || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
     }
 
     pub(super) fn awaits_progress(&self, ledger: LedgerId) -> bool {
