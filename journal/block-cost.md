@@ -55,6 +55,37 @@ silent leader (41,600/s, with leader changes). With the pause and the block size
 Every replica takes the same snapshot at the same height. With 190 of them on one disk, the first one took p99 to 1.8 s. They are
 now four times rarer, and written at 2.5 times the log's rate.
 
+## Twice as many blocks
+
+At 57 ms between blocks p99 was still about 380 ms in short runs, and 400 in long ones. A trace of every message showed where
+Tokyo's 110 ms above the floor went: up to 64 waiting for a block, about 40 in queues for a core, and the rest in the gateway. So
+the interval had to halve without more CPU. A profile by role gave the fixed cost of one block of a base chain: 0.7 ms for each of
+the resting, 2.0 ms for a voter and 7.4 ms for a hub.
+
+| Change | What it saves |
+|---|---|
+| Reserves are chosen by the round trips, not by a flat 13% | By a model of the round trips, `tessera` needs about 29 voters in place of 41 to 45, at the same floor. `tessera-flat` had none resting, and now has over a quarter: the two farthest regions have weight to spare. |
+| Hubs hold the reserves' blocks for up to 300 ms | Wake-ups and cold caches, and they no longer run in the same instant as the voters. |
+| Hubs pass on sums without a pairing | Nine of ten pairings at hubs, and two from each bundle's path. |
+| A verdict every 28 blocks, not 16 | Keeps validators' pairings at about one a second. |
+| Hubs relay before they execute | 2 ms |
+
+They landed together, so I have no figure for each. Single runs of 14 s at 25,000/s on Zen 5, with the gateway's savings included:
+
+| | Least interval | p50, ms | p99, ms | Validators' cores |
+|---|--:|--:|--:|--:|
+| before | 57 | 286 | 379 | 18.0 |
+| after | 45 | 266 | 338 | 17.7 |
+| after | 32 | 251 | 320 | 17.7 |
+| `tessera-flat`, after | 45 | 275 | 357 | 20.2 |
+| `tessera-flat`, after | 32 | 275 | 354 | 21.5 |
+
+Not built: adding votes up in their own region first, which by the message counts saves a twentieth; and a fast path on one round
+of votes, which needs every validator's vote and gains Tokyo 30 ms.
+
+The price is slack. With few voters to spare, a lost validator sends the quorum to the fifth region until the leader wakes the
+reserves. And they learn late that a leader is silent, so they join their hub's wish.
+
 ## Wrong guesses
 
 - **Huge pages.** I credited them with a gain that came from resting, in the same commit. Measured alone they saved no CPU, and the
