@@ -64,6 +64,8 @@ pub struct ChannelHead {
     pub sent: u64,
     pub chain: Hash,
     pub received: u64,
+    /// Counts the imports whose proofs were bad, so that a header tells whether its block had one.
+    pub unproven: u64,
 }
 
 /// The heads of every channel of a block's ledgers, by ledger and then by peer.
@@ -97,7 +99,7 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(network: &Arc<Network>, peer: PartitionId) -> Channel {
-        let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0 };
+        let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0, unproven: 0 };
         Channel { head, outbox: Arc::default(), peer_sets: Arc::new(Sets::new(network.clone(), peer)) }
     }
 

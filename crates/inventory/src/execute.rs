@@ -17,6 +17,13 @@ use crate::{Executed, Inventory, validators};
 /// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
 const BLOCK_WORK: u64 = 200;
 
+/// Which of a block's batches and imports have their signatures verified. That is most of the cost of a small block.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Checks {
+    All,
+    None,
+}
+
 /// A block in the course of its execution.
 struct Run<'a> {
     draft: &'a Draft,
@@ -44,17 +51,23 @@ impl Run<'_> {
 }
 
 impl Inventory {
-    pub(crate) fn execute_block(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+    pub(crate) fn execute_block(
+        &mut self,
+        draft: &Draft,
+        entries: &[Entry],
+        checks: Checks,
+    ) -> Result<Execution, String> {
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
         let mut opened = Vec::with_capacity(entries.len());
         for entry in entries {
             opened.push(open(entry)?);
         }
-        let result = self.signatures.check_block(self.network.scheme(), &opened).and_then(|()| {
+        let checked = if checks == Checks::All { &opened[..] } else { &[] };
+        let result = self.signatures.check_block(self.network.scheme(), checked).and_then(|()| {
             let mut run = self.begin(draft, entries)?;
             self.read_ahead(&opened);
             for entry in opened {
-                self.run_entry(&mut run, entry)?;
+                self.run_entry(&mut run, entry, checks)?;
                 run.leaves.end_entry();
             }
             Ok(self.finish(run))
@@ -141,7 +154,7 @@ impl Inventory {
         Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height: draft.height }
     }
 
-    fn run_entry(&mut self, run: &mut Run, entry: Opened) -> Result<(), String> {
+    fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
         run.spend(entry.work())?;
         let Some(owner) = entry.owner() else {
             return match entry {
@@ -156,7 +169,7 @@ impl Inventory {
         let side = &mut self.sides[*slot].state;
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
-            Opened::Import(import) => side.import(*import),
+            Opened::Import(import) => side.import(*import, checks),
             Opened::PeerHandover(carried) => drop(side.learn(&carried.handover)),
             Opened::Handover(handover) => {
                 if next_set.is_none() && handover.set.id.epoch == side.summary.set.id.epoch + 1 && side.learn(handover)

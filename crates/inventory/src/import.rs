@@ -11,6 +11,7 @@ use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, Parti
 
 use crate::Inventory;
 use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
+use crate::execute::Checks;
 use crate::pools::Change;
 use crate::side::Side;
 
@@ -106,9 +107,13 @@ impl Import {
 }
 
 impl Side {
-    pub fn import(&mut self, import: Import) {
+    pub fn import(&mut self, import: Import, checks: Checks) {
         let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
-        if !(import.is_news(channel) && import.is_ready(channel) && import.is_proven(channel)) {
+        if !(import.is_news(channel) && import.is_ready(channel)) {
+            return;
+        }
+        if checks == Checks::All && !import.is_proven(channel) {
+            channel.head.unproven += 1;
             return;
         }
         channel.acknowledge(import.head.received);

@@ -41,6 +41,7 @@ use chimera_types::{
 use crate::book::Book;
 use crate::catalog::Catalog;
 use crate::channel::Heads;
+use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
 pub use crate::import::Export;
 pub use crate::pools::PoolView;
@@ -158,7 +159,17 @@ impl Application for Inventory {
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
-        self.execute_block(draft, entries)
+        self.execute_block(draft, entries, Checks::All)
+    }
+
+    /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
+    fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
+        match self.execute_block(&header.draft, entries, Checks::None) {
+            Ok(execution) if execution.results == header.results => return Ok(execution),
+            Ok(Execution { results, .. }) => self.discard(&Header { draft: header.draft.clone(), results }.hash()),
+            Err(_) => {}
+        }
+        self.execute(&header.draft, entries)
     }
 
     fn discard(&mut self, block: &Hash) {

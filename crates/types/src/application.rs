@@ -87,6 +87,11 @@ pub trait Application {
     /// has no effect. An error means that no correct leader would have built this block.
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String>;
 
+    /// Like [`Application::execute`], for a block from the replica's own log, which was valid when it was logged.
+    fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
+        self.execute(&header.draft, entries)
+    }
+
     /// Forgets an executed block that has no children.
     fn discard(&mut self, block: &Hash);
 

@@ -43,7 +43,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Executes a block whose parents are in the tree. Returns whether it is valid.
     pub(super) fn execute(&mut self, whole: Whole) -> bool {
         let Block { header, entries } = &*whole.block;
-        let executed = self.check_shape(&header.draft, entries).and_then(|()| self.app.execute(&header.draft, entries));
+        let executed = self.check_shape(&header.draft, entries).and_then(|()| match self.replaying {
+            Some(_) => self.app.replay(header, entries),
+            None => self.app.execute(&header.draft, entries),
+        });
         match executed {
             Ok(execution) if execution.results == header.results => {
                 self.adopt_block(whole.hash, whole.block, whole.entry_hashes, execution);

@@ -114,3 +114,29 @@ fn a_backlog_crosses_in_several_imports_in_order_and_all_of_it_can_come_home() {
         assert_eq!(["hotel", "air+hotel"].map(|at| world.chain(at).pool(HOTEL, &lot.pool)[0].clone()), ["0-99", ""]);
     }
 }
+
+#[test]
+fn replaying_takes_no_import_whose_proof_was_bad() {
+    let mut world = World::stocked();
+    world.order(move_rooms("m", 3, "hotel+rail", "hotel"));
+    let source = world.main();
+    let mut proof = source.proof(source.tips[&HOTEL], &[HOTEL, RAIL]);
+    proof.quorums[0] = source.quorum(proof.quorums[0].statement.clone(), |seed| seed == 0);
+    let exports = source.app.exports(HOTEL, &proof, &source.sets);
+    let good = world.imports(HOTEL, "hotel+rail", "hotel");
+    let chain = world.chain("hotel");
+    let bad = chain.app.imports(exports.iter().find(|export| export.to == chain.id).unwrap());
+    let blocks = [bad.clone(), [bad, good].concat()].map(|entries| chain.commit(entries));
+
+    let mut log: Vec<_> = chain.blocks.iter().collect();
+    log.sort_by_key(|(_, block)| block.header.draft.height);
+    let (mut restarted, mut seen) = (inventory(chain.id, 2, u64::MAX), Vec::new());
+    for (hash, block) in log {
+        assert_eq!(restarted.replay(&block.header, &block.entries).unwrap().results, block.header.results);
+        restarted.prune(hash);
+        if blocks.contains(hash) {
+            seen.push(restarted.read_pool(chimera_inventory::View::Decided, HOTEL, "room").free.to_string());
+        }
+    }
+    assert_eq!(seen, ["", "0-2"]);
+}
