@@ -72,3 +72,14 @@ every record is covered.
 
 Each write repeats the used part of the last page, as the kernel does for a buffered append. That assumes that a power
 loss leaves each sector either old or new.
+
+## Replaying
+
+After a power loss, five processes on two cores took up to 22 s to replay short logs. In a profile of such a log (30 s of 1,000
+bookings/s beside the clients of `chimera faults`, on `small`), the pairings of imports were 51%, the batches' signatures 20%, the
+rest of execution 17%, and reading 7%. Without moves, the batches' signatures were 39%.
+
+A block is logged only once it is found valid, so replay now verifies neither. But a valid block can hold an import whose proof
+is bad, which has no effect. Channel heads therefore count such imports. If the trusting execution doesn't give the logged header,
+the block is executed again with every check. The time for all seven partitions fell from 1.78, 1.70 and 1.73 s to 0.47, 0.51 and
+0.43 s, in alternating runs. The format changed, so each build had its own log of the same load: 34 and 32 MB.
