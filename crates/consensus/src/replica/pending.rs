@@ -26,10 +26,26 @@ const QUEUED_LIFETIME: Duration = Duration::from_secs(5);
 /// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
 const CARRY_DELAY: Duration = Duration::from_millis(400);
 const CARRY_SPREAD: Duration = Duration::from_secs(2);
+/// The turns are further apart if all validators' copies of an entry would otherwise come faster than this.
+const COPIED_BYTES_PER_MS: usize = 2_000;
+const CARRY_SPREAD_MAX: Duration = Duration::from_secs(30);
 
 /// Validators take turns, so that a slow leader isn't buried under copies that each cost it a pairing.
-fn carry_delay(carrier: &Identity, entry: &Hash) -> Duration {
-    CARRY_DELAY + CARRY_SPREAD * u32::from(Hash::of("chimera/1/carrier", &(carrier, entry)).0[0]) / 256
+struct Turns {
+    carrier: Identity,
+    validators: usize,
+}
+
+impl Turns {
+    fn spread(&self, bytes: usize) -> Duration {
+        let copying = Duration::from_millis((bytes * self.validators / COPIED_BYTES_PER_MS) as u64);
+        copying.clamp(CARRY_SPREAD, CARRY_SPREAD_MAX)
+    }
+
+    fn delay(&self, entry: &Hash, bytes: usize) -> Duration {
+        let turn = Hash::of("chimera/1/carrier", &(&self.carrier, entry)).0[0];
+        CARRY_DELAY + self.spread(bytes) * u32::from(turn) / 256
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -217,13 +233,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
     /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        let delay = carry_delay(&self.me, &entry.hash());
+        let delay = self.turns().delay(&entry.hash(), entry.size());
         let hash =
             self.enqueue(self.me, entry, Role::Own, if self.leads.is_empty() { delay } else { Duration::ZERO })?;
         if let Some(item) = self.pending.get_mut(&hash) {
             item.carried = true;
         }
         Ok(hash)
+    }
+
+    fn turns(&self) -> Turns {
+        Turns { carrier: self.me, validators: self.validators.len() }
     }
 
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
@@ -331,9 +351,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut to: Vec<_> =
             [leader].into_iter().chain(self.is_down(&leader).then(|| self.successor(&ballot))).collect();
         let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.patience() / 4;
+        let turns = (!self.mine.is_empty()).then(|| self.turns());
         let Some(item) = self.pending.get_mut(hash) else { return };
         item.offered_at.get_or_insert(now);
-        item.offer_at = again_at;
+        item.offer_at = again_at + turns.map_or(Duration::ZERO, |turns| (turns.spread(item.bytes) - CARRY_SPREAD) / 4);
         let entry = item.entry.clone();
         to.retain(|peer| *peer != self.me);
         self.send(to, Message::Submit(entry));
@@ -351,9 +372,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
     pub(super) fn reoffer_pending(&mut self, ledgers: &[LedgerId]) {
         let now = self.now.monotonic;
-        let leads = !self.leads.is_empty();
+        let (leads, turns) = (!self.leads.is_empty(), self.turns());
         for item in self.pending.items.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
-            let offer_at = if item.carried && !leads { now + carry_delay(&self.me, &item.hash) } else { now };
+            let offer_at = if item.carried && !leads { now + turns.delay(&item.hash, item.bytes) } else { now };
             (item.offered_at, item.offer_at, item.included_in) = (None, offer_at, None);
         }
         self.chase_pending();
@@ -466,7 +487,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // They take turns, since each complaint goes to all.
         let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
         if item.owner().is_some() && !self.mine.is_empty() && !rejoins {
-            return waited >= 3 * self.patience() + carry_delay(&self.me, &item.hash);
+            return waited >= 3 * self.patience() + self.turns().delay(&item.hash, item.bytes);
         }
         waited >= self.patience() || self.is_down(&self.leader(&self.ballot_of(ledger)))
     }
