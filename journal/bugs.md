@@ -76,6 +76,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | A hash of the ballot chose whether to build on locks that nobody could prove. For terms 14 to 20 it always said no, and each took 16 s. | 1 of 36,000 | Steps of the golden ratio, which make the same one of two choices twice in a row at most. |
 | A piece that was damaged on disk stood in for the same piece of a later snapshot. Its records were dropped from memory, and the next read of them stopped the node. | 2 of 96,000 | A piece from before the start is checked before a snapshot relies on it. |
 | After a power loss, two validators of three had executed an abandoned block that held an import. So they called it early, and didn't join the third in asking for a leader (P6). | 1 of 96,000 | A carried entry that waits behind an undecided block counts as something to decide. |
+| A partner's false handover disowned its quorum on a block. Validators who were locked on a later block, which settled that one, refused it in every solo round (P6). | 1 of 60,000 | In a solo ballot a polka vouches for its block's verdict, as it did for an ancestor's. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 
@@ -111,6 +112,7 @@ fixed 192 seeds.
 | Each operation's signer is valid when it runs. | A batch is authorized as a whole, and may rotate its own key away. | Each batch's signer. |
 | A read knows a key until a committed block may have pruned it. | A read already misses what an undecided block has pruned, which is also after the week. | Until the replica's clock says that it may be pruned. |
 | No correct validator's votes are evidence. | One on an old disk, in a wholly Byzantine ledger, wasn't excused as it is in a sound one. | It is. |
+| A rollback is within the bound if it is so in the sets in force. | An old disk goes back to a retired set. In 5 of 60,000 runs that validator alone was the set's quorum, so it asked nobody and answered from the past. | No rollback that makes the faulty a whole quorum of any past set. |
 | A saboteur that ignores its false sets answers every status. | It and a correct peer then answered each other at the speed of the network, and the run hit its limit of events. | It drops three statuses in ten. A correct replica still answers each status that it gets; the node's rations bound that. |
 
 ## The long run
@@ -134,5 +136,7 @@ at one failure in 8,000 or so before it, more rare stalls are likely.
 
 ## Known and not fixed
 
+- A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
+  can't tell that from a restart. That is beyond the fault bound.
 - A partner's solo chain, and the forks of a Byzantine one, stay in every replica's memory until the next merge. After rival sets there
   is none. The simulator doesn't measure memory.

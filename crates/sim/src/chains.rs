@@ -73,7 +73,7 @@ impl Chains {
         self.chains[&(partition, ledger)].tip.0
     }
 
-    fn weights_from(&self, ledger: LedgerId, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Weights> {
+    pub fn weights_from(&self, ledger: LedgerId, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Weights> {
         self.weights.range(SetId { ledger, epoch }..=SetId { ledger, epoch: Epoch::MAX }).map(|(_, weights)| weights)
     }
 

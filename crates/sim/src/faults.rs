@@ -304,7 +304,7 @@ impl World {
             None => (anyone, new_disks(&self.network, self.processes[anyone].validator.is_some())),
         };
         let born = earlier.is_none();
-        if !self.write_off(victim) {
+        if self.could_revive_a_set(victim) || !self.write_off(victim) {
             return;
         }
         self.crash_until(victim, until);
@@ -315,6 +315,19 @@ impl World {
         (process.disks, process.tampered) = (disks, true);
         process.rolled_back = self.network.partitions().flat_map(sides).collect();
         process.joined.retain(|_| !born);
+    }
+
+    /// Whether the faulty, with this process, are a whole quorum of some set, which an old disk may take for the latest.
+    /// They would then need to ask nobody. The promises assume less than a third, of retired sets too.
+    fn could_revive_a_set(&self, victim: ProcessId) -> bool {
+        self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger)).any(|ledger| {
+            let sound = |id| {
+                Some(id) != self.processes[victim].validator
+                    && self.cast.is_correct(id)
+                    && self.processes[id].rolled_back.is_empty()
+            };
+            self.chains.weights_from(ledger, 0).any(|weights| within_bound(weights, sound))
+        })
     }
 
     fn back_up(&mut self, id: ProcessId) {

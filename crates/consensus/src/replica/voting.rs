@@ -78,7 +78,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 // A merge that a later polka has passed over may have a parent that others have pruned.
                 && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
         });
-        on_every_chain && (joint_block || !ballot.is_joint()) && self.settles_truly(node)
+        // A partner's false handover can hide a verdict from a validator that is locked on the block which records it.
+        // The polka vouches for that verdict, as it would in a vote for a child.
+        let best = self.sides[&ballot.sets[0].ledger].best.as_ref();
+        let vouched =
+            !ballot.is_joint() && !draft.is_merge() && best.is_some_and(|best| best.statement.block == node.hash);
+        on_every_chain && (joint_block || !ballot.is_joint()) && (vouched || self.settles_truly(node))
     }
 
     /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
