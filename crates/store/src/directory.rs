@@ -2,6 +2,8 @@
 
 use std::io;
 
+use bytes::Bytes;
+
 /// The unit of direct IO.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
@@ -29,6 +31,11 @@ pub trait Directory: Send + Sync {
         let mut file = self.open(name, Access::Write)?;
         file.write_at(0, bytes)?;
         file.sync()
+    }
+
+    /// All of a file that won't be read again soon.
+    fn read(&self, name: &str) -> io::Result<Bytes> {
+        read_whole(&*self.open(name, Access::Read)?).map(Bytes::from)
     }
 
     /// Atomically, in place of any file called `to`.

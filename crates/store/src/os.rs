@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use rustix::fs::{Mode, OFlags};
 
 use crate::directory::pages_in;
@@ -13,6 +14,7 @@ use crate::{Access, Directory, File, StoreError};
 
 /// A write of the log never waits behind more than this of one piece.
 const BULK_WRITE_BYTES: usize = 128 << 10;
+const WRITING: OFlags = OFlags::RDWR.union(OFlags::CREATE);
 
 pub struct OsDirectory {
     path: PathBuf,
@@ -38,10 +40,10 @@ impl OsDirectory {
         Ok(rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
 
-    /// Opens a file for writing with direct IO, if the file system has that.
+    /// Opens a file with direct IO, if the file system has that.
     #[cfg(target_os = "linux")]
     fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<Option<fs::File>> {
-        match self.open_with(name, flags | OFlags::RDWR | OFlags::CREATE | OFlags::DIRECT) {
+        match self.open_with(name, flags | OFlags::DIRECT) {
             Err(cause) if cause.kind() == io::ErrorKind::InvalidInput => Ok(None),
             opened => opened.map(Some),
         }
@@ -71,17 +73,17 @@ impl Directory for OsDirectory {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
-        let direct = if access == Access::Direct { self.open_direct(name, OFlags::DSYNC)? } else { None };
+        let direct = if access == Access::Direct { self.open_direct(name, WRITING | OFlags::DSYNC)? } else { None };
         let syncs_itself = direct.is_some();
-        let flags = if access == Access::Read { OFlags::RDONLY } else { OFlags::RDWR | OFlags::CREATE };
+        let flags = if access == Access::Read { OFlags::RDONLY } else { WRITING };
         let file = direct.map_or_else(|| self.open_with(name, flags), Ok)?;
         Ok(Box::new(OsFile { file, syncs_itself }))
     }
 
     /// Goes around the page cache. Filling that costs more than the rest of a snapshot, and delays every process.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let direct = self.open_direct(name, OFlags::empty())?;
-        let file = direct.map_or_else(|| self.open_with(name, OFlags::RDWR | OFlags::CREATE), Ok)?;
+        let direct = self.open_direct(name, WRITING)?;
+        let file = direct.map_or_else(|| self.open_with(name, WRITING), Ok)?;
         let (mut file, mut memory) = (OsFile { file, syncs_itself: false }, Vec::new());
         file.reserve(bytes.len().max(1) as u64)?;
         for (offset, part) in (0..).step_by(BULK_WRITE_BYTES).zip(bytes.chunks(BULK_WRITE_BYTES)) {
@@ -91,6 +93,22 @@ impl Directory for OsDirectory {
         }
         file.file.set_len(bytes.len() as u64)?;
         file.sync()
+    }
+
+    /// Goes around the page cache too. Filling that was a third of a large restart.
+    fn read(&self, name: &str) -> io::Result<Bytes> {
+        let direct = self.open_direct(name, OFlags::RDONLY)?;
+        let file = direct.map_or_else(|| self.open_with(name, OFlags::RDONLY), Ok)?;
+        let (length, mut memory) = (usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?, Vec::new());
+        let (pages, mut filled) = (pages_in(&mut memory, length), 0);
+        while filled < length {
+            match rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut pages[filled..], filled as u64))? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                more => filled += more,
+            }
+        }
+        let start = pages.as_ptr().addr() - memory.as_ptr().addr();
+        Ok(Bytes::from(memory).slice(start..start + length))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

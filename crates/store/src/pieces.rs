@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use chimera_types::{Hash, Shelf, Workers};
 
-use crate::directory::read_whole;
 use crate::{Access, Directory, File, StoreError, Ticket, lock};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -101,12 +100,12 @@ impl Pieces {
     pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
         lock(&self.0.unchecked).remove(hash);
         lock(&self.0.files).get(hash)?;
-        let read = self.0.directory.open(&file_name(hash), Access::Read).and_then(|file| read_whole(&*file));
+        let read = self.0.directory.read(&file_name(hash));
         let piece = read.ok().filter(|piece| Hash::of_bulk(piece) == *hash);
         if piece.is_none() {
             lock(&self.0.files).remove(hash);
         }
-        piece.map(Bytes::from)
+        piece
     }
 
     pub(crate) fn keep(&self, keep: &BTreeSet<Hash>, after: Ticket) {
