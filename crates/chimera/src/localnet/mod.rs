@@ -22,8 +22,11 @@ use crate::interrupt::Interrupt;
 use crate::setup::genesis::Policy;
 use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
 
-/// The block interval that one validator adds when it has a core to itself: 145 on 32 cores come to 32 ms.
-const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 7_000;
+/// The block interval that one validator adds when it has a core to itself: 145 and five gateways on 32
+/// cores come to 32 ms.
+const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 6_600;
+/// A gateway follows every partition, and checks each block with a pairing. In a small network that is most of the work.
+const VALIDATORS_PER_GATEWAY: usize = 2;
 const BLOCK_INTERVAL_MS_MIN: u64 = 5;
 const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 
@@ -139,8 +142,7 @@ impl Up {
             // Where they fit, these let a later run add --wan.
             None => parse_round_trips(&built_in_round_trips(), &regions).unwrap_or_else(|_| RoundTrips::new()),
         };
-        let tuning =
-            Tuning { wan: self.wan.is_some(), block_interval_ms: self.block_interval_ms(topology.seats.len()) };
+        let tuning = Tuning { wan: self.wan.is_some(), block_interval_ms: self.block_interval_ms(&topology) };
         Site::create(layout, &topology, trips, &self.policy, tuning)
     }
 
@@ -170,7 +172,8 @@ impl Up {
     }
 
     /// Every block costs each validator two signatures and two syncs, and they all share this machine's cores.
-    fn block_interval_ms(&self, validators: usize) -> u64 {
+    fn block_interval_ms(&self, topology: &Topology) -> u64 {
+        let validators = topology.seats.len() + VALIDATORS_PER_GATEWAY * topology.regions().len();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let paced = (validators * BLOCK_INTERVAL_US_PER_VALIDATOR_CORE).div_ceil(cores * 1_000) as u64;
         self.block_interval_ms.unwrap_or(paced.clamp(BLOCK_INTERVAL_MS_MIN, BLOCK_INTERVAL_MS_MAX))
