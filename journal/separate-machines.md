@@ -2,8 +2,8 @@
 
 Each figure is from one run. The machines were AMD EPYC virtual machines with 4 GiB a core, in five sites with the round
 trips of `reference/round-trips-ms.csv` (five of them measured, each within 3 ms). Their traffic went through tunnels that
-use the machines' own cores. Bandwidth had no cap and was not measured; the most that one validator sent was 45 MB/s.
-`deploy/generate.sh` made the networks.
+use the machines' own cores. Bandwidth had no cap and was not measured; the most that one validator sent over a run
+was 59 MB/s. `deploy/generate.sh` made the networks.
 
 ## Faults
 
@@ -41,43 +41,92 @@ on two cores. `air+hotel` then went solo before its hotel side was ready, and wa
 
 ## 145 validators
 
-`tessera`, at e9fb980 with the default block interval, on 120 two-core machines: 95 had one validator and 25 had two. Each
-site had an eight-core gateway and an eight-core generator; in eu-central they shared a machine. Generators used about one
-core and gateways' machines were at most 57% busy.
+`tessera` ran in two layouts. The machines whose processor was looked up were Zen 5. Each site had two or three eight-core
+machines with a gateway and a generator each.
+
+- **Own:** a machine for each validator, with four cores for the 45 heaviest and two for the rest. Hosts took back up to 29% of a
+  machine's time, and often 10%.
+- **Shared:** six validators on each of 25 eight-core machines. Hosts took back up to 6% of the busiest. *Pinned* means that each
+  validator was held to four of those cores.
 
 ```sh
-chimera bench --gateway REGION=URL --genesis genesis.json --workload holiday --rate 25000 --reads-per-booking 10 \
-    --seconds 60 --seed 1 --generator 1/5 --start-at TIME --patience-ms 10000 --history 1.jsonl --report 1.json
+BLOCK_INTERVAL_MS=25 deploy/generate.sh ...
+chimera bench --gateway REGION=URL --genesis genesis.json --workload holiday --rate 175000 --seconds 60 \
+    --generator 1/10 --start-at TIME --patience-ms 5000 --history 1.jsonl --report 1.json
 ```
 
-| Bookings/s | Reads for each | p50 | p99 | Missed | Longest gap | p99 of linearizable, local reads | Histories checked |
-|---|--:|--:|--:|--:|--:|--:|---|
-| 25,000 | 10 | 340 ms | 559 ms | 0 | 384 ms | 261 ms, 13 ms | 5 of 5 pass |
-| 25,000, a validator killed | 10 | 344 ms | 896 ms | 0 | 3,210 ms | 340 ms, 12 ms | 5 of 5 pass |
-| 50,000, patience 5 s | 3 | 439 ms | 3,492 ms | 4,077 | 2,543 ms | 427 ms, 12 ms | 4 pass, 1 unfinished |
+Runs last 60 s with three reads for each booking unless stated. *Bytes* is the highest ratio of any validator's
+`chimera_peer_sent_bytes` to its `chimera_ordered_bytes` during the load; the median is 0.9 to 1.3. **Every history of this table
+passed `chimera check`**, each generator's alone.
 
-The three ran in that order on one network. **25,000/s is sustained and 50,000/s is not**; the target was 250,000/s.
+| Bookings/s | Layout | Commit | p50, ms | p99, ms | Missed | Longest gap, ms | Bytes |
+|---|---|---|--:|--:|--:|--:|--:|
+| 25,000, 10 reads each | own, 20 ms between blocks | 5651234 | 270 | 365 | 0 | 415 | 3.05 |
+| the same for 30 s, and the leader of `hotel+rail` is killed | own, 20 ms | 5651234 | 265 | 406 | 0 | 454 | 4.26 |
+| **175,000** | shared, pinned | fbe9399 | 330 | 588 | 0 | 596 | 2.92 |
+| 210,000 | shared, pinned | fbe9399 | 421 | 4,135 | 53,037 | 977 | 3.78 |
+| 250,000 | shared | 45a1f41 | 350 | 1,191 | 1,096 | 626 | 3.00 |
+| 150,000 | own | fbe9399 | 371 | infinite | 127,983 | 2,909 | 3.88 |
+| 175,000 | own | fbe9399 | 362 | 916 | 38 | 623 | 3.03 |
+| 250,000 | own, 20 ms | 5651234 | 1,116 | infinite | 3,447,521 | 10,838 | 3.62 |
 
-The kill was meant for the leader of `hotel+rail`, but that was replaced by itself 2 s earlier, while overloaded. So the
-second run has an unprovoked change of leader and then the former leader's death. Four regions saw gaps of 493 to 550 ms.
-The 3.2 s gap was in ap-northeast alone, and its cause was not found.
+Builds marked 45a1f41 and fbe9399 were made just before those commits were rebased, and lack a few of their ancestors. In the first
+run linearizable reads had a p99 of 251 ms, and local ones 4.8 ms.
 
-| | Operations ordered | Busiest validator sends | Median validator sends |
-|---|--:|--:|--:|
-| 25,000/s | 2.6 MB/s | 35.8 MB/s | 0.003 MB/s |
-| 50,000/s | 4.4 MB/s | 44.6 MB/s | 0.054 MB/s |
+**175,000/s was sustained once; the target of 250,000/s is missed.** On the own machines no rate that was tried above 25,000/s was
+sustained. The bytes are under 4 except in the run with the kill, where the other partition's leader sent 4.26.
 
-These are from `chimera_peer_sent_bytes` and `chimera_peer_received_bytes`. No metric counts ordered bytes, so the first
-column is what one gateway receives or, at 25,000/s, what all gateways send, which agree within 4%. **The busiest sends 14
-times the ordered bytes at 25,000/s; the target was 4.** A hub sends each block whole to its region, and one validator can be a
-hub of several partitions.
+### What stood in the way
 
-Leaders' and hubs' machines saturate first: 72 to 88% busy at 25,000/s, against a median of 16%. The validator's process
-used about half a core of those two, so most of the rest is probably the tunnel, which a real network wouldn't cost. At
-50,000/s a machine that led `hotel+rail` was 96% busy and that partition fell to 6 blocks a second, while `air+hotel` kept a
-p99 of 535 ms.
+| Commit | 25,000/s: p50, p99, bytes | Higher rates, for 20 s unless stated | What was found |
+|---|---|---|---|
+| e9fb980 | 340, 559, 14 | 50,000/s for 60 s: p99 3,492 | A hub sent each block to its whole region. |
+| 467bc81 | 284, 1,123, 5.0 | 75,000/s: 17,951 missed | [The first tree's faults](spreading-and-gathering.md#the-tree), and the hubs below. |
+| 9a66113 | 248, 352, 3.1 | 100,000/s: p99 727. 175,000/s: 105,000 committed | The pace, below. |
+| 45a1f41 | | 175,000/s: p99 403. 250,000/s: p99 826, none missed | |
+
+The first two had mostly two-core machines and 10 ms between blocks, and the others the shared layout, so the rows differ in more
+than code. The histories of the last three rows were not checked.
+
+- **Hubs.** ap-northeast had gaps of 2 to 4 s. A new hub was judged after one round trip and 120 ms, before its connections could
+  exist, so the leader went through one member after another. It now has five round trips.
+- **The pace.** The leader paused for as long as polkas were late. A larger block is later, so the pause made the next one larger,
+  until each partition made ten full blocks a second on machines that were half idle. TCP was the first suspect, wrongly. The pause
+  now leaves out the time that a block's size explains.
+
+### What limits it now
+
+- **The leader's thread,** which was 55 to 65% busy near the limit, with validators' threads at 35 to 45%. Blocks are then nearly full
+  at about 4,900 bookings, and any lateness slows the pace below what is offered.
+- **A change of leader at such rates** sets off more, as gateways complain that entries are ignored. That is what went wrong at 150,000/s
+  and 250,000/s on the own machines. In the second, the lead soon passed to light validators on two cores.
+
+## 1,000 validators
+
+`deploy/ring.sh 1000 12 REGIONS` gives twelve ledgers of 93 or 94 validators, each sharing its 20 heaviest with its two neighbours. That
+makes twelve base chains and twelve joint partitions of about 177 validators; the overlaps are too small for `overlap` assurance. They
+ran on 187 machines of two or four cores, 464 cores in all, with 100 ms between blocks. Hosts took back up to 24%. Each group of five
+generators and gateways offered `holiday` at 10,000/s to two joint partitions, with `bench --ledgers`. The histories of these runs passed.
+
+| Loaded joint partitions | Commit | Seconds | Committed/s | p50, ms | p99, ms | Missed | Bytes |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 2 | 45a1f41 | 20 | 10,000 | 301 | 436 | 0 | 3.74 |
+| 6 | 45a1f41 | 20 | 30,000 | 309 | 445 | 0 | 4.39 |
+| 12 | 45a1f41 | 45 | 60,000 | 353 | 2,466 | 0 | 5.17 |
+| 10, with first leaders on emptier machines | 45a1f41 | 60 | 50,000 | 345 | 896 | 0 | 31 |
+| 12 | fbe9399 | 60 | 60,000 | 353 | 839 | 0 | 3.12 |
+
+**Throughput grows in step, at the rate offered. p99 is under 500 ms with two and six partitions, and not with twelve.** On 25
+eight-core machines at 9a66113 the same three steps gave 398, 433 and 1,434 ms. With twelve, the six groups of the last run had a p99 of
+505 to 1,311 ms, and the busiest two-core machines were over 90% busy. Leaders' turns pay no regard to weight, so after one change a
+partition is often led from a crowded machine. No partition's own highest rate was looked for.
+
+The fourth run was meant for twelve, but one group's stocking stalled. After each change of leader, about 170 validators offered the
+same imports within two seconds, and one leader received 1.2 GB for 21 MB ordered. The turns are now further apart for large entries.
+The last run, with the first one's placement, didn't stall; that is the only test of the change. Groups began stocking 5 s apart, since
+all at once took too long.
 
 ## Not measured
 
-Rates between 25,000/s and 50,000/s or above, four-core validators, a clean kill of a sitting leader, and 1,000 validators.
-For the last, only the keys and the genesis of twelve ledgers were made.
+A machine for each of the 1,000 validators, faults among them, four cores for every one of the 145, an MTU of 1,500 (it was 60,000), and any
+cap on bandwidth.

@@ -49,6 +49,12 @@ Part of that cost is that hubs can't send resting validators several blocks at a
 those who rest, and under overload it would send everything twice. At worst every validator subscribes, which is the old cost plus
 the tree's copies.
 
+With the tree forced on (2e50bb6, 16 s), the two heaviest relays of the leader's region were hit after 6 s. Killed, p50 and p99 were 271
+and 368 ms; paused, 276 and 403. The longest gap stayed at 168 ms, and both histories passed. Relays that vote and withhold blocks are
+tested in virtual time only. One that delays blocks by less than a hub may is not noticed.
+
+**Result.** The busiest of 145 validators sends 2.9 to 3.1 times its ordered bytes in a steady run, and up to 4.3 in a disturbed one.
+
 **Wrong guesses**, all in ed2f287 and found on separate machines:
 
 - *Light validators make the best relays, since they rest.* They were on the crowded machines, and every heavy voter waited behind
