@@ -5,7 +5,8 @@
 With 100 million bookings and 15 million pools, a validator should need at most 6 GiB, restart within 30 s, and keep 80% of
 its empty-state rate. With every record in memory, at 107 bytes each, the records alone would take 11 GB.
 
-**None of the three is met.** Such a validator measured 9.5 GB, 44 s to restore, and about 40% of the rate.
+**On a network of four validators all three are met**: 5.3 GiB, 21 to 25 s, and 96%. Two things fall short. Over the hour p99 rose
+from 33 to 43 ms. And with traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps about 60%.
 
 ## Options
 
@@ -13,47 +14,102 @@ its empty-state rate. With every record in memory, at 107 bytes each, the record
 |---|---|---|
 | redb 5.0.1 with a 1 GiB cache, records only (`experiments/booking-store`) | 14.5 in the first million, 21.1 in the fifth | a file of 2,281 MB at 5 million |
 | the same with a 64 MiB cache | 18.0 and 26.2 | the same |
-| own records, old ones read from the snapshot (chosen), whole execution | 3.4 in the first 4 million, 4.2 at 20 million, 4.9 at 100 million | about 110 bytes a booking |
+| own records, old ones read from the snapshot (chosen), whole execution, at the time | 3.4 in the first 4 million, 4.2 at 20 million, 4.9 at 100 million | about 110 bytes a booking |
 
 redb pays a copied B-tree path for each random key, and would still need undo and certified snapshots on top. fjall wasn't
 tried. Smaller records were ruled out by arithmetic: a key and an operation's digest alone are 33 bytes.
 
 Full chunks of 8,192 records never change and are already pieces of the snapshot. Once a snapshot is on disk, a replica drops
-the chunks that it holds, but for the newest 160. What stays is the key index, and a checksum and an offset for every 32
-records. A lookup reads one such group, of about 3 KB. A failed read or checksum stops the node. Later snapshots name cold
+the chunks that it holds, but for the newest 160. What stays is the key index, and a checksum and an offset for every 16
+records. A lookup reads one such group, of about 1.7 KB. A failed read or checksum stops the node. Later snapshots name cold
 pieces by their hashes without reading them.
 
-## Measurements
+## On a network
+
+Four validators in all three ledgers, so with seven partitions each, ran on four-core Zen 5 virtual machines whose disks read 2.7 to
+5.2 GB/s. Two eight-core machines each had a gateway and a generator. There was no added delay, and the least round trip was 2 ms.
+The build was 7f1613f without link-time optimization. `deploy/generate.sh` made the network, and `chimera stock import` loaded 7.5
+million pools for each of hotel and rail into `hotel+rail`, in 140 s. Every figure is from one run. Certificates were verified, but
+no history was kept.
+
+```sh
+chimera bench --gateway here=URL --genesis genesis.json --workload holiday --rate 25000 --seconds 3600 --generator 1/2 --start-at TIME
+```
+
+| Minutes | Bookings at the end | p99 by minute, ms: least, median, most | Memory, GiB | Disk, GB | Cores used by each validator |
+|---|--:|---|--:|--:|---|
+| 1 to 10 | 20 million | 30, 33, 33 | 3.36 | 3.35 | 0.60, 0.55, 1.04, 0.55 |
+| 11 to 20 | 35 | 33, 34, 60 | 3.71 | 4.96 | 0.67, 0.59, 1.14, 0.56 |
+| 21 to 30 | 50 | 31, 32, 35 | 3.98 | 6.59 | 0.65, 0.69, 1.03, 0.50 |
+| 31 to 40 | 65 | 32, 34, 38 | 4.26 | 8.26 | 0.75, 0.65, 1.00, 0.55 |
+| 41 to 50 | 80 | 36, 44, 54 | 4.52 | 9.89 | 0.96, 0.78, 1.09, 0.68 |
+| 51 to 60 | 95 | 39, 43, 48 | 4.67 | 11.60 | 1.00, 0.83, 1.11, 0.65 |
+
+None of 90 million bookings was missed; p50 was 23 ms, p99 40 ms and the longest gap 141 ms. Memory grew by 19 bytes a booking and
+the disk by 110. Cancelled bookings count too, since a key stays until its pools are retired.
+
+p99 was flat for 35 minutes and then 10 ms higher. The cause was not found. The step came when dozens of other virtual machines were
+started, and it hit the validators unequally, though all do the same work. That suggests shared hosts, and doesn't prove it.
+
+| 15 s, no reads, one attempt | Empty | 96 to 101 million bookings, 15 million pools |
+|---|--:|--:|
+| 150,000/s: p50/p99, none missed | 42/116 ms | 54/142 ms |
+| 300,000/s: committed, the rest turned away | 215,755/s | 207,569/s |
+| A validator's peak memory | | 5.27 GiB |
+
+This comparison is kind to the store. `holiday` books about 100,000 pools of its own and cancels only fresh bookings, and the machines of
+the gateways and generators were short of CPU, so the validators may not have been the limit.
+
+A restart is from `kill -9`, with the page cache dropped, until `/readyz` answers, at 101 to 105 million bookings:
+
+| Pieces are read | The four validators, s | Peak memory |
+|---|---|--:|
+| through the page cache, under 25,000/s | 45.0, 45.0, 50.7, 45.3 | 5.42 GiB |
+| the same with no load, once | over 40 | |
+| directly (chosen), with no load | 25.1, 21.5, 22.3, 21.3 | 4.70 GiB |
+
+Through the page cache the pieces came at 340 MB/s, with a third of the CPU in the kernel. The first four restarts were started 38 s apart,
+so at times two validators were down and the network stood still for up to 15 s. No booking was missed. The chosen
+form was not timed under load, where catching up added 3 to 5 s before. A disk that reads under 1 GB/s will take longer.
+
+## Execution alone
 
 `cargo run --release -p chimera-inventory --example measure -- 7500000 100000000 2500`: one thread's CPU time, in one process
-that holds a joint partition and both base chains, so each pool twice. There is no consensus, network or log. Cancellations
-pick any earlier booking alike, which is the worst case. All files, redb's too, were on tmpfs, so every read hit the page cache,
-whose memory isn't counted. One run each, on a 32-core AMD EPYC with a load average of 30 to 120 from other work.
+that holds a joint partition and both base chains, so each pool twice. A booking takes five scattered pools, and cancellations
+pick any earlier booking alike, which is the worst case. Unless the row says otherwise, files were on tmpfs, whose memory isn't
+counted, on a 32-core AMD EPYC with a load average of 15 to 120 from other work. With 400,000 pools and a million bookings, a
+booking takes 2.3 to 3.1 µs there, in blocks of 250.
 
-| Pools, bookings | µs a booking | Longest block of 2,500 | Peak memory | Snapshot | Restoring it |
-|---|---|---|---|---|---|
-| 400,000, 1 million | 1.7 to 2.8 in eleven runs, median 1.9 | | | | |
-| 3 million, 20 million | 3.4 to 4.2 | 106 ms | 1,766 MB | 2,327 MB | 6.3 s |
-| 15 million, 100 million | 4.5 to 5.4 | 179 ms | 9,516 MB | 11,706 MB | 44.4 s |
+| Attempt | Before | After |
+|---|--:|--:|
+| A pool in 32 bytes and not 64; its other sets in 4 each and not 16; names as differences. Memory for each pool | 170 bytes | 77 bytes |
+| With that, 32 bits of tag in the key index and not 24, and one read for an old record and not two. µs a booking | 4.5 to 5.4 | 3.9 to 4.3 |
+| The same: peak memory | 9,516 MB | 5,013 MB |
+| Each leaf of the catalog keeps its first name. µs to stock a pool at its destination | 7.1 | 2.1 |
+| Huge pages, at 10 million bookings. µs a booking; not kept, for 280 MB more and a gain near the noise | 2.4 to 3.5 | 2.1 to 3.0 |
+| A block's old records are fetched at once. µs a booking by the clock, with 400,000 pools and 8 million bookings on the real disk, two runs | 11.2, 12.7 | 5.0, 5.9 |
+| The same, if the page cache has most of them: CPU time | 3.6 | 4.0 |
 
-- Pools are most of the memory: 6,693 MB before the first booking. In the largest run the base chains' outboxes were never
-  acknowledged, a flaw of the example that is now mended. At 2 million pools it added 105 bytes a pool, so the true peak is
-  probably about 8 GB. From 20 to 100 million bookings, memory grew by 19 bytes a booking.
-- The rate falls with the pools more than with the records: it was already 4.6 µs in the first 20 million.
-- A real restart takes longer. It reads every piece once more beforehand, and then replays the log since the snapshot: up to
-  about 2.5 million bookings at this size.
-- A random read of 4 KiB from this machine's disk took 106 µs at the median. With no page cache, two for each cancellation
-  would add about 25 µs a booking.
+So execution at full size keeps about 60% of its rate, against 40% before. What is left is the misses of five pools in half a
+gigabyte, and the system calls of each cancellation.
 
-`chimera faults --rate 2000` on `small` passed, with kills, wipes and a rollback, in a build that kept no stored chunk in memory.
+A small state is no faster and no slower than before, as far as the noise lets one tell. Four runs of each side by side gave means of 3.13
+and 3.14 µs with 48,000 pools, and 3.15 and 3.04 with 400,000. Three alternating runs beside the large one, on an eight-core machine, gave
+2.6 before and 3.3 after, with single rounds from 2.3 to 4.4.
+
+`chimera faults --rate 1500 --wide` on `small` passed, with kills, wipes and a rollback, in a build that kept no stored chunk in
+memory and wrote 10,644 snapshots.
+
+## What is never pruned
+
+Anybody who saw a signed batch can submit it again, and only its keys stop it from running twice. Pruning operators' keys after seven
+days, like bookings', therefore let an old admission of an account run again, which the simulator found. Those keys stay, and so do keys
+that named a pool before it existed. A retired pool stays too, in about 90 bytes: it is what refuses an old stocking or booking
+once its key has gone. A preemption whose booking never arrives goes after 366 days, since its pools are unknown. Batches that expire
+would let all of these go.
 
 ## What failed
 
-Restoring first put each key in the index as it came, with prefetching, which took 350 ns a record. It now sorts them into
-shards and fills one at a time.
-
-## Next
-
-- Keep a base chain's pools, which are mostly empty, and retired pools, in less than 170 bytes each.
-- Restore chunks on several threads, and check pieces only once.
-- Find what makes the longest blocks. Freezing touches every page of pools, and is the first suspect.
+- Restoring first put each key in the index as it came, with prefetching, which took 350 ns a record. It now sorts them into shards.
+- Restoring on up to eight threads was expected to be enough for the restart. It took 45 s until the page cache was left out.
+- Fragmented sets of units were first found by a search among their neighbors', which was 6% of a booking. A pool now has their slot.
