@@ -24,9 +24,9 @@ use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_in
 
 /// The block interval that one validator adds when it has a core to itself: 145 and five gateways on 32
 /// cores come to 32 ms.
-const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 6_600;
+const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 6_200;
 /// A gateway follows every partition, and checks each block with a pairing. In a small network that is most of the work.
-const VALIDATORS_PER_GATEWAY: usize = 2;
+const VALIDATORS_PER_GATEWAY: usize = 4;
 const BLOCK_INTERVAL_MS_MIN: u64 = 5;
 const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 
