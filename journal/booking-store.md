@@ -6,7 +6,7 @@ With 100 million bookings and 15 million pools, a validator should need at most 
 its empty-state rate. With every record in memory, at 107 bytes each, the records alone would take 11 GB.
 
 **On a network of four validators all three are met**: 5.3 GiB, 21 to 25 s, and 96%. Two things fall short. Over the hour p99 rose
-from 33 to 43 ms. And with traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps about 60%.
+from 33 to 43 ms. And with traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps 50 to 60%.
 
 ## Options
 
@@ -90,7 +90,11 @@ booking takes 2.3 to 3.1 µs there, in blocks of 250.
 | A block's old records are fetched at once. µs a booking by the clock, with 400,000 pools and 8 million bookings on the real disk, two runs | 11.2, 12.7 | 5.0, 5.9 |
 | The same, if the page cache has most of them: CPU time | 3.6 | 4.0 |
 
-So execution at full size keeps about 60% of its rate, against 40% before. What is left is the misses of five pools in half a
+With all that was kept, on eight-core Zen 5 machines, a booking rose from 4.2 to 6.1 µs on tmpfs, against about 3 in a small state. The peak
+was 4,987 MB, and restoring 11.2 GB took 9.4 s. On the real disk it rose from 5.0 to 6.4 µs by 80 million bookings, where that run was
+stopped. Fetching ahead is wasted on tmpfs, and is probably some of the rise.
+
+So execution at full size keeps 50 to 60% of its rate, against 40% before. What is left is the misses of five pools in half a
 gigabyte, and the system calls of each cancellation.
 
 A small state is no faster and no slower than before, as far as the noise lets one tell. Four runs of each side by side gave means of 3.13
