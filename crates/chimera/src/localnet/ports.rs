@@ -1,12 +1,17 @@
 //! Loopback ports that stay free while their process is down.
 
 use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
 const LOWEST_PORT: u16 = 10_000;
+const RELEASE_WAIT_MAX: Duration = Duration::from_secs(5);
+const RELEASE_POLL: Duration = Duration::from_millis(20);
 /// Linux's default, which also covers macOS's.
 const EPHEMERAL_DEFAULT: RangeInclusive<u16> = 32_768..=u16::MAX;
 
@@ -33,14 +38,24 @@ impl Ports {
         loop {
             let port = self.candidates.next().context("no loopback port is free")?;
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-            if self.reclaim(address).is_ok() {
+            if self.lease(address).is_ok() {
                 return Ok(address);
             }
         }
     }
 
-    /// Takes a particular port, as when a localnet resumes.
+    /// Takes a particular port, as when a localnet resumes. A process that was just killed may hold it a moment longer.
     pub fn reclaim(&mut self, address: SocketAddr) -> std::io::Result<()> {
+        let deadline = Instant::now() + RELEASE_WAIT_MAX;
+        loop {
+            match self.lease(address) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => sleep(RELEASE_POLL),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn lease(&mut self, address: SocketAddr) -> std::io::Result<()> {
         let lease = UdpSocket::bind(address)?;
         TcpListener::bind(address)?;
         self.leases.push(lease);
