@@ -4,31 +4,48 @@ The tag `baseline` is 915a0c41e559e73141f920ce09d7ada8a43b12a7. Later versions a
 
 ```sh
 git worktree add ../baseline baseline && (cd ../baseline && cargo build --release -p chimera)
-benchmarks/measure --chimera ../baseline/target/release/chimera --rate 10000 --seconds 15 --patience-ms 8000
+benchmarks/measure --chimera ../baseline/target/release/chimera --rate 10000 --seconds 15 --patience-ms 8000 --seed $RANDOM
 ```
 
-`holiday` on `tessera` with WAN delay, on a quiet 32-core AMD EPYC (Zen 3). The two commits alternated, three runs each, and
-cells list every run. Histories weren't checked.
+For the other rows, change `--chimera`, `--rate` and `--seconds`, and add `--network tessera-flat` or `--check`.
 
-| Commit | Offered/s | Committed/s | p50, ms | p99, ms | Missed | Validators' cores |
-|---|--:|--:|--:|--:|--:|--:|
-| `baseline` | 10,000 | all | 940, 729, 761 | 2,505, 1,371, 1,789 | 0 | 21.8 to 22.5 |
-| 4ae3316 | 10,000 | all | 274, 275, 275 | 359, 356, 356 | 0 | 19.2 to 19.3 |
-| `baseline` | 25,000 | 20,138, 19,968, 21,392 | 3,326, 2,476, 2,084 | infinite | 9,549, 7,113, 4,370 | 25.2 to 26.6 |
-| 4ae3316 | 25,000 | all | 339, 336, 334 | 495, 498, 518 | 0 | 19.1 |
+The workload is `holiday` with WAN delay, on a quiet virtual machine with 32 AMD EPYC cores (Zen 3) and 125 GiB, after
+`benchmarks/touch-memory`. The stolen share of CPU time was 0% in every run. The two commits alternated, three runs each with fresh
+seeds. Cells list every run, or give one figure where all three agree.
+
+| Commit | Network | Offered/s | Seconds | Committed/s | p50, ms | p99, ms | Missed | Validators' cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `baseline` | `tessera` | 10,000 | 15 | all | 676, 727, 760 | 1,124, 1,603, 1,519 | 0 | 22.3, 22.4, 22.5 |
+| 688c757 | `tessera` | 10,000 | 15 | all | 252 | 319, 321, 319 | 0 | 15.6, 15.7, 15.3 |
+| `baseline` | `tessera` | 25,000 | 20 | 20,038, 19,662, 21,476 | 2,953, 3,594, 2,943 | infinite | 27,869, 43,036, 14,830 | 25.0, 24.9, 24.0 |
+| 688c757 | `tessera` | 25,000 | 60 | all | 269, 273, 267 | 350, 360, 348 | 0 | 18.5, 18.5, 18.4 |
+| 688c757 | `tessera-flat` | 25,000 | 30 | all | 343, 342, 340 | 494, 515, 535 | 0 | 20.1 |
+
+A missed operation got no final answer, and counts as an infinite wait. Only the three 60-second runs had their histories checked,
+and all three passed. In those runs the validators' memory, all together, was 10, 16 and 22 to 23 GiB after 20, 40 and 60 seconds:
+it was still growing.
+
+| Commit | Network | Offered/s | Linearizable reads: p50, ms | p99, ms | Longest gap in answers, ms | Gateways' cores |
+|---|---|--:|--:|--:|--:|--:|
+| `baseline` | `tessera` | 10,000 | 314, 316, 354 | 938, 1,032, 1,758 | 319, 393, 357 | 3.0 |
+| 688c757 | `tessera` | 10,000 | 148, 149, 148 | 237, 238, 237 | 190, 185, 177 | 4.2, 4.2, 4.1 |
+| `baseline` | `tessera` | 25,000 | 917, 912, 932 | 2,992, 6,078, 3,660 | 2,913, 1,618, 2,536 | 4.1, 4.2, 4.0 |
+| 688c757 | `tessera` | 25,000 | 156, 157, 155 | 251, 255, 250 | 179, 180, 181 | 4.9 |
+| 688c757 | `tessera-flat` | 25,000 | 183, 182, 182 | 308, 307, 318 | 215, 220, 179 | 4.4 |
 
 On this machine the baseline misses its own aim of 10,000/s with p99 under 600 ms. [What a block costs](block-cost.md) tells what
 changed since.
 
 ## Between the two
 
-29aa131 ran on another machine of the same kind, once for each cell, at 25,000/s. Its least time between blocks was 59 ms by default.
+Each commit ran on another machine of the same kind, so the rows weren't measured in turn. Cells are p50 / p99 in ms, for every run
+at the default pace. Histories weren't checked.
 
-| `--block-interval-ms` | `tessera`, p50 / p99 | `tessera-flat`, p50 / p99 |
-|--:|--:|--:|
-| 40 | 330 / 474 | 529 / 824 |
-| 59 | 292 / 391, and 285 / 373 | 452 / 774 |
-| 80 | 300 / 383 | 334 / 462 |
+| Commit | `tessera`, 10,000/s | `tessera`, 25,000/s | `tessera-flat`, 25,000/s |
+|---|---|---|---|
+| 29aa131 | | 292 / 391, 285 / 373 | 452 / 774 |
+| 4ae3316 | 274 / 359, 275 / 356, 275 / 356 | 339 / 495, 336 / 498, 334 / 518 | |
+| 5651234 | 262 / 337, 252 / 320, 252 / 321 | 285 / 398, 275 / 362, 270 / 350 | 374 / 593, 336 / 493, 357 / 509 |
 
-So on Zen 3, 4ae3316 was slower at 25,000/s than 29aa131 before it. Its blocks come more often, at a pace that was tuned on the
-faster Zen 5. The two weren't run in turn.
+4ae3316 was slower than 29aa131 before it: its blocks came more often, at a pace that was tuned on the faster Zen 5. In the first
+runs of 5651234, 1% to 6% of CPU time was stolen, and at most 1% in the others.
