@@ -118,8 +118,7 @@ fixed 192 seeds.
 ## The long run
 
 Seeds 2,000 to 139,999 ran once each, and fixes went in as they were made. Of these 138,000, 18 failed: 12 on the bugs above
-and 6 on mistakes of the simulator. None forked a chain or booked a unit twice. Only the last row had every fix, and
-at one failure in 8,000 or so before it, more rare stalls are likely.
+and 6 on mistakes of the simulator. None forked a chain or booked a unit twice. Only the last row had every fix.
 
 | Commit | Seeds | Failed |
 |---|---|--:|
@@ -133,6 +132,16 @@ at one failure in 8,000 or so before it, more rare stalls are likely.
 | `76e763b` | 79,000 to 107,749 | 3 |
 | `c174e02` | 107,750 to 112,249 | 0 |
 | `1b527cb` | 112,250 to 139,999 | 0 |
+
+With the wider workload, each seed again ran once. The fixed test went from 300 seeds or more to 192, for the same CPU time
+(113 to 124 s before, 115 to 125 s after, on a busy machine), so seeds 0 to 1,199 ran on the last two commits too, and passed.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `f626d78` | 20,000 to 115,999 | 5: two stalls, one panic twice, one mistake of the simulator |
+| `8abe388` | 116,000 to 175,999 | 6: one stall, and five rollbacks beyond the fault bound |
+| `0082a09` | 200,000 to 301,999 | 0 |
+| `688c757` | 400,000 to 500,199 | 0 |
 
 ## Known and not fixed
 
