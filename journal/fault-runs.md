@@ -1,121 +1,132 @@
 # Fault runs
 
-Seven runs of the release build of 6152a9f, by someone who wrote none of it. **Six passed, and one failed on a stall.**
-The checker found no violation in their 960,972 lines of history. No process panicked or logged an error. No run was
-repeated, and no limit was changed.
+Eleven runs of the release build of 688c757, by a tester who wrote none of the system. **The checker found no violation in their
+3.8 million lines. Ten passed, and one was cut short.** No process panicked or logged an error. None was repeated, and no limit
+was changed. Several times miss their targets; see [What was slow](#what-was-slow).
+
+## One machine
 
 ```sh
 # A
 chimera faults --network NETWORK --wan --faults dark,kill-leader,kill-all,wipe,rollback \
-    --ledger air --partition hotel+rail --fault-ms 5000 --rate 300 --seed SEED
+    --ledger air --partition hotel+rail --fault-ms 5000 --rate 300 --seed 1
 # B
-chimera faults --network tessera --wan --faults pause-leader,cut-region,churn,kill-gateway --rate 300
+chimera faults --network NETWORK --wan --wide --drills DRILLS --ledger air --fault-ms 4000 --rate 300
 # C
-chimera faults --wan
+chimera faults --network tessera --wan --wide --faults pause-leader,cut-region,churn,kill-gateway \
+    --drills lose-overlap --ledger hotel --rate 300
 ```
 
-All ran on one 32-core machine, which they shared, so the times are rough. Runs 1 and 4 ran together, beside CI and a dozen
-simulator jobs. Some of those jobs lasted into run 2's first round. Runs 3, 5 and 6 had one or two cores of CI beside them,
-and run 7 a benchmark with a second network. *Cores* is what a run used, in spot samples under load. Clients skip a story while too many are unfinished.
+The machine has 32 cores. Run 1 had it nearly to itself. Runs 2 to 5 shared it with CI, at load averages of 175 to 230.
 
-| Run | Command | Seed | Cores | Lines | Skipped stories | Violations | |
-|--:|---|--:|--:|--:|--:|--:|---|
-| 1 | A, `tessera` | 1 | 14 | 84,226 | 5,958 | 0 | **failed** |
-| 2 | A, `tessera-flat` | 1 | 20 to 31 | 264,725 | 2,760 | 0 | passed |
-| 3 | B | 1 | 23 to 24 | 29,609 | 0 | 0 | passed |
-| 4 | C | 1 | 4 | 90,114 | 0 | 0 | passed |
-| 5 | A, `tessera` | 2 | 22 to 24 | 155,162 | 888 | 0 | passed |
-| 6 | A, `tessera-flat` | 2 | 23 to 30 | 166,513 | 1,198 | 0 | passed |
-| 7 | A, `tessera` | 3 | unknown | 170,623 | 1,399 | 0 | passed |
+| Run | | Lines | |
+|--:|---|--:|---|
+| 1 | A, `tessera`. On 6152a9f, with about 14 cores, this failed on a stall. | 187,815 | passed |
+| 2 | A, `tessera-flat` | 251,756 | **cut short** |
+| 3 | B, `tessera` | 187,641 | passed |
+| 4 | B, `tessera-flat` | 140,278 | passed |
+| 5 | C | 107,884 | passed |
+| 6 | `small`, `--wan --wide`: each fault once, some in pairs | 111,269 | passed |
+| 7 | `small`, `--rollback-age 60`, after a benchmark of 1,092,000 bookings | 68,213 | passed |
+| 8 | `small`, `--wide --drills suspend,rotate,dark-rush` | 43,831 | passed |
 
-## The failure
+Run 2 passed its five rounds, and then hit the 200 s for which it had the machine, while it read everything back. Its history
+was checked as far as it went. So on `tessera-flat` not every booking was read back after `kill-all`.
 
-In run 1, with air dark, hotel could not bring a unit home from `air+hotel` within 30 s: the move stayed `pending` at every
-gateway. The cut took 36% of air's weight, 21% of hotel's and 11% of rail's, so hotel had its quorum. The base chains
-stalled too, hotel's for 11.6 s and rail's for 8.4 s. The run's four other faults never came.
+Times are in seconds. A gap is the longest time without a final answer to a booking in some partition, and includes any time
+without a quorum. *Recovered* (every gateway books everywhere, and every validator is ready) and *voted* count from the fault's end.
 
-The likely cause is a lack of CPU. The machine had no idle time and a load average over 400. In one sample the run got 14
-cores, where run 5 used 22 or more. Ballots were timing out before the fault. During it hotel's base chain went through
-ten terms, and its side of `air+hotel` eight solo rounds, four of them led by validators that were cut off. Leaders were
-still changing 48 s after the cut ended. Every open operation did get its answer in the end.
+| Fault | Run | Gap | Recovered | Voted | |
+|---|--:|--:|--:|--:|---|
+| `kill-leader` | 1; 2 | 0.2; 1.0 | 5.5; 16.8 | | |
+| `kill-all` | 1; 2 | 11.7; 21.7 | 15.2; 21.8 | | In run 1 bookings resumed after 4.3. |
+| `wipe` of 55; 46 validators | 1; 2 | 4.8; 10.1 | 15.8; 23.3 | 17.7; 29.2 | |
+| `rollback` of 3 | 1; 2 | 0.2; 0.9 | 6.8; 13.7 | 7.8; 17.5 | |
+| `rollback` by a minute; `wipe` | 7 | 0.5; 0.3 | 7.2; 5.2 | 8.0; 6.1 | At a million bookings |
+| `pause-leader`; `cut-region`; `churn`; `kill-gateway` | 5 | 1.5; 2.2; 2.4; 0.6 | 2.3; 5.0; 1.8; 1.9 | | |
+| `kill-source`; `kill-destination` | 3 | 0.9; 0.9 | 14.4; 15.0 | | 177 and 172 moves in flight. All 240 arrived. |
+| `kill-mover` | 3 | 0.7 | 2.5 | | 176 in flight. The 160 that had left arrived unaided. |
+| `lose-overlap` | 5; 4 | 1.3; 1.2 on base chains | 11.4; 14.5 | | 1,937 and 3,331 refusals, and no bundle booked. In run 5 bundles resumed 4.9 after the change back was sent. |
 
-That is outside the *Progress* assumption of [Guarantees](../docs/guarantees.md), but it shows a weakness that is **not fixed**: an overloaded network
-keeps changing ballots instead of settling at a slower pace. Run 5 passed with more CPU, but it also had another seed,
-so it doesn't prove the cause.
+With air dark, in `air+hotel`, `air+rail` and `air+hotel+rail`:
 
-## Rounds
+| Run | Solo after | Then unavailable at every gateway | Sold at home | Resumed after healing | `overlap` answers |
+|--:|--:|--:|--:|--:|--:|
+| 1, `tessera` | 1.3 to 1.8 | 0.3 | 3.0 | 1.9 | |
+| 2, `tessera-flat` | | | **10.7** | 5.0 or less | |
+| 3, `tessera`, 3,000 bundles in a rush | 2.4 to 3.0 | 0.3 | **10.9** | **5.2** | 134 |
+| 4, `tessera-flat`, the same | 2.7 to 3.4 | 0.3 | **6.9** | 4.8 | 0, and 2,977 stayed pending |
+| 8, `small`, the same | 1.1 to 1.3 | 0.2 | 1.9 | 0.8 | 171 |
 
-Times are in seconds, and the number of processes hit is in brackets. A gap is the longest time without a final answer to a
-booking, and includes the outage itself where a partition had no quorum. *Sold at home* counts from the fault's start.
-*Recovered* (every gateway books everywhere, and every validator is ready) and *voted* count from its end.
+Every `overlap` answer was upheld in full, and every pending bundle got its answer after healing. The first two columns are from
+the logs and the history; the drill's own figures poll the status, which lags on a loaded machine.
 
-| Run | Fault | Lasted | Longest gap | Gaps in air / hotel / rail | Sold at home | Recovered | Voted |
-|--:|---|--:|--:|---|--:|--:|--:|
-| 1 | `dark` air (71) | 31 | 30.8 | 30.3 / 11.6 / 8.4 | **over 30** |  |  |
-| 2 | `dark` air (30) | 13.8 | 24.5 | 17.2 / 1.0 / 1.4 | 13.8 | 13.7 |  |
-| 2 | `kill-leader` hotel+rail | 5.3 | 0.5 | 0.2 / 0.3 / 0.2 |  | 10.7 |  |
-| 2 | `kill-all` (150) | 8.8 | 23.1 | 18.0 / 18.8 / 18.5 |  | 23.9 |  |
-| 2 | `wipe` (46) | 9.8 | 1.3 | 0.9 / 0.3 / 0.7 |  | 20.2 | 22.6 |
-| 2 | `rollback` (3) | 5.4 | 0.3 | 0.2 / 0.3 / 0.2 |  | 13.2 | 16.9 |
-| 3 | `pause-leader` air+hotel | 3.6 | 0.7 | 0.2 / 0.3 / 0.2 |  | 0.9 |  |
-| 3 | `cut-region` us-west (29) | 3.7 | 0.6 | 0.3 / 0.3 / 0.3 |  | 2.1 |  |
-| 3 | `churn` rail | 4.9 | 0.4 | 0.2 / 0.2 / 0.2 |  | 0.5 |  |
-| 3 | `kill-gateway` | 2.2 | 0.4 | 0.2 / 0.2 / 0.2 |  | 1.0 |  |
-| 4 | `churn` air | 3.9 | 0.4 | 0.2 / 0.2 / 0.2 |  | 0.6 |  |
-| 4 | `kill-leader` hotel+rail and `kill-gateway` | 2.6 | 0.6 | 0.6 / 0.3 / 0.2 |  | 4.4 |  |
-| 4 | `dark` rail (2) and `pause` (2) | 3.5 | 5.0 | 0.8 / 2.7 / 3.4 | 3.5 | 1.8 |  |
-| 4 | `kill-all` (13) | 2.9 | 5.7 | 5.0 / 4.6 / 4.6 |  | 3.1 |  |
-| 4 | `pause` (2) | 3.3 | 0.7 | 0.2 / 0.6 / 0.7 |  | 0.6 |  |
-| 4 | `wipe` (2) | 3.9 | 0.3 | 0.3 / 0.2 / 0.2 |  | 3.6 | 4.7 |
-| 4 | `pause-leader` air+hotel and `kill-gateway` | 3.7 | 0.9 | 0.6 / 0.3 / 0.2 |  | 1.9 |  |
-| 4 | `cut` (2) | 2.2 | 0.3 | 0.2 / 0.3 / 0.2 |  | 0.6 |  |
-| 4 | `rollback` | 4.4 | 0.5 | 0.3 / 0.2 / 0.2 |  | 3.3 |  |
-| 4 | `kill-gateway` | 2.5 | 0.4 | 0.3 / 0.2 / 0.2 |  | 2.2 |  |
-| 4 | `cut-region` eu-central (2) | 6.8 | 8.2 | 0.3 / 0.3 / 7.2 | 6.8 | 1.7 |  |
-| 4 | `kill` (2) and `kill` (2) | 5.5 | 8.2 | 7.0 / 0.4 / 7.0 | 5.5 | 5.0 |  |
-| 5 | `dark` air (71) | 5.1 | 7.2 | 5.1 / 0.6 / 0.2 | 5.1 | 2.4 |  |
-| 5 | `kill-leader` hotel+rail | 5.0 | 0.3 | 0.2 / 0.2 / 0.2 |  | 5.7 |  |
-| 5 | `kill-all` (150) | 7.1 | 13.7 | 13.7 / 13.1 / 13.3 |  | 13.7 |  |
-| 5 | `wipe` (20) | 6.6 | 0.2 | 0.2 / 0.2 / 0.2 |  | 9.9 | 11.4 |
-| 5 | `rollback` (3) | 5.2 | 0.3 | 0.2 / 0.2 / 0.2 |  | 5.5 | 6.8 |
-| 6 | `dark` air (30) | 5.0 | 6.6 | 6.2 / 0.3 / 0.2 | 4.9 | 1.9 |  |
-| 6 | `kill-leader` hotel+rail | 5.1 | 0.3 | 0.3 / 0.2 / 0.2 |  | 7.2 |  |
-| 6 | `kill-all` (150) | 7.3 | 15.4 | 13.7 / 14.3 / 13.9 |  | 17.9 |  |
-| 6 | `wipe` (20) | 6.5 | 0.4 | 0.2 / 0.3 / 0.2 |  | 10.4 | 14.2 |
-| 6 | `rollback` (3) | 5.2 | 0.2 | 0.2 / 0.2 / 0.2 |  | 7.7 | 9.5 |
-| 7 | `dark` air (71) | 5.0 | 8.5 | 6.0 / 0.5 / 0.3 | 3.5 | 3.7 |  |
-| 7 | `kill-leader` hotel+rail | 5.1 | 0.4 | 0.3 / 0.2 / 0.2 |  | 11.2 |  |
-| 7 | `kill-all` (150) | 8.2 | 16.2 | 15.6 / 15.2 / 14.9 |  | 20.2 |  |
-| 7 | `wipe` (7) | 5.8 | 0.6 | 0.2 / 0.2 / 0.2 |  | 7.8 | 8.8 |
-| 7 | `rollback` (3) | 5.2 | 0.3 | 0.2 / 0.3 / 0.2 |  | 7.3 | 8.2 |
+## Separate machines
 
-Run 4's `cut-region` and its last `kill` each left some ledger without its quorum. Its `rollback` did not test the vote.
+Five AMD EPYC virtual machines (two with four cores, three with two), one in each site, with the round trips of
+`reference/round-trips-ms.csv` and blocks 50 ms apart. Each had four validators and a gateway, and 16.6% to 22.3% of every ledger.
+In run 11 two had eight validators, which turns the relay tree on. A sixth ran `chimera faults --url ... --wide` beside `holiday`
+at 1,000 a second, as in [Separate machines](separate-machines.md). A power loss drops unsynced writes.
 
-## Promises
+| Longest gap, in seconds | Run 9 | Run 10 | Run 11 |
+|---|--:|--:|--:|
+| Power loss on the leaders' machine | 1.1 | | |
+| Validators paused; killed | | under 0.9 | 1.0; under 0.9 |
+| 33.3% of the weight cut off, and then without power | under 0.9 | | |
+| The leaders' site cut off for 10 s, and healed | 2.8 | 2.1 | 2.1 |
+| Power loss on all, for 4 s | 10.1 | 18.3 | 10.5 |
+| A machine replaced by an empty one | 1.3 | | |
+| Then 33.3% without power, 36 s after the new machine started | **18.2** | | |
+| Lines of history | 1,247,056 | 773,596 | 715,166 |
+| Certified `holiday` bookings, all read back; missed | 238,881; 0 | 124,170; 0 | 124,452; 0 |
 
-| Promise | What the records show | Checks |
-|---|---|--:|
-| P1: certified bundles stay | Confirmed: read back after `kill-all`, `wipe` and `rollback` | 367,152 reads |
-| P2: no partial bundles | Confirmed | 165,203 |
-| P3: no unit held twice | Confirmed | 111,462 |
-| P4: reads are prefixes, fresh, and include their tokens | Confirmed | 211,443 fresh; 91,289 with tokens |
-| P5: other base chains keep committing | Confirmed in runs 2, 5, 6 and 7, with gaps of at most 1.4 s, and in run 4 (2.7 s, with a second fault). **Gaps of 8 to 12 s in run 1** | |
-| P6: no fork | Confirmed, against crashes and cuts | 279,141 |
-| P6, README: a ledger brings its free units home and sells them | In 3.5 to 13.8 s in runs 2 and 4 to 7. **Failed in run 1** | |
-| First option and lowest units; no false refusal | Confirmed | 110,513; 51,586 |
-| One result for a key; order respects real time | Confirmed | 28,529; 278,255 |
-| Cancels, holds and swaps | Confirmed | 69,471 |
-| Moves; each unit in one partition | Confirmed | 23,524; 277,983 |
-| An error changes nothing | Confirmed | 1,438 |
-| Certificates verify, also after a change of validators | Confirmed, with the system's own verifier | 131,404 |
-| A restarted validator catches up first, and votes again after losing its disk | Confirmed | |
-| `overlap` answers are upheld | Hardly tested | 8 |
+## What was slow
 
-These runs don't judge:
+- **A replaced machine voted only after 30 to 77 s**, by partition; the target is 30. It had two cores for five processes that
+  all caught up at once. So the next outage found six partitions without a quorum, and only `rail` showed that its votes count.
+- **Selling at home took 7 to 11 s** on the shared machine; the target is 5. With the machine to itself it took 3.0 s in run 1, and
+  2.9 s on `tessera-flat` on an earlier commit.
+- **`churn` had a gap of 2.4 s** on the shared machine; the target is 1.
+- **One gateway alone answered nothing in two base chains for 10 s** in run 6, after a validator was cut off for 0.8 s. The cause is unknown.
+- Wiping just under a third of the weight stops partitions for seconds, though they keep their quorums.
 
-- Byzantine validators, a breached margin, or whether a validator that lost its disk contradicts its votes.
-- The loss of unsynced writes. [Separate machines](separate-machines.md) has power losses, on earlier commits.
-- Forged certificates, who may cancel or move, the traveler's privacy, hostile peers and clients.
-- The pruning of keys, how late holds expire, `search`, `feed` and account operations.
-- Faults at thousands of bookings a second, or the README's performance figures.
-- 1,210 reads' `pending` units, 17 reads of bookings without a verdict, and 577 free units that moves skipped, as documented.
+## What earlier runs found
+
+None had a wrong answer. Each of these was fixed in the system.
+
+| Finding | Cause | After the fix |
+|---|---|---|
+| With outages 10 s apart, going solo took 1.9, 9.1 and then 16.6 s. | The timeout kept its back-off after a merge. | 1.2 to 1.5 s, five times running |
+| One site of five cut off, with every quorum intact: 11.6 s without a bundle. | Four terms in a row went to that site, and new leaders fed other hubs through its hub. | 3.0 s on the same schedule |
+| Power loss on all: 29 s. | Replaying the log verified every signature again. | 10 to 18 s |
+| Power loss on one machine: a gap of 17 s, once. | Unknown, since a later power loss took the logs. It may be the second row's. | Not seen in five more |
+
+## Checks
+
+In runs 1 and 3 to 8. [History checker](history-checker.md) shows that they can fail.
+
+| Promise | Checks | Promise | Checks |
+|---|--:|---|--:|
+| P1, P4: reads are true | 733,583 | A search's pages; no unit counted twice | 56,802; 139,500 |
+| P2: whole bundles | 187,305 | Feeds | 375,249 |
+| P3: no unit held twice | 137,491 | Holds expire on time | 18,208 |
+| P4: fresh; with tokens | 247,244; 103,570 | Retired pools | 7,342 |
+| P6: no fork; moves | 314,861; 30,943 | Suspensions and caps; rotated keys | 119,200; 6,717 |
+| One result for a key | 32,959 | `overlap` upheld | 353 |
+| Lowest units; no false refusal | 135,602; 48,698 | Certificates verify, by the system's own verifier | 131,341 |
+
+On 83508c8, under load, `status --stop` refused until a wiped validator was ready, and a validator's key was rotated in three
+ledgers with no gap over 0.5 s.
+
+These runs don't judge Byzantine validators, a breached margin, forged certificates, who may move units, the traveler's privacy,
+hostile peers, the pruning of keys, or the README's performance figures. A wiped validator's contradicting its votes would show
+only if a peer caught it.
+
+## Changes to other fault tests
+
+The tester reviewed these, and accepted them. Every earlier assertion of the simulator is kept or is stricter. Four things are looser:
+
+- CI runs 192 seeds in place of 300, but they must now reach every rare path.
+- A restarted validator may trust its log if a third of any past set was unready within 10 s. Before, nothing judged that.
+- A saboteur drops three statuses in ten, since the exchange of statuses otherwise never ended.
+- No disk is rolled back where the faulty would be a whole quorum of a retired set. [Guarantees](../docs/guarantees.md) names that exception.
