@@ -8,21 +8,27 @@ The work differs. Mysticeti orders opaque 512-byte transactions that each valida
 encryption. Chimera ran `holiday` without reads on three ledgers that all have the same 45 validators: it executes, syncs and
 encrypts, checks one signature for a batch, and shared its 16 cores with five gateways and the load generator.
 
+Cells list every run, in order. The host's speed changed by about a third during these runs, with its other tenants.
+
 | System | Offered/s | Done/s | p50, ms | Validators' CPU for an operation, µs |
 |---|--:|--:|--:|--:|
-| Mysticeti | 25,000 | 17,500 / 23,300 / 22,500 | 557 / 551 / 544 | 15.4 / 13.5 / 13.9 |
-| Mysticeti | 35,000 | 26,300 | 634 | 11.8 |
-| Mysticeti | 50,000 | 26,900 | 1,414 | 12.2 |
-| Chimera | 25,000 and 2,700 cancellations | all, three times | 478 / 445 / 469 | 8.1 / 7.2 / 7.7 |
-| Chimera | 40,000 and 4,400 | all | 567 (p99 737) | 4.9 |
-| Chimera | 50,000 and 5,500 | 54,800; 1.2% turned away | 715 | 4.3 |
+| Mysticeti | 25,000 | 23,200 / 22,900 | 535 / 531 | 13.5 / 14.0 |
+| Mysticeti | 35,000 | 26,700 / 25,700 / 24,500 | 965 / 736 / 986 | 13.0 / 11.9 / 12.6 |
+| Mysticeti | 50,000 | 24,200 | 1,993 | 13.1 |
+| Chimera, in turn with those | 25,000 and 2,700 cancellations | all, twice | 447 / 455 | 7.8 / 7.9 |
+| the same | 55,000 / 60,000 / 62,000 / 68,000 bookings | 57,500 / 51,800 / 53,100 / 56,300, turning the rest away | 638 to 842 | 4.2 to 4.7 |
+| Chimera alone, on the faster host | 25,000 and 2,700; 60,000 and 6,600 | all | 413; 455 | 5.6; 3.1 |
+| the same | 75,000 and 8,200 | 80,400, turning 3% away | 595 | 2.7 |
+| Chimera alone, on the slower host | 25,000 and 2,700; 55,000 and 6,000 | all; 49,400 | 464; 814 | 8.3; 5.0 |
 
-Mysticeti's CPU is that of its whole process, start and shutdown included, and its rates are averages from a cold start, so both
-flatter Chimera somewhat. Chimera's first run, and two overloaded ones with retries that reached only 41,000 and 45,000 operations
-a second, were on a build from before blocks and pauses were capped.
+Chimera's builds were 83508c8 and one from half an hour before, without LTO. Mysticeti's CPU is that of its whole process, start and
+shutdown included, and its rates are averages from a cold start, so both flatter Chimera somewhat.
 
-The aim was twice the highest rate at half the CPU. With nothing turned away Chimera reached 1.65 times Mysticeti's best, and 2.0
-times while shedding load. At equal load it uses 0.5 to 0.6 of the CPU, and at each one's best 0.4. So the aim is not clearly met.
+The aim was twice the highest rate at half the CPU. In turn with Mysticeti, Chimera's best was 2.15 times its best, at 0.35 of
+the CPU, but counting cancellations and while shedding load. Bookings alone were 1.94 times. At equal load it uses 0.57 of the CPU.
+So the aim is met only narrowly, and not by every measure.
+
+Two earlier versions gave 1.5 to 1.7 times, with blocks of any size, and 2.0 times with their size capped (1.65 with nothing turned away).
 
 Chimera's latency here is poor for the delay, because this network charges 50 ms even within a region, and a bundle makes seven
 hops through gateways and hubs.
