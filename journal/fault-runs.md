@@ -61,6 +61,11 @@ With air dark, in `air+hotel`, `air+rail` and `air+hotel+rail`:
 Every `overlap` answer was upheld in full, and every pending bundle got its answer after healing. The first two columns are from
 the logs and the history; the drill's own figures poll the status, which lags on a loaded machine.
 
+Three more runs of that build were made afterwards by its author, with nothing else on the machine, and none had a violation. Command A
+on `tessera-flat` ran to its end (196,194 lines), but **sold at home only after 7.7 s**, and recovered 3.5 s after healing. An earlier commit
+had taken 2.7 s; whether the code or the host slowed is unknown. `benchmarks/measure --workload churn --seconds 24 --check` at 25,000/s missed
+nothing, with gaps of 458 ms on `tessera` and 423 ms on `tessera-flat`.
+
 ## Separate machines
 
 Five AMD EPYC virtual machines (two with four cores, three with two), one in each site, with the round trips of
