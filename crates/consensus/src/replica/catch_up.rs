@@ -210,11 +210,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             (replica.sides.values().map(|side| side.decided.0).sum::<Height>(), missing.collect::<Vec<_>>())
         };
         let before = progress(self);
-        let highest = blocks.iter().map(|block| block.header.draft.height).max().unwrap_or(0);
-        let cursor = settled_to.min(highest).max(self.fetching.cursor);
+        let highest = blocks.iter().map(|block| &block.header).max_by_key(|header| header.draft.height);
+        let (height, tip) = highest.map_or((0, self.tree.root().hash), |header| (header.draft.height, header.hash()));
         for whole in blocks.into_iter().filter_map(Whole::check).filter(|whole| !self.tree.contains(&whole.hash)) {
             self.orphans.insert(whole);
         }
+        // Blocks that don't reach down to the tree are no ground to go on from, however many follow.
+        let grounded = matches!(self.orphans.lineage(tip, &self.tree, &mut BTreeMap::new()), Lineage::Complete(_));
+        let forks_lower = !grounded && !std::mem::replace(&mut self.fetching.from_root, true);
+        let reached = if grounded { settled_to.min(height) } else { 0 };
+        let cursor = if forks_lower { 0 } else { reached.max(self.fetching.cursor) };
         // The last decision of each ledger decides all before it.
         let mut covered = Vec::new();
         for quorum in quorums.into_iter().rev().filter(|quorum| quorum.statement.kind == Kind::TwoA) {
@@ -227,7 +232,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.execute_wanted();
         let decided = self.sides.values().map(|side| side.decided.0).max().unwrap_or(0);
         let advancing = cursor > self.fetching.cursor && cursor <= decided + 2 * FETCH_BLOCKS_MAX as Height;
-        let helped = advancing || progress(self) != before;
+        let helped = advancing || forks_lower || progress(self) != before;
         let now = self.now.monotonic;
         if helped {
             (self.fetching.asked, self.fetching.helper, self.fetching.cursor) = (None, Some(from), cursor);

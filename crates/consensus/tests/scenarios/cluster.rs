@@ -14,10 +14,11 @@ pub const A: LedgerId = 0;
 pub const B: LedgerId = 1;
 /// The processes: validators and spares, then the gateway.
 pub const GATEWAY: usize = 14;
-const PARTITION: PartitionId = 2;
+const JOINT: PartitionId = 2;
 
 pub struct Cluster {
     network: Arc<Network>,
+    partition: PartitionId,
     secrets: Vec<Secret>,
     pub disks: Vec<MemoryDisk>,
     replicas: Vec<Option<Replica<Tape, MemoryDisk>>>,
@@ -57,7 +58,21 @@ impl Cluster {
         Cluster::placed(a, b, BTreeMap::new())
     }
 
+    /// A's base chain, in place of the joint partition.
+    pub fn base_chain(a: impl IntoIterator<Item = usize>) -> Cluster {
+        Cluster::of(A.into(), a, 0..1, BTreeMap::new())
+    }
+
     pub fn placed(
+        a: impl IntoIterator<Item = usize>,
+        b: impl IntoIterator<Item = usize>,
+        round_trips_ms: BTreeMap<String, BTreeMap<String, u32>>,
+    ) -> Cluster {
+        Cluster::of(JOINT, a, b, round_trips_ms)
+    }
+
+    fn of(
+        partition: PartitionId,
         a: impl IntoIterator<Item = usize>,
         b: impl IntoIterator<Item = usize>,
         round_trips_ms: BTreeMap<String, BTreeMap<String, u32>>,
@@ -77,6 +92,7 @@ impl Cluster {
         };
         let mut cluster = Cluster {
             network: Network::with_scheme(genesis, Scheme::Simulated).unwrap(),
+            partition,
             secrets: (0..=GATEWAY).map(secret).collect(),
             disks: (0..=GATEWAY).map(|_| MemoryDisk::default()).collect(),
             replicas: (0..=GATEWAY).map(|_| None).collect(),
@@ -120,7 +136,7 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         let config = Config {
             network: self.network.clone(),
-            partition: PARTITION,
+            partition: self.partition,
             secret: self.secrets[index].clone(),
             account: (index == GATEWAY).then(|| ACCOUNT.clone()),
             region: format!("r{}", index % 3),
