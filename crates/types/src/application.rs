@@ -87,7 +87,7 @@ pub trait Application {
     /// has no effect. An error means that no correct leader would have built this block.
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String>;
 
-    /// Like [`Application::execute`], for a block from the replica's own log, which was valid when it was logged.
+    /// Like [`Application::execute`], for a block that is known to be valid: it was logged, or every ledger has decided it.
     fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
         self.execute(&header.draft, entries)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height};
+use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, Quorum};
 
 use super::Replica;
 use crate::orphans::{Lineage, Whole};
@@ -27,7 +27,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for (_, hash) in self.wanted() {
             let alive = match self.orphans.lineage(hash, &self.tree, &mut incomplete) {
                 Lineage::Complete(line) => {
-                    line.iter().all(|next| self.orphans.take(next).is_some_and(|w| self.execute(w)))
+                    let checked = self.is_decided_by_all(&hash);
+                    line.iter().all(|next| self.orphans.take(next).is_some_and(|w| self.execute(w, checked)))
                 }
                 Lineage::Missing(_) => true,
                 Lineage::Dead => false,
@@ -40,12 +41,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.apply_waiting();
     }
 
-    /// Executes a block whose parents are in the tree. Returns whether it is valid.
-    pub(super) fn execute(&mut self, whole: Whole) -> bool {
+    /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
+    /// and all its ancestors itself, so none has to take a partner's word for them.
+    fn is_decided_by_all(&self, block: &Hash) -> bool {
+        self.learning.waiting.iter().any(|(Quorum { statement, .. }, ledgers)| {
+            statement.kind == Kind::TwoA && statement.block == *block && *ledgers == self.ledgers
+        })
+    }
+
+    /// Executes a block whose parents are in the tree, and returns whether it is valid. If it has been `checked`
+    /// before, its signatures aren't verified again.
+    pub(super) fn execute(&mut self, whole: Whole, checked: bool) -> bool {
         let Block { header, entries } = &*whole.block;
-        let executed = self.check_shape(&header.draft, entries).and_then(|()| match self.replaying {
-            Some(_) => self.app.replay(header, entries),
-            None => self.app.execute(&header.draft, entries),
+        let executed = self.check_shape(&header.draft, entries).and_then(|()| match checked {
+            true => self.app.replay(header, entries),
+            false => self.app.execute(&header.draft, entries),
         });
         match executed {
             Ok(execution) if execution.results == header.results => {

@@ -185,7 +185,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     let linked = block.header.draft.links.iter().all(known);
                     if let Some(whole) = Whole::check(block).filter(|whole| linked && !self.tree.contains(&whole.hash))
                     {
-                        self.execute(whole);
+                        self.execute(whole, true);
                         self.apply_waiting();
                     }
                 }
