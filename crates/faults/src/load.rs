@@ -75,7 +75,8 @@ pub async fn run<F: Future<Output = ()> + Send + 'static>(
             skipped += 1;
         }
     }
-    stories.join_all().await;
+    // Unlike `join_all`, this doesn't panic when an interrupted run cancels them.
+    while stories.join_next().await.is_some() {}
     skipped
 }
 
