@@ -28,7 +28,7 @@ impl Whole {
         if links.max(handovers) > LEDGERS_PER_PARTITION_MAX {
             return None;
         }
-        let bytes = block.entries.iter().map(Entry::size).sum();
+        let bytes = block.size();
         let entry_hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
         let whole = bytes <= BLOCK_BYTES_MAX && body_digest(&entry_hashes) == block.header.draft.body;
         whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes })

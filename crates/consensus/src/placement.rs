@@ -1,7 +1,7 @@
 //! Who leads which ballot, and who may be a region's hub. Every replica derives the same from the sets.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
+    /// All members have the same host in their address.
+    pub on_one_host: bool,
     /// The weight that may go without voting.
     pub room: Room,
     /// The seats of those who may rest, in the order in which they do, and each one's place in that order.
@@ -67,7 +69,9 @@ impl Placement {
         let room = Room::new(network, &committee, &regions);
         let reserves = room.reserves(&committee);
         let turns_to_rest = reserves.iter().map(|&seat| committee.members()[seat].card.identity).zip(0..).collect();
-        Placement { room, reserves, turns_to_rest, committee, regions, seal_keys: OnceLock::new() }
+        let hosts = committee.members().iter().map(|member| member.card.address.rsplit_once(':').map(|(host, _)| host));
+        let on_one_host = hosts.collect::<BTreeSet<_>>().len() == 1;
+        Placement { on_one_host, room, reserves, turns_to_rest, committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {

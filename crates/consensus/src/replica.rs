@@ -134,6 +134,7 @@ struct Peer {
     /// When its connection last broke, if nothing has come since, and whether that shows it to be down.
     broke_at: Option<Duration>,
     down: bool,
+    down_since: Duration,
     last_vote: Option<Vote>,
     /// When it was last sent a status that it hadn't asked for.
     prompted_at: Option<Duration>,
@@ -238,10 +239,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let (was_down, timeout) = (self.is_down(&peer), self.config.timing.timeout);
+        // A leader's blocks come through others.
+        let mut ballots = self.ledgers.iter().map(|&ledger| self.ballot_of(ledger));
+        let was_proposing = ballots.any(|ballot| self.leader(&ballot) == peer && self.is_flowing(&ballot));
         let state = self.peers.entry(peer).or_default();
         // After a silence, one break may only be the end of an outage. A second shows that the peer can't be reached.
         let again = state.broke_at.replace(now.monotonic).is_some();
-        state.down = again || state.heard_at.is_some_and(|at| now.monotonic < at + timeout);
+        state.down = again || was_proposing || state.heard_at.is_some_and(|at| now.monotonic < at + timeout);
         (state.introduced, state.connected_at) = (false, None);
         if !state.down {
             return self.probe_if_leader(peer);
@@ -249,7 +253,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if was_down {
             return;
         }
-        self.on_leader_down(&peer);
+        state.down_since = now.monotonic;
         self.on_source_down(&peer);
         self.offer_to_successor(&peer);
         self.next_step = now.monotonic;
@@ -285,7 +289,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn deadline(&self) -> Duration {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let flowing = self.sides.values().all(|side| side.proposed.is_some());
+        let on_time = |ledger| !self.has_owed_for(ledger, RELAXED_STEP + self.lag(ledger));
+        let flowing = self.sides.iter().all(|(&ledger, side)| side.proposed.is_some() && on_time(ledger));
         let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
         let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
         let step = if relaxed { self.next_step.max(self.now.monotonic + pause()) } else { self.next_step };
@@ -387,6 +392,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn leader(&self, ballot: &Ballot) -> Identity {
         self.placement(ballot).leader(ballot.term, ballot.round)
+    }
+
+    /// Whether `peer` leads any ledger's current ballot.
+    fn is_leading(&self, peer: &Identity) -> bool {
+        self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == *peer)
     }
 
     fn is_down(&self, peer: &Identity) -> bool {

@@ -33,6 +33,11 @@ impl Circle {
     fn holds(&self, seat: usize) -> bool {
         self.seats.binary_search(&seat).is_ok()
     }
+
+    fn can_spare(&self, committee: &Committee, seat: usize) -> bool {
+        let weights = &committee.members()[seat].weights;
+        !self.holds(seat) || self.room.iter().zip(weights).all(|(&room, &weight)| u64::from(weight) <= room)
+    }
 }
 
 /// The weight that may still go without voting.
@@ -62,14 +67,20 @@ impl Room {
     /// Does without a member's votes, if there is room.
     pub fn take(&mut self, committee: &Committee, seat: usize) -> bool {
         let weights = committee.members()[seat].weights.iter().map(|&weight| u64::from(weight));
-        let fits = |circle: &Circle| circle.room.iter().zip(weights.clone()).all(|(&room, weight)| weight <= room);
-        if !self.0.iter().filter(|circle| circle.holds(seat)).all(fits) {
+        if !self.0.iter().all(|circle| circle.can_spare(committee, seat)) {
             return false;
         }
         for circle in self.0.iter_mut().filter(|circle| circle.holds(seat)) {
             circle.room.iter_mut().zip(weights.clone()).for_each(|(room, weight)| *room -= weight);
         }
         true
+    }
+
+    /// Does without a member that has failed, and gives up on the nearby quorums that can't. Returns whether the voters
+    /// are still a quorum at all.
+    pub fn lose(&mut self, committee: &Committee, seat: usize) -> bool {
+        self.0.extract_if(1.., |circle| !circle.can_spare(committee, seat)).for_each(drop);
+        self.take(committee, seat)
     }
 
     /// The seats of those who may rest together, beginning with those who take the least room.

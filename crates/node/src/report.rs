@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus};
 use chimera_net::Endpoint;
-use chimera_types::Entry;
 use tracing::{error, info, warn};
 
 use crate::Replica;
@@ -28,7 +27,7 @@ impl Report {
         match output {
             Output::Executed { block, .. } => {
                 self.meters.blocks_executed.inc();
-                self.meters.ordered_bytes.inc_by(block.entries.iter().map(Entry::size).sum::<usize>() as u64);
+                self.meters.ordered_bytes.inc_by(block.size() as u64);
             }
             Output::Changed => self.next_at = Duration::ZERO,
             Output::Restored => info!("caught up from a snapshot"),

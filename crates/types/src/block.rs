@@ -119,3 +119,10 @@ pub struct Block {
     pub header: Header,
     pub entries: Vec<Entry>,
 }
+
+impl Block {
+    /// The bytes of its entries.
+    pub fn size(&self) -> usize {
+        self.entries.iter().map(Entry::size).sum()
+    }
+}

@@ -290,8 +290,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ledger = self.ledgers[self.gossip.turn / 2 % self.ledgers.len()];
         let ballot = self.ballot_of(ledger);
         let leader = self.leader(&ballot);
-        // Asking the successor keeps a connection ready for it.
-        let mut peers = vec![if self.gossip.turn.is_multiple_of(2) { leader } else { self.successor(&ballot) }];
+        // Asking the next leaders keeps connections ready for them.
+        let heirs = self.joint_candidates(ledger);
+        let heir = self.leader(&heirs[self.gossip.turn / 2 % heirs.len()]);
+        let mut peers = vec![if self.gossip.turn.is_multiple_of(2) { leader } else { heir }];
         let heard_at = self.peers.get(&leader).and_then(|peer| peer.heard_at);
         if leader != self.me && heard_at.is_none_or(|at| now > at + 3 * STATUS_INTERVAL) {
             let turn = self.gossip.turn + usize::from(self.me.0[0]);

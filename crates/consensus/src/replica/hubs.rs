@@ -27,6 +27,8 @@ struct Hub {
 
 #[derive(Default)]
 pub(super) struct Hubs {
+    /// The last leader.
+    pub predecessor: Option<Identity>,
     chosen: BTreeMap<Identity, Hub>,
     /// Those to which the leader didn't send its last proposal, since another hub passes it on.
     indirect: Vec<Identity>,
@@ -37,7 +39,8 @@ pub(super) struct Hubs {
 impl Hubs {
     /// Starts from the last leader's hubs, to which everyone is already connected.
     pub fn new(earlier: &[Identity]) -> Hubs {
-        Hubs { chosen: earlier.iter().skip(1).map(|&hub| (hub, Hub::default())).collect(), ..Hubs::default() }
+        let chosen = earlier.iter().skip(1).map(|&hub| (hub, Hub::default())).collect();
+        Hubs { predecessor: earlier.first().copied(), chosen, ..Hubs::default() }
     }
 
     pub fn has_voted(&self, member: &Identity, height: Height) -> bool {
@@ -78,7 +81,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The fault may be that of the hub which fed it.
             let failed = late.is_some_and(|hub| !state.indirect.contains(&hub));
             let start = old.map_or(0, |old| old + usize::from(failed));
-            let hub = members.iter().cycle().skip(start).take(members.len()).find(|member| !self.is_down(member));
+            let mut turns = members.iter().cycle().skip(start).take(members.len());
+            let hub = turns.find(|member| self.seems_alive(ballot.sets[0].ledger, member));
             let warm_at = now + WARMING_TRIPS * self.round_trip_to(&region.name);
             let record = |hub: Identity| match state.chosen.get(&hub) {
                 None => Hub { first: height, warm_at, direct_until: warm_at },

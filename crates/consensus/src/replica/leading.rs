@@ -38,6 +38,8 @@ pub(super) struct Lead {
     tip: Hash,
     /// The ballot still owes a block of its own.
     opening: bool,
+    /// It carries on from the last leader's last block.
+    inherits: bool,
     proposed_at: Duration,
     settled_at: Duration,
     settled_early_at: Duration,
@@ -68,7 +70,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let kept = old.extract_if(.., |known, _| same(known)).next();
             let lead = match kept {
                 Some((known, lead)) if known == ballot => lead,
-                Some((_, lead)) if lead.last.is_some() => Lead { opening: true, ..lead },
+                Some((_, lead)) if lead.last.is_some() => Lead { opening: true, inherits: false, ..lead },
                 _ => Lead {
                     started_at: now,
                     reports: BTreeSet::from([self.me]),
@@ -76,6 +78,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     last: None,
                     tip: Hash::ZERO,
                     opening: true,
+                    inherits: false,
                     proposed_at: Duration::ZERO,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
@@ -123,6 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Makes the first proposal, on each ledger's highest polka, once enough members have reported theirs.
     fn open_ballot(&mut self, ballot: &Ballot) {
         if let Some(block) = self.inheritance(ballot) {
+            self.leads.entry(ballot.clone()).and_modify(|lead| lead.inherits = true);
             return self.propose(ballot, block);
         }
         let (lead, placement, first) = (&self.leads[ballot], self.placement(ballot), ballot.sets[0].ledger);
@@ -330,7 +334,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let first = self.leads[ballot].last.as_ref().is_none_or(|last| last.ballot != *ballot);
         let parent = self.tree.get(&block.header.draft.links[0].parent);
         let settles = parent.is_some_and(|parent| parent.draft().settled < block.header.draft.settled);
-        let mut quorums = if first { self.justification(ballot) } else { Vec::new() };
+        let mut quorums = match (first, self.leads[ballot].inherits) {
+            (true, false) => self.justification(ballot),
+            // The block extends every lock, and each further quorum would cost everyone a pairing.
+            (true, true) => distinct(ballot.ledgers().filter_map(|ledger| self.sides[&ledger].ticket.as_ref())),
+            (false, _) => Vec::new(),
+        };
         if settles {
             quorums.extend(self.verdict(&block.header.draft));
         }
@@ -340,7 +349,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
         let hubs = self.choose_hubs(ballot, block.header.draft.height);
         // A block that nothing follows has no second chance.
-        let resting = if more && !first { self.count_resting(ballot) } else { 0 };
+        let resting = if more && (!first || self.leads[ballot].inherits) { self.count_resting(ballot) } else { 0 };
         let mut proposal =
             Proposal { ballot: ballot.clone(), block, hubs, more, resting, signature: Signature([0; 64]), quorums };
         proposal.sign(&self.config.network, &self.config.secret);

@@ -362,7 +362,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// What was on its way to a leader that is now down can be waiting for the next one when its term begins.
     pub(super) fn offer_to_successor(&mut self, down: &Identity) {
-        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == *down) {
+        if self.is_leading(down) {
             let offered = self.pending.items.values_mut().filter(|item| item.offered_at.is_some());
             offered.for_each(|item| item.offer_at = self.now.monotonic);
         }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Disk, Identity, LedgerId};
+use chimera_types::{Application, Disk, Identity, LedgerId};
 
 use super::Replica;
 use crate::Message;
@@ -82,17 +82,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.ping([peer]);
     }
 
-    /// Whether a ballot's leader has left a hail unanswered. A whole region or ledger often fails together.
-    pub(super) fn ignores_hail(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
-        let (placement, leader) = (self.placement(ballot), self.leader(ballot));
-        let Some((peer, region)) = self.peers.get(&leader).zip(placement.region_of(&leader)) else { return false };
+    /// Whether a validator has left a hail unanswered. A whole region or ledger often fails together.
+    pub(super) fn ignores_hail(&self, ledger: LedgerId, member: &Identity) -> bool {
+        let placement = self.everyone();
+        let Some((peer, region)) = self.peers.get(member).zip(placement.region_of(member)) else { return false };
         let trips = if peer.connected_at.is_some() { 1 } else { COLD_TRIPS };
-        let patience = trips * self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) * 2 / 5;
+        let patience = trips * self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) / 4;
         peer.hailed_at.is_some_and(|at| self.now.monotonic >= at + patience)
     }
 
+    /// Whether a validator is fit to be chosen as a leader or a hub, as far as this replica knows.
+    pub(super) fn seems_alive(&self, ledger: LedgerId, member: &Identity) -> bool {
+        !self.is_down(member) && !self.ignores_hail(ledger, member)
+    }
+
     pub(super) fn probe_if_leader(&mut self, peer: Identity) {
-        if self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == peer) {
+        if self.is_leading(&peer) {
             self.ping([peer]);
         }
     }

@@ -48,7 +48,7 @@ impl RelayTree {
     /// `None` if the region has no hub, or needs no tree. On a single host the bytes are free and the hops are not.
     fn of(placement: &Placement, hubs: &[Identity], region: &str) -> Option<RelayTree> {
         let members = &placement.regions.iter().find(|known| known.name == region)?.members;
-        if members.len() <= 1 + DIRECT_MAX || is_on_one_host(placement) {
+        if members.len() <= 1 + DIRECT_MAX || placement.on_one_host {
             return None;
         }
         let place = hubs.iter().position(|hub| members.contains(hub))?;
@@ -83,12 +83,6 @@ impl RelayTree {
     }
 }
 
-fn is_on_one_host(placement: &Placement) -> bool {
-    let mut hosts = placement.committee.members().iter().map(|m| m.card.address.rsplit_once(':').map(|(host, _)| host));
-    let first = hosts.next();
-    hosts.all(|host| Some(host) == first)
-}
-
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Passes a proposal on, before executing it: down the tree or to this hub's region, to further hubs, and to subscribers.
     pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
@@ -114,7 +108,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn feeder_of(&self, placement: &Placement, hubs: &[Identity], hub: &Identity) -> Option<Identity> {
         let region = |member| Some(&placement.regions[placement.region_of(member)?].name);
         let trip = |from, to| self.config.network.round_trip_ms(region(from)?, region(to)?).map(u64::from);
-        let (leader, others) = hubs.split_first().filter(|_| !is_on_one_host(placement))?;
+        let (leader, others) = hubs.split_first().filter(|_| !placement.on_one_host)?;
         let direct = trip(leader, hub)?;
         let through = |other| Some((trip(leader, other).filter(|&first| first < direct)? + trip(other, hub)?, *other));
         let (length, feeder) = others.iter().filter_map(through).min()?;

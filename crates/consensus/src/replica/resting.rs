@@ -34,16 +34,28 @@ impl<A: Application, D: Disk> Replica<A, D> {
         HOLD * u32::from(side.resting > 0 && self.rests(&self.ballot_of(ledger), &self.me, side.resting, &side.hubs))
     }
 
+    /// Whether nobody is waiting for this validator's votes.
+    pub fn is_resting(&self) -> bool {
+        self.sides.values().all(|side| side.resting > 0) && !self.lag(self.ledgers[0]).is_zero()
+    }
+
     /// How many of the reserves may rest, given the weight that is down or late.
     pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
         let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
         let mut room = placement.room.clone();
         for region in placement.regions.iter().filter(|_| !placement.reserves.is_empty()) {
             let due = self.due_from(ballot, &region.name);
-            let late = |member| self.is_down(member) || due.is_some_and(|due| !lead.hubs.has_voted(member, due));
+            // Before any vote is due, only the last leader's neighbors are in doubt: they may have gone with it.
+            let in_doubt = lead.hubs.predecessor.is_some_and(|last| region.members.contains(&last));
+            let heard = |member: &Identity| {
+                *member == self.me || self.silence_of(member).is_some_and(|s| s < self.patience() / 2)
+            };
+            let prompt =
+                |member| due.map_or_else(|| !in_doubt || heard(member), |due| lead.hubs.has_voted(member, due));
+            let late = |member| self.is_down(member) || !prompt(member);
             let voters =
                 region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.rests(member, u16::MAX));
-            if !voters.filter(|(_, member)| late(member)).all(|(&seat, _)| room.take(&placement.committee, seat)) {
+            if !voters.filter(|(_, member)| late(member)).all(|(&seat, _)| room.lose(&placement.committee, seat)) {
                 return 0;
             }
         }
@@ -53,7 +65,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.
     pub(super) fn hold_back(&mut self, proposal: &Arc<Proposal>, to: &mut Vec<Identity>) {
         let (placement, now) = (self.placement(&proposal.ballot).clone(), self.now.monotonic);
-        let bytes = proposal.block.entries.iter().map(chimera_types::Entry::size).sum::<usize>();
+        let bytes = proposal.block.size();
         let heir = self.successor(&proposal.ballot);
         let can_wait = |member: &mut Identity| {
             placement.rests(member, proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)

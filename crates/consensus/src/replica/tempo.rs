@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Entry, Height, Identity, Statement};
+use chimera_types::{Application, Ballot, Block, Disk, Height, Identity, Statement};
 
 use super::Replica;
 use crate::Timing;
@@ -59,7 +59,7 @@ impl Tempo {
     /// The least time before the next block. A small block costs as much as a full one and keeps fewer clients waiting,
     /// so a quiet partition gives way most.
     pub fn gap_after(&self, last: &Block, timing: &Timing, ambient: Duration) -> Duration {
-        let bytes: usize = last.entries.iter().map(Entry::size).sum();
+        let bytes = last.size();
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
         let queued = self.drag().saturating_sub(TIME_PER_BYTE * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32);
         timing.block_interval * (tenths + 50) / 60

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, LedgerId, Quorum};
 
-use super::Replica;
 use super::leading::SETTLE_INTERVAL;
 use super::pings::SLOW_PONGS;
-use super::wishes::Wishes;
+use super::wishes::{JOINT_CANDIDATES, Wishes};
+use super::{Peer, Replica};
 use crate::{Message, Output, Record};
 
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
@@ -26,6 +26,8 @@ const SOLO_WORK_MAX: Duration = Duration::from_secs(2);
 const HEARD_LATELY: Duration = Duration::from_millis(100);
 /// How long a working leader stays before a better placed one is called.
 const TENURE_MIN: Duration = Duration::from_secs(10);
+/// How long an idle partition keeps a leader that is down, so that busy ones have the CPU for replacing theirs first.
+const IDLE_MOURNING: Duration = Duration::from_millis(1_500);
 
 /// One ledger's timers.
 #[derive(Default)]
@@ -78,9 +80,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let after_outage = view.1 == 0 && self.sides.values().any(|side| side.view.1 > 0);
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
-            let bequest = self.bequest(ledger).filter(|_| view == (self.sides[&ledger].view.0.saturating_add(1), 0));
-            // Two leaders in a row may be lost with their region, which says nothing about the timeout.
-            let absent = self.sides[&ledger].pace.failures <= 2 && self.ignores_hail(ledger, &self.ballot_of(ledger));
+            let follows = view.1 == 0 && view.0 <= self.sides[&ledger].view.0.saturating_add(JOINT_CANDIDATES);
+            let bequest = self.bequest(ledger).filter(|_| follows);
+            // A leader that is gone says nothing about the timeout.
+            let absent = self.sides[&ledger].pace.failures <= 2
+                && self.ignores_hail(ledger, &self.leader(&self.ballot_of(ledger)));
             let side = self.side_mut(ledger);
             side.bequest = bequest;
             // A solo round that did its work is meant to be short.
@@ -115,9 +119,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn bequest(&self, ledger: LedgerId) -> Option<Hash> {
         let side = &self.sides[&ledger];
-        let silent = side.pace.owed_since.is_some_and(|since| self.now.monotonic >= since + self.patience() / 2);
-        let stopped = silent || self.is_down(&self.leader(&self.ballot_of(ledger)));
+        let stopped =
+            self.has_owed_for(ledger, self.patience() / 2) || self.is_down(&self.leader(&self.ballot_of(ledger)));
         side.proposed.filter(|_| stopped && side.view.1 == 0 && side.pace.fruitful).map(|last| last.block)
+    }
+
+    /// Whether the leader has owed a proposal for this long.
+    pub(super) fn has_owed_for(&self, ledger: LedgerId, time: Duration) -> bool {
+        self.sides[&ledger].pace.owed_since.is_some_and(|since| self.now.monotonic >= since + time)
+    }
+
+    /// Whether a leader that was under way is half way to counting as silent.
+    pub(super) fn is_leader_late(&self, ledger: LedgerId) -> bool {
+        self.sides[&ledger].pace.fruitful
+            && self.has_owed_for(ledger, self.timeout(ledger) * SILENT_FIFTHS / 10 + self.lag(ledger))
     }
 
     /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:
@@ -227,14 +242,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
         let fifths = if pace.fruitful && side.proposed.is_some() { SILENT_FIFTHS } else { 5 };
         let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) * fifths / 5 + lag;
-        let waiting = pace.owed_since.or(pace.busy_since).or(ignored).is_some();
+        let leader = self.leader(&ballot);
+        let mourned = |peer: &Peer| peer.heard_at.is_some() && self.now.monotonic >= peer.down_since + IDLE_MOURNING;
+        let missed =
+            pace.owed_since.or(pace.busy_since).or(ignored).is_some() || self.peers.get(&leader).is_some_and(mourned);
         [
-            (waiting && self.is_down(&self.leader(&ballot)), "the leader is down"),
+            (missed && self.is_down(&leader), "the leader is down"),
             (
-                side.proposed.is_none() && pace.opening && self.ignores_hail(ledger, &ballot),
+                side.proposed.is_none() && pace.opening && self.ignores_hail(ledger, &leader),
                 "the new leader is gone too",
             ),
-            (pace.owed_since.is_some_and(|since| self.now.monotonic >= since + silence), "the leader is silent"),
+            (self.has_owed_for(ledger, silence), "the leader is silent"),
             (
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
                 "nothing is decided",

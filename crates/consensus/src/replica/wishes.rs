@@ -17,13 +17,16 @@ const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
 const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
 /// How many more validators each repeat of a wish goes to, in case those before were faulty.
 const COLLECTORS_PER_ATTEMPT: usize = 2;
-/// How many solo rounds' leaders are hailed, so that those who are cut off can be passed over together.
+/// How many of the next ballots' leaders are hailed, so that those who are cut off can be passed over together.
+pub(super) const JOINT_CANDIDATES: u32 = 3;
 const SOLO_CANDIDATES: u32 = 5;
 
 /// One ledger's wishes in its current view.
 #[derive(Default)]
 pub(super) struct Wishes {
     own: Option<Wishing>,
+    /// When it may next hail the leaders of this term and the coming ones.
+    hail_at: Duration,
     /// When it may next join its hub's wish for each view.
     echoes: BTreeMap<(u32, u32), Duration>,
 }
@@ -57,6 +60,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         pace.busy_since = undecided.then(|| pace.busy_since.unwrap_or(now));
         let earlier = pace.wishes.own.take();
         let (grievance, timeout, round) = (self.grievance(ledger), self.timeout(ledger), self.sides[&ledger].view.1);
+        let failing = round == 0 && grievance.is_some();
+        if failing || (round == 0 && self.is_leader_late(ledger)) {
+            self.hail_leaders(ledger);
+        }
         let Some(reason) = grievance.or_else(|| self.preference(ledger)) else { return round > 0 };
         let mut wishing = earlier.unwrap_or(Wishing { since: now, next_at: now, attempts: 0, solo_since: None });
         if grievance.is_none() {
@@ -66,16 +73,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
         // A solo round that gets no ticket may lack only validators who are waiting in the next term.
         let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
-        if now >= wishing.next_at || (solo && wishing.solo_since.is_none()) {
+        // A term whose leader went with the last one would cost far more than waiting for that leader's answer.
+        let undecided = failing && !solo && wishing.attempts == 0 && self.awaits_successor(ledger);
+        if !undecided && (now >= wishing.next_at || (solo && wishing.solo_since.is_none())) {
             let attempt = wishing.attempts;
             wishing.attempts += 1;
             let interval = (WISH_INTERVAL_MIN * wishing.attempts.min(100) as u32).min(WISH_INTERVAL_MAX);
             wishing.next_at = now + interval + self.ambient.delay;
-            wishes.extend(joint.then(|| (self.ballot_at(ledger, (self.next_term(), 0)), attempt)));
+            let mut ballots = Vec::new();
+            if joint {
+                let mut terms = self.joint_candidates(ledger);
+                terms.truncate(if failing { terms.len() } else { 1 });
+                ballots.extend(self.choose_among(ledger, &terms, now - wishing.since));
+            }
             if solo {
                 let waited = now - *wishing.solo_since.get_or_insert(now);
-                wishes.extend(self.solo_wishes(ledger, waited).into_iter().map(|ballot| (ballot, attempt)));
+                ballots.extend(self.choose_among(ledger, &self.solo_candidates(ledger), waited));
             }
+            wishes.extend(ballots.into_iter().map(|ballot| (ballot, attempt)));
             if attempt == 0 {
                 self.note(Note::Wished(reason));
             }
@@ -98,18 +113,43 @@ impl<A: Application, D: Disk> Replica<A, D> {
         (1..=SOLO_CANDIDATES).map(|step| self.ballot_at(ledger, (term, round.saturating_add(step)))).collect()
     }
 
-    /// The solo rounds to wish for: the first whose leader answers, and in case others see that differently, the next.
-    fn solo_wishes(&self, ledger: LedgerId, waited: Duration) -> Vec<Ballot> {
-        let candidates = self.solo_candidates(ledger);
-        let alive = |ballot: &&Ballot| !self.ignores_hail(ledger, ballot) && !self.is_down(&self.leader(ballot));
-        let first_alive = candidates.iter().find(alive).unwrap_or(&candidates[0]);
+    pub(super) fn joint_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
+        (0..JOINT_CANDIDATES).map(|step| self.ballot_at(ledger, (self.next_term().saturating_add(step), 0))).collect()
+    }
+
+    fn hail_leaders(&mut self, ledger: LedgerId) {
+        let (now, patience) = (self.now.monotonic, self.patience());
+        let hail_at = &mut self.side_mut(ledger).pace.wishes.hail_at;
+        if now >= *hail_at {
+            *hail_at = now + 2 * patience;
+            let ballots = [self.ballot_of(ledger)].into_iter().chain(self.joint_candidates(ledger));
+            ballots.for_each(|ballot| self.hail(self.leader(&ballot)));
+        }
+    }
+
+    /// Whether the leader may be cut off, and it is too soon to tell whether the next one is.
+    fn awaits_successor(&self, ledger: LedgerId) -> bool {
+        let next = self.leader(&self.first_alive(ledger, &self.joint_candidates(ledger)));
+        !self.is_down(&self.leader(&self.ballot_of(ledger)))
+            && self.peers.get(&next).is_some_and(|peer| peer.hailed_at.is_some())
+            && !self.ignores_hail(ledger, &next)
+    }
+
+    fn first_alive(&self, ledger: LedgerId, candidates: &[Ballot]) -> Ballot {
+        let alive = |ballot: &&Ballot| self.seems_alive(ledger, &self.leader(ballot));
+        candidates.iter().find(alive).unwrap_or(&candidates[0]).clone()
+    }
+
+    /// The ballots to wish for: the first whose leader answers, and in case others see that differently, the very next.
+    fn choose_among(&self, ledger: LedgerId, candidates: &[Ballot], waited: Duration) -> Vec<Ballot> {
         let next = candidates.first().filter(|_| waited >= self.patience());
-        [first_alive].into_iter().chain(next).cloned().collect()
+        [self.first_alive(ledger, candidates)].into_iter().chain(next.cloned()).collect()
     }
 
     /// A joint wish counts for all of this validator's ledgers, so a Byzantine one must not take the others far.
     fn next_term(&self) -> u32 {
-        self.mine.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
+        let ledgers = if self.mine.is_empty() { &self.ledgers } else { &self.mine };
+        ledgers.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
     }
 
     fn wish(&mut self, ballot: Ballot, attempt: usize) {
@@ -140,27 +180,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.lag(ledger).is_zero() || !near || !self.sides[&ledger].hubs.contains(&hub) {
             return;
         }
-        let next =
-            *ballot == self.ballot_at(ledger, (self.next_term(), 0)) || self.solo_candidates(ledger).contains(ballot);
+        let next = self.joint_candidates(ledger).contains(ballot) || self.solo_candidates(ledger).contains(ballot);
         let (now, view) = (self.now.monotonic, (ballot.term, ballot.round));
         let echoes = &mut self.side_mut(ledger).pace.wishes.echoes;
         if next && echoes.get(&view).is_none_or(|&at| now >= at) {
             echoes.insert(view, now + WISH_INTERVAL_MIN / 2);
             self.wish(ballot.clone(), 0);
-        }
-    }
-
-    /// A leader that was up has gone. Even an idle partition replaces it now, and not when the next entry comes.
-    pub(super) fn on_leader_down(&mut self, peer: &Identity) {
-        if self.peers[peer].heard_at.is_none() {
-            return;
-        }
-        for ledger in self.mine.clone() {
-            if self.leader(&self.ballot_of(ledger)) == *peer {
-                let (term, round) = self.sides[&ledger].view;
-                let next = if round == 0 { (self.next_term(), 0) } else { (term, round.saturating_add(1)) };
-                self.wish(self.ballot_at(ledger, next), 0);
-            }
         }
     }
 }

@@ -53,6 +53,34 @@ fn a_silent_leader_is_replaced() {
 }
 
 #[test]
+fn a_successor_that_is_cut_off_with_the_leader_gets_no_term() {
+    let everyone = || Cluster::new(0..GATEWAY, 0..GATEWAY);
+    let mut rehearsal = everyone();
+    let leader = rehearsal.leader();
+    rehearsal.kill(leader);
+    rehearsal.load(10, |_, _| {});
+    let successor = rehearsal.leader();
+
+    let mut cluster = everyone();
+    let wait = cluster.load(2_000, |cluster, ms| {
+        if ms == 500 {
+            cluster.cut.extend([leader, successor]);
+        }
+        assert_ne!(cluster.leader(), successor);
+    });
+    assert!(wait < 700, "{wait}");
+}
+
+#[test]
+fn an_idle_partition_replaces_a_killed_leader_before_it_is_needed() {
+    let mut cluster = overlapping();
+    let leader = cluster.leader();
+    cluster.kill(leader);
+    cluster.run(2_000);
+    assert_ne!(cluster.leader(), leader);
+}
+
+#[test]
 fn an_idle_partition_replaces_a_silent_leader() {
     let mut cluster = overlapping();
     let leader = cluster.leader();
