@@ -19,6 +19,7 @@ mod peers;
 mod rations;
 mod report;
 mod storage;
+mod urgency;
 
 pub use chimera_consensus::{Now, Output};
 pub use config::{Config, Seed};
@@ -29,3 +30,4 @@ pub use files::{
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize};
+pub use urgency::Urgency;
