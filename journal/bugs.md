@@ -147,5 +147,3 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 
 - A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
   can't tell that from a restart. That is beyond the fault bound.
-- A partner's solo chain, and the forks of a Byzantine one, stay in every replica's memory until the next merge. After rival sets there
-  is none. The simulator doesn't measure memory.

@@ -42,6 +42,9 @@ pub struct Timing {
     /// How far above its ledger's decided block an acceptor votes. It must be the same on every replica, and at least 4.
     /// Simulations shrink it, to reach its edges sooner.
     pub window: Height,
+    /// The bytes that each ledger of a shared partition may make a replica hold by working solo. It must be the same on
+    /// every replica too.
+    pub allowance: u64,
 }
 
 impl Default for Timing {
@@ -51,6 +54,7 @@ impl Default for Timing {
             read_interval: Duration::from_millis(10),
             timeout: Duration::from_millis(500),
             window: WINDOW,
+            allowance: 512 << 20,
         }
     }
 }

@@ -12,6 +12,7 @@
 
 pub mod acceptor;
 mod archive;
+mod bills;
 mod config;
 mod message;
 mod orphans;
@@ -24,6 +25,7 @@ mod snapshot;
 mod tally;
 mod tree;
 
+pub use bills::Payer;
 pub use config::*;
 pub use message::*;
 pub use output::*;

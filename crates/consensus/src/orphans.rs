@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chimera_types::{BLOCK_BYTES_MAX, Block, Entry, Hash, Height, LEDGERS_PER_PARTITION_MAX, body_digest};
+use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, Entry, Hash, Height, body_digest};
 
 use crate::WINDOW;
 use crate::tree::Tree;
@@ -24,8 +24,7 @@ pub(crate) struct Whole {
 impl Whole {
     pub fn check(block: Arc<Block>) -> Option<Whole> {
         // Only entries count toward the limit on memory, so a header must be small.
-        let (links, handovers) = (block.header.draft.links.len(), block.header.results.handovers.len());
-        if links.max(handovers) > LEDGERS_PER_PARTITION_MAX {
+        if !block.header.is_small() {
             return None;
         }
         let bytes = block.size();
@@ -65,6 +64,10 @@ impl Orphans {
         }
     }
 
+    pub fn draft(&self, hash: &Hash) -> Option<&Draft> {
+        self.blocks.get(hash).map(|whole| &whole.block.header.draft)
+    }
+
     pub fn take(&mut self, hash: &Hash) -> Option<Whole> {
         self.blocks.remove(hash).inspect(|whole| self.bytes -= whole.bytes)
     }
@@ -73,6 +76,25 @@ impl Orphans {
         self.blocks.retain(|_, whole| whole.block.header.draft.height > height);
         self.arrivals.retain(|hash| self.blocks.contains_key(hash));
         self.bytes = self.blocks.values().map(|whole| whole.bytes).sum();
+    }
+
+    /// If a block's ancestors fill half the room and still lack a parent: that parent's child, and all of them.
+    pub fn overlong_line(&self, block: Hash, tree: &Tree) -> Option<(&Whole, Vec<&Draft>)> {
+        let (mut found, mut frontier, mut last) = (BTreeMap::new(), vec![self.blocks.get(&block)?], None);
+        while let Some(whole) = frontier.pop() {
+            let parents = whole.block.header.draft.links.iter().filter(|link| !tree.contains(&link.parent));
+            for link in parents.filter(|_| !found.contains_key(&whole.hash)) {
+                match self.blocks.get(&link.parent) {
+                    Some(parent) => frontier.push(parent),
+                    None => last = Some(whole),
+                }
+            }
+            found.insert(whole.hash, whole);
+        }
+        let bytes: usize = found.values().map(|whole| whole.bytes).sum();
+        let overlong = found.len() > COUNT_MAX / 2 || bytes > BYTES_MAX / 2;
+        let line = found.into_values().map(|whole| &whole.block.header.draft);
+        last.filter(|_| overlong).map(|last| (last, line.collect()))
     }
 
     /// `incomplete` remembers what earlier blocks lacked, so that going through a chain from below walks it only once.

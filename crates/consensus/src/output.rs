@@ -65,6 +65,10 @@ pub enum Note {
     LedgerForked(LedgerId),
     /// A ledger signed two validator sets under one number. The partition stays solo for good.
     RivalSets(LedgerId),
+    /// A ledger has spent half of its allowance. Until it merges, it orders only what brings its items home.
+    Thrifty(LedgerId),
+    /// More is held than correct ledgers could have caused, so joint ballots get no vote.
+    Overdrawn,
     /// A snapshot could not be restored.
     BadSnapshot(String),
 }

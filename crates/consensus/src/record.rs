@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Block, Disk, Handover, LedgerId, Position, Quorum, encode};
+use chimera_types::{Block, Disk, Handover, Hash, LedgerId, Position, Quorum, encode};
 
-use crate::Manifest;
 use crate::acceptor::Acceptor;
+use crate::{Manifest, Payer};
 
 /// One record of a partition's log, encoded with borsh.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,8 @@ pub enum Record {
     Sealed(Quorum),
     /// A valid handover under a number that another has taken.
     Rival(Arc<Handover>),
+    /// Who pays for the block before this record, if not the usual payer.
+    Payer(Hash, Payer),
 }
 
 impl Record {

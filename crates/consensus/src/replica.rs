@@ -1,5 +1,6 @@
 //! A replica's state, and the dispatch of its inputs. Each module below holds one concern's handlers.
 
+mod allowance;
 mod catch_up;
 mod deciding;
 mod executing;
@@ -22,6 +23,7 @@ mod status;
 mod tempo;
 mod views;
 mod voting;
+mod waypoints;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -192,6 +194,7 @@ pub struct Replica<A, D> {
     snapshots: snapshots::Snapshots,
     reads: reads::Reads,
     start: recovery::Start,
+    spending: allowance::Spending,
 }
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -264,6 +267,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.now = now;
         self.finish_proposal();
         self.prune();
+        self.review_spending();
         self.audit_due();
         self.execute_wanted();
         self.vote_on_offers();

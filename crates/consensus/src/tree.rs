@@ -8,6 +8,8 @@ use chimera_types::{
     Sets, ValidatorSet,
 };
 
+use crate::bills::Charge;
+
 pub(crate) struct Decision {
     pub quorum: Quorum,
     /// The ledgers whose quorum it is.
@@ -34,6 +36,7 @@ pub(crate) struct Node {
     pub base: Height,
     /// Its proposal promised another, which will bring the news of this one's decision.
     pub followed: bool,
+    pub charge: Charge,
 }
 
 impl Node {
@@ -52,6 +55,7 @@ impl Node {
             committed: false,
             base: 0,
             followed: false,
+            charge: Charge::NONE,
         }
     }
 
@@ -170,16 +174,20 @@ impl Tree {
         found
     }
 
-    /// Makes `root` the root, and forgets every block with an ancestor that doesn't descend from it.
-    pub fn reroot(&mut self, root: Hash) {
+    /// Makes `root` the root, and takes out every block with an ancestor that doesn't descend from it.
+    pub fn reroot(&mut self, root: Hash) -> Vec<Node> {
         let mut old: Vec<Node> = std::mem::take(&mut self.nodes).into_values().collect();
         old.sort_by_key(Node::height);
         self.root = root;
+        let mut removed = Vec::new();
         for node in old {
             if node.hash == root || node.draft().links.iter().all(|link| self.contains(&link.parent)) {
                 self.nodes.insert(node.hash, node);
+            } else {
+                removed.push(node);
             }
         }
+        removed
     }
 
     /// The strongest proof there is for a block. `anchors` gives the ledgers connected to all others at a block.

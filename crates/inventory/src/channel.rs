@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Lot;
 use chimera_ops::codec::append;
+use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets};
 
 use crate::side::Account;
@@ -32,9 +33,22 @@ pub enum Item {
     Operators(Vec<Identity>),
 }
 
+impl Item {
+    /// Whether it is within the limits of the operations that make items. A Byzantine ledger can prove any other.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Item::Units(Lot { pool, .. }) | Item::Withdrawn(Lot { pool, .. }) | Item::Retire(pool) => {
+                pool.len() <= POOL_NAME_BYTES_MAX
+            }
+            Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
+            Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct OpenTransfer {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     items: u32,
 }
 
@@ -108,8 +122,11 @@ impl Channel {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.outbox.len() > OUTBOX_TRANSFERS_MAX
-            || self.outbox.iter().map(|transfer| transfer.bytes.len()).sum::<usize>() > OUTBOX_BYTES_MAX
+        self.outbox.len() > OUTBOX_TRANSFERS_MAX || self.outbox_bytes() > OUTBOX_BYTES_MAX
+    }
+
+    pub fn outbox_bytes(&self) -> usize {
+        self.outbox.iter().map(|transfer| size_of::<Transfer>() + transfer.bytes.len()).sum()
     }
 
     pub fn send(&mut self, OpenTransfer { bytes, items }: OpenTransfer) {

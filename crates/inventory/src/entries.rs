@@ -65,6 +65,11 @@ impl<'a> Opened<'a> {
         }
     }
 
+    /// Whether it can make a side larger.
+    pub fn takes_room(&self) -> bool {
+        matches!(self, Opened::Batch(_) | Opened::Import(_))
+    }
+
     /// The work of anything but a batch.
     pub fn work(&self) -> u64 {
         match self {
@@ -85,7 +90,9 @@ impl<'a> Opened<'a> {
                 channel.is_some_and(|channel| channel.peer_sets.get(handover.set.id).is_none())
             }
             Opened::Handover(handover) => handover.set.id.epoch > side.set.id.epoch,
-            Opened::Evidence(_, evidence) => validators::can_drop(&side.set, &evidence.offender),
+            Opened::Evidence(_, evidence) => {
+                validators::without(validators::successor(&side.set, &None), &evidence.offender).is_some()
+            }
             Opened::Batch(_) | Opened::Marker => true,
         }
     }
@@ -125,10 +132,37 @@ impl Inventory {
     pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
         let owner = opened.owner();
-        if let Opened::Batch(batch) = &opened {
-            return self.screen_batch(batch).map(|work| Admission { owner, work });
+        let work = match &opened {
+            Opened::Batch(batch) => self.screen_batch(batch)?,
+            _ => self.screen_carried(&opened, entry)?,
+        };
+        let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
+            return Ok(Admission { owner, work, vital: false });
+        };
+        let brings_units = matches!(&opened, Opened::Import(import) if import.brings_units());
+        if (opened.takes_room() && self.is_full(&side.state)) || (brings_units && self.is_crowded(&side.state)) {
+            return Err(Rejection::Early);
         }
-        let side = owner.and_then(|ledger| self.side(ledger)).ok_or(Rejection::Invalid)?;
+        let vital = match &opened {
+            Opened::Batch(_) => self.has_new_key(side),
+            // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
+            Opened::Import(_) => !brings_units || side.state.summary.is_congested(),
+            Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
+            _ => true,
+        };
+        Ok(Admission { owner, work, vital })
+    }
+
+    /// Whether the operator's batch just decoded is more than a replay, which anybody could send.
+    fn has_new_key(&self, side: &Track<Side>) -> bool {
+        self.commands.iter().any(|command| {
+            let name = Name { account: Var(0), key: command.key.clone() };
+            side.state.keys.find(&name, side.decided().keys.end).first.is_none()
+        })
+    }
+
+    fn screen_carried(&mut self, opened: &Opened, entry: &Entry) -> Result<u64, Rejection> {
+        let side = opened.owner().and_then(|ledger| self.side(ledger)).ok_or(Rejection::Invalid)?;
         // Only decided state makes an entry stale: the block that has it may still be dropped.
         if !opened.is_news(&side.decided().summary) {
             return Err(Rejection::Stale);
@@ -146,7 +180,7 @@ impl Inventory {
             self.screened.clear();
         }
         self.screened.insert(hash);
-        Ok(Admission { owner, work: opened.work() })
+        Ok(opened.work())
     }
 
     /// Spares checking the signature of a batch that this very process has just signed.
@@ -166,8 +200,7 @@ impl Inventory {
             Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
             Author::Account(_) => {}
             Author::Operator(ledger) => {
-                let mut channels = self.side(ledger).into_iter().flat_map(|side| side.state.summary.channels.values());
-                if channels.any(|channel| channel.is_congested()) {
+                if self.side(ledger).is_some_and(|side| side.state.summary.is_congested()) {
                     return Err(Rejection::Early);
                 }
             }

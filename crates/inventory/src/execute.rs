@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chimera_ops::{Author, Batch, Reason};
 use chimera_types::merkle::Tree;
-use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Hash, Header, Results, ValidatorSet};
+use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Footprint, Hash, Header, Results, ValidatorSet};
 
 use crate::business::Office;
 use crate::channel::Heads;
@@ -16,6 +16,8 @@ use crate::{Executed, Inventory, validators};
 
 /// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
 const BLOCK_WORK: u64 = 200;
+/// Entries count for at least their bytes, or ones that do nothing could fill the log without a snapshot.
+const BYTES_PER_WORK: u64 = 64;
 
 /// Which of a block's batches and imports have their signatures verified. That is most of the cost of a small block.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +35,8 @@ struct Run<'a> {
     lacks_overlap: bool,
     leaves: Leaves,
     work: u64,
+    bytes: u64,
+    footprint: Footprint,
 }
 
 /// One side that the block is on.
@@ -118,8 +122,10 @@ impl Inventory {
             market.expire();
         }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
-        let leaves = Leaves::new(self.config.keep_receipts, entries.len(), entries.iter().map(Entry::size).sum());
-        Ok(Run { draft, trades, parts, lacks_overlap, leaves, work: 0 })
+        let bytes = entries.iter().map(Entry::size).sum();
+        let leaves = Leaves::new(self.config.keep_receipts, entries.len(), bytes);
+        let footprint = Footprint::default();
+        Ok(Run { draft, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
     }
 
     /// The last joint block that every side has and none has voided.
@@ -165,6 +171,23 @@ impl Inventory {
         };
         let link = run.draft.links.iter().position(|link| link.set.ledger == owner);
         let link = link.ok_or("a solo block has another ledger's business")?;
+        let slot = run.parts[link].slot;
+        let releases = matches!(entry, Opened::Batch(_));
+        if self.sides.len() == 1 {
+            return self.run_own_business(run, entry, link, checks);
+        }
+        if entry.takes_room() && self.is_full(&self.sides[slot].state) {
+            return Ok(());
+        }
+        let before = self.sides[slot].state.extent();
+        self.run_own_business(run, entry, link, checks)?;
+        let part = if releases { &mut run.footprint.released } else { &mut run.footprint.other };
+        *part += self.sides[slot].state.extent().saturating_sub(before);
+        Ok(())
+    }
+
+    /// `link` is the position of the entry's ledger among the block's.
+    fn run_own_business(&mut self, run: &mut Run, entry: Opened, link: usize, checks: Checks) -> Result<(), String> {
         let Part { slot, next_set, .. } = &mut run.parts[link];
         let side = &mut self.sides[*slot].state;
         match entry {
@@ -178,10 +201,9 @@ impl Inventory {
                 }
             }
             Opened::Evidence(_, evidence) => {
-                let mut next = validators::successor(&side.summary.set, next_set);
-                if validators::can_drop(&next, &evidence.offender) && evidence.verify(&self.network) {
-                    next.validators.retain(|validator| validator.card.vote_key != evidence.offender);
-                    *next_set = Some(next);
+                let next = validators::without(validators::successor(&side.summary.set, next_set), &evidence.offender);
+                if next.is_some() && evidence.verify(&self.network) {
+                    *next_set = next;
                 }
             }
             Opened::Marker => {}
@@ -189,7 +211,6 @@ impl Inventory {
         Ok(())
     }
 
-    /// `link` is the position of an operator's ledger among the block's.
     fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
         run.spend(batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?)?;
         if self.commands.is_empty() || !self.is_authorized(batch) {
@@ -230,7 +251,7 @@ impl Inventory {
     }
 
     fn finish(&mut self, run: Run) -> Execution {
-        let Run { draft, trades, mut parts, mut leaves, work, .. } = run;
+        let Run { draft, trades, mut parts, mut leaves, work, bytes, mut footprint, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut parts {
             let side = &mut self.sides[part.slot].state;
@@ -257,9 +278,21 @@ impl Inventory {
                 side.summary.unsettled.push(Unsettled { height: draft.height, effects });
             }
         }
+        footprint.other += work;
+        let log_work = BLOCK_WORK + work.max(bytes / BYTES_PER_WORK);
+        for (part, link) in parts.iter().zip(&draft.links) {
+            let side = &mut self.sides[part.slot];
+            footprint.other += side.mark(&link.parent).map_or(0, |mark| side.state.summary.copied_from(&mark.summary));
+            match trades {
+                true => {
+                    self.book.state.summary.work_since_snapshot += std::mem::take(&mut side.state.summary.solo_work)
+                }
+                false => side.state.summary.solo_work += log_work,
+            }
+        }
         let mut frozen = None;
         if trades {
-            self.book.state.summary.work_since_snapshot += BLOCK_WORK + work;
+            self.book.state.summary.work_since_snapshot += log_work;
             frozen = (next_sets.is_empty() && self.is_snapshot_due()).then(|| self.freeze());
             self.book.commit(block, draft.height);
         }
@@ -267,7 +300,7 @@ impl Inventory {
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         self.blocks.entry(block).or_insert(Executed { heads, deciders: 0, receipts });
         self.after_merge = draft.is_merge();
-        Execution { results, next_sets, frozen }
+        Execution { results, next_sets, frozen, footprint }
     }
 
     /// The channel heads of the sides at `slots`, as they are now.

@@ -10,6 +10,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, PartitionId, Proof, Quorum, Sets, encode};
 
 use crate::Inventory;
+use crate::business::ACCOUNTS_MAX;
 use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
 use crate::execute::Checks;
 use crate::pools::Change;
@@ -71,7 +72,8 @@ impl Import {
             return None;
         }
         let items = |mut rest: &[u8]| {
-            std::iter::from_fn(|| (!rest.is_empty()).then(|| Item::deserialize(&mut rest).ok())).collect::<Option<_>>()
+            let next = || (!rest.is_empty()).then(|| Item::deserialize(&mut rest).ok().filter(Item::is_valid));
+            std::iter::from_fn(next).collect::<Option<_>>()
         };
         let transfers = transfers.iter().map(|bytes| items(bytes)).collect::<Option<_>>()?;
         Some(Import { ledger, proof, head, first, transfers })
@@ -87,6 +89,10 @@ impl Import {
         // An enclosed set may need a pairing for each card, so such an import has a block to itself.
         let plain = self.proof.quorums.iter().all(|quorum| quorum.enclosed.is_empty());
         if plain { work } else { work.max(BLOCK_WORK_MAX) }
+    }
+
+    pub fn brings_units(&self) -> bool {
+        self.transfers.iter().flatten().any(|item| matches!(item, Item::Units(_)))
     }
 
     /// Whether it has a transfer or an acknowledgement that the channel lacks.
@@ -143,7 +149,10 @@ impl Side {
                 pools.retire(pool);
             }
             Item::Account(name, account) => {
-                Arc::make_mut(&mut self.summary.authority).accounts.insert(name, account);
+                let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
+                if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {
+                    accounts.insert(name, account);
+                }
             }
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
         }

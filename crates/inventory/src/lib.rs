@@ -20,6 +20,7 @@ mod receipts;
 mod records;
 mod side;
 mod signatures;
+mod size;
 mod snapshot;
 mod storage;
 mod sweep;
@@ -50,6 +51,7 @@ pub use crate::reads::{Counts, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
 use crate::signatures::Signatures;
+pub use crate::size::SIDE_BYTES_DEFAULT;
 pub use crate::storage::ColdStorage;
 pub use crate::sweep::{PREEMPTION_MS, RETENTION_MS};
 use crate::track::Track;
@@ -67,6 +69,8 @@ pub struct Config {
     pub keep_receipts: bool,
     /// The least work between two snapshots. It must be the same on all of a partition's replicas.
     pub snapshot_work: u64,
+    /// The most that one ledger may keep in a shared partition. It must be the same too.
+    pub side_bytes_max: u64,
     /// Without it all records stay in memory. It has no effect on the state.
     pub cold: Option<ColdStorage>,
 }

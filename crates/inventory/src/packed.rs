@@ -17,10 +17,13 @@ const SPILLED: u16 = 1 << HALF_BITS;
 pub struct Spill {
     slots: Paged<Units>,
     vacant: Vec<u32>,
+    /// In all the slots.
+    pub runs: usize,
 }
 
 impl Spill {
     fn insert(&mut self, units: Units) -> u32 {
+        self.runs += units.runs().len();
         let Some(slot) = self.vacant.pop() else {
             self.slots.push(units);
             return self.slots.len() - 1;
@@ -30,12 +33,12 @@ impl Spill {
     }
 
     fn remove(&mut self, slot: u32) {
-        self.slots[slot] = Units::default();
+        self.runs -= std::mem::take(&mut self.slots[slot]).runs().len();
         self.vacant.push(slot);
     }
 
     pub fn freeze(&mut self) -> Spill {
-        Spill { slots: self.slots.freeze(), vacant: Vec::new() }
+        Spill { slots: self.slots.freeze(), vacant: Vec::new(), runs: self.runs }
     }
 }
 
@@ -76,7 +79,9 @@ impl<const N: usize> Packed<N> {
             *self = Packed::new(units, spill);
             return;
         };
+        spill.runs -= spill.slots[slot].runs().len();
         change(&mut spill.slots[slot]);
+        spill.runs += spill.slots[slot].runs().len();
         if let Some(packed) = Packed::fitting(&spill.slots[slot]) {
             *self = packed;
             spill.remove(slot);
@@ -106,6 +111,10 @@ impl Column {
 
     pub fn edit(&mut self, pool: u32, change: impl FnOnce(&mut Units)) {
         self.sets[pool].edit(&mut self.spill, change);
+    }
+
+    pub fn spilled_runs(&self) -> usize {
+        self.spill.runs
     }
 
     pub fn push(&mut self, units: Units) {

@@ -123,6 +123,14 @@ impl Pools {
         PoolsMark { count: self.table.pools.len(), journal: self.journal_start + self.journal.len() as u64 }
     }
 
+    /// About what the pools take, with their indexes. A run counts for what moving it would take.
+    pub fn bytes(&self) -> usize {
+        const POOL_BYTES: usize = 96;
+        self.table.pools.len() as usize * POOL_BYTES
+            + self.names.bytes()
+            + self.table.spilled_runs() * size_of::<Effect>()
+    }
+
     #[inline]
     pub fn get(&self, number: u32) -> &Pool {
         &self.table.pools[number]

@@ -129,6 +129,10 @@ impl Records {
         self.chunks.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.chunks.bytes()
+    }
+
     pub fn probe(&self, account: Var, key: &Key) -> Probe {
         probe(&self.index, account, key)
     }

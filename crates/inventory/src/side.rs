@@ -51,6 +51,8 @@ pub struct SideSummary {
     pub channels: BTreeMap<PartitionId, Channel>,
     /// Of the operator's keys.
     pub sweep: Sweep,
+    /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
+    pub solo_work: u64,
 }
 
 pub struct SideMark {
@@ -66,12 +68,16 @@ pub struct Side {
     pub pools: Pools,
     pub keys: Records,
     /// What the block being executed has yet to put in the outboxes.
-    sending: BTreeMap<PartitionId, OpenTransfer>,
+    pub sending: BTreeMap<PartitionId, OpenTransfer>,
 }
 
 impl SideSummary {
     pub fn admits(&self, account: &str, signer: &Identity) -> bool {
         self.authority.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.channels.values().any(Channel::is_congested)
     }
 
     /// Where in the journal the unsettled blocks above `height` start, if there are any.
@@ -96,6 +102,7 @@ impl Side {
             set: genesis.set.clone(),
             channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
             sweep: Sweep::default(),
+            solo_work: 0,
         };
         let pools = Pools::new(&config.seed, network.base_chain(ledger) == partition);
         Side { ledger, summary, pools, keys: Records::new(config), sending: BTreeMap::new() }

@@ -77,6 +77,10 @@ impl Table {
         self.pools[pool].free.units(&self.free)
     }
 
+    pub fn spilled_runs(&self) -> usize {
+        self.free.runs + self.present.spilled_runs()
+    }
+
     pub fn row(&self, pool: u32) -> Row {
         Row {
             free: self.free(pool).into_owned(),

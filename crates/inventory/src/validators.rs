@@ -34,9 +34,11 @@ pub fn changed(
     set.check_shape().is_ok().then_some(set)
 }
 
-/// Whether evidence against this key would change the set. A ledger keeps its last validator, whatever that did.
-pub fn can_drop(set: &ValidatorSet, offender: &VoteKey) -> bool {
-    set.validators.len() > 1 && set.validators.iter().any(|validator| validator.card.vote_key == *offender)
+/// The set without an offender, if it has that key and is still valid then. So a ledger keeps its last validator.
+pub fn without(mut set: ValidatorSet, offender: &VoteKey) -> Option<ValidatorSet> {
+    let position = set.validators.iter().position(|validator| validator.card.vote_key == *offender)?;
+    set.validators.remove(position);
+    set.check_shape().is_ok().then_some(set)
 }
 
 /// Whether one of these ledgers requires overlap, and isn't connected to all the others.

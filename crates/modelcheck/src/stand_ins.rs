@@ -73,13 +73,13 @@ impl Inert {
         let next_sets: Vec<_> = entries.iter().filter_map(set).collect();
         let handovers = next_sets.iter().map(|set| set.hash()).collect();
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers };
-        Execution { results, next_sets, frozen: None }
+        Execution { results, next_sets, frozen: None, footprint: Default::default() }
     }
 }
 
 impl Application for Inert {
     fn admit(&mut self, _: &Entry) -> Result<Admission, Rejection> {
-        Ok(Admission { owner: None, work: 1 })
+        Ok(Admission { owner: None, work: 1, vital: false })
     }
 
     fn execute(&mut self, _: &Draft, entries: &[Entry]) -> Result<Execution, String> {

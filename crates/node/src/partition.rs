@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use bytes::Bytes;
 use chimera_consensus::{Message, Now, Output, Timing};
-use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SNAPSHOT_WORK_DEFAULT};
+use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event};
 use chimera_store::{Durability, Store};
 use chimera_types::{Hash, Identity, Network, PartitionId, encode};
@@ -74,6 +74,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         seed: std::array::from_fn(|i| seed[i]),
         keep_receipts: !launcher.validates(),
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
+        side_bytes_max: SIDE_BYTES_DEFAULT,
         cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = Inventory::new(network.clone(), partition, inventory);

@@ -49,6 +49,10 @@ impl Report {
                     "a ledger signed two validator sets under one number: no more bundles here"
                 );
             }
+            Output::Noted(Note::Thrifty(ledger)) => {
+                warn!(ledger = name(*ledger), "a ledger has long been solo: it orders only moves home until it merges");
+            }
+            Output::Noted(Note::Overdrawn) => error!("a ledger has made this replica hold too much: no more bundles"),
             Output::Noted(note) => tracing::debug!(?note),
             _ => {}
         }

@@ -90,7 +90,7 @@ impl World {
             Message::Proposal(proposal) if proposal.hubs[0] == me => Some(proposal.clone()),
             _ => None,
         };
-        let false_version = match (adversary, own_proposal) {
+        let false_version = match (adversary, own_proposal.clone()) {
             (Adversary::Equivocator, Some(proposal)) if self.dice.percent(40) => self.rival(seat, &proposal),
             (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
                 Some(self.with_wrong_outcomes(seat, &proposal))
@@ -131,6 +131,9 @@ impl World {
                 _ => (&message, 0),
             };
             self.send(seat, peer, message.clone(), delay);
+        }
+        if let Some(proposal) = own_proposal {
+            self.overfeed(seat, &proposal);
         }
     }
 

@@ -86,6 +86,18 @@ paths! {
     /// A replica found that it had signed two validator sets under one number.
     RivalSets,
     Flood,
+    /// A wholly Byzantine ledger certified large blocks without end.
+    Gluttony,
+    /// A faulty leader proposed such blocks.
+    Overfed,
+    /// A replica stopped voting in joint ballots because of them.
+    Overdrawn,
+    /// A correct ledger spent half of its allowance.
+    Thrifty,
+    /// It brought its units home after that.
+    CameHomeThrifty,
+    /// It merged after that.
+    MergedThrifty,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
     SoldAlone,
 }

@@ -87,6 +87,11 @@ impl Storm {
         }
     }
 
+    /// A thrifty ledger lets nobody rejoin until it has merged.
+    pub fn spare_disks(&mut self) {
+        self.mix.retain(|fault| !matches!(fault, Fault::Wipe | Fault::Damage | Fault::Rollback));
+    }
+
     pub fn begin(&mut self, now: Micros, length: Micros) {
         (self.until, self.until_max) = (now + length, now + STORM_MAX);
     }

@@ -14,6 +14,7 @@ mod coverage;
 mod dice;
 mod faults;
 mod flood;
+mod gluttony;
 mod process;
 mod reads;
 mod restarts;

@@ -200,7 +200,8 @@ impl World {
         // Some replicas drop all the records that they can from memory, and must still agree with the rest.
         let shelf = Arc::new(WatchedShelf(store.pieces(), self.read_cold.clone()));
         let cold = (seed[0] % 3 > 0).then_some(ColdStorage { shelf, hot_chunks: 0 });
-        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work: self.snapshot_work, cold };
+        let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
+        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, cold };
         let inventory = Inventory::new(self.network.clone(), partition, config);
         let config = Config {
             network: self.network.clone(),

@@ -18,6 +18,7 @@ use crate::world::{Seat, World};
 /// Each handover lengthens every replica's history, and each fork its tree, so a run needs an end to them.
 const HANDOVERS_MAX: Epoch = 12;
 const FORKED_BLOCKS_MAX: usize = 400;
+const SERVED_BLOCKS_MAX: usize = 512;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Trick {
@@ -46,7 +47,7 @@ pub struct Plot {
     /// The chance of a trick, ten times a second or so.
     zeal: u64,
     /// They serve these when asked.
-    forks: BTreeMap<Hash, Arc<Block>>,
+    pub forks: BTreeMap<Hash, Arc<Block>>,
     /// The hashes of sets that are meant only for others.
     decoys: BTreeSet<Hash>,
 }
@@ -164,7 +165,7 @@ impl World {
     }
 
     /// Mostly the ledger's next solo round, and sometimes a joint ballot or one far ahead.
-    fn rogue_ballot(&mut self, seat: Seat) -> Option<Ballot> {
+    pub fn rogue_ballot(&mut self, seat: Seat) -> Option<Ballot> {
         let (set, joint) = (self.rogue_set(seat)?.id, self.replica(seat)?.sets().latest_ids());
         let side = self.replica(seat)?.status().ledgers.into_iter().find(|side| side.set == set)?;
         let term = side.term.saturating_add(self.dice.pick(&[0, 0, 0, 0, 1, 1, 7, u32::MAX]));
@@ -184,7 +185,7 @@ impl World {
     }
 
     /// The signatures of all adversaries, if they are a quorum.
-    fn certify(&self, seat: Seat, statement: Statement) -> Option<Quorum> {
+    pub fn certify(&self, seat: Seat, statement: Statement) -> Option<Quorum> {
         let sets = self.replica(seat)?.sets();
         let (voters, digest) = (sets.voters(&statement.ballot).ok()?, statement.digest(&self.network, seat.partition));
         let (mut signers, mut shares) = (Signers::none(voters.members().len()), Vec::new());
@@ -213,7 +214,7 @@ impl World {
     }
 
     /// A ledger's decided block, or one a little below it.
-    fn recent(&mut self, seat: Seat, ledger: LedgerId) -> Option<(Hash, Draft)> {
+    pub fn recent(&mut self, seat: Seat, ledger: LedgerId) -> Option<(Hash, Draft)> {
         let (steps, replica) = (self.dice.below(4), self.replica(seat)?);
         let down = |hash: &Hash| Some(replica.block(hash)?.header.draft.link(ledger)?.parent);
         let chain = std::iter::successors(Some(replica.decided(ledger).1), down);
@@ -242,7 +243,7 @@ impl World {
     }
 
     fn keep_fork(&mut self, header: &Header) -> Option<Hash> {
-        (self.plot.forks.len() < FORKED_BLOCKS_MAX).then(|| {
+        (self.plot.forks.len() < FORKED_BLOCKS_MAX || self.feast.is_some()).then(|| {
             self.plot.forks.insert(header.hash(), Arc::new(Block { header: header.clone(), entries: Vec::new() }));
             header.hash()
         })
@@ -255,12 +256,18 @@ impl World {
     }
 
     fn serve_fork(&self, tip: Option<Hash>) -> Option<Message> {
-        let blocks = self.fork_line(tip?);
+        let blocks: Vec<_> = self.fork_line(tip?).into_iter().take(SERVED_BLOCKS_MAX).collect();
         (!blocks.is_empty()).then_some(Message::Blocks { blocks, quorums: Vec::new(), settled_to: 0 })
     }
 
     fn false_merge(&mut self, seat: Seat) -> Option<Header> {
-        let (fork, mut links, mut parents) = (self.fork(seat)?, Vec::new(), Vec::new());
+        let fork = self.fork(seat)?;
+        self.merge_over(seat, fork)
+    }
+
+    /// A merge of a made-up solo chain with recent blocks of the other ledgers.
+    pub fn merge_over(&mut self, seat: Seat, fork: Header) -> Option<Header> {
+        let (mut links, mut parents) = (Vec::new(), Vec::new());
         let foot = self.fork_line(fork.hash()).pop()?.header.draft.links[0];
         for set in self.replica(seat)?.sets().latest_ids() {
             let (parent, draft) =
@@ -273,6 +280,7 @@ impl World {
             time_ms: parents.iter().map(|parent| parent.time_ms).max()?,
             settled: parents.iter().map(|parent| parent.settled).min()?,
             links,
+            body: body_digest(&[]),
             ..fork.draft
         };
         // The saboteur's own replica doesn't have the fork, whose empty blocks change no results.

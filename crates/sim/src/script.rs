@@ -32,6 +32,11 @@ impl World {
         if self.cast.rogue.is_none() && (self.theme == Theme::Age || self.dice.percent(5)) {
             self.grow_old()?;
         }
+        if matches!(self.theme, Theme::Sabotage { sets: false })
+            || (self.theme == Theme::Chance && self.dice.percent(12))
+        {
+            self.withstand_a_feast()?;
+        }
         if self.read_cold.load(Relaxed) {
             self.coverage.reach(Path::ColdRead);
         }
@@ -58,6 +63,51 @@ impl World {
         self.calm_down()
     }
 
+    /// P6: adversaries do their best to fill a partition. Its replicas stay small, a ledger brings its units home, and
+    /// if its partners were only dark, they merge again.
+    fn withstand_a_feast(&mut self) -> Verdict {
+        let ledger = self.any_sound_ledger();
+        let suits = |partition: &PartitionId| {
+            let ledgers = self.network.ledgers_of(*partition);
+            ledgers.len() > 1 && self.cast.rogue.is_none_or(|rogue| ledgers.contains(&rogue))
+        };
+        let suitable: Vec<_> = self.partitions_of(ledger).into_iter().filter(suits).collect();
+        let (partition, home) = (self.dice.pick(&suitable), self.network.base_chain(ledger));
+        self.order_all_moved(ledger, home, partition);
+        self.demand("units are sent out", |world| world.all_answered(|order| order.partition == home))?;
+        self.await_transfers("units arrive", ledger)?;
+        self.begin_feast(partition, ledger)?;
+        self.storm.spare_disks();
+        self.storm.begin(self.now, self.dice.within(SECOND..4 * SECOND));
+        while self.now < self.storm.until {
+            self.strike()?;
+            self.gorge();
+            self.run_for(self.storm.mean_gap)?;
+        }
+        self.heal()?;
+        self.demand("validators are changed", |world| world.all_answered(|order| order.weights.is_some()))?;
+        if self.cast.rogue.is_none() {
+            self.darken_all_but(ledger);
+        }
+        self.demand("the adversaries are sated", World::is_sated)?;
+        self.check_holdings()?;
+        let thrifty = self.coverage.count(Path::Thrifty) > 0;
+        self.bring_home(ledger)?;
+        self.check_holdings()?;
+        self.reconnect();
+        if thrifty {
+            self.coverage.reach(Path::CameHomeThrifty);
+        }
+        if self.cast.rogue.is_none() {
+            self.end_feast();
+            self.calm_down()?;
+            if thrifty {
+                self.coverage.reach(Path::MergedThrifty);
+            }
+        }
+        Ok(())
+    }
+
     fn rage(&mut self, longest: Micros) -> Verdict {
         self.storm.begin(self.now, self.dice.within(2 * SECOND..longest));
         let order_gap = self.dice.pick(&[40 * MS, 100 * MS, 300 * MS]);
@@ -78,26 +128,38 @@ impl World {
 
     /// P5 and P6: whatever its partners do, a ledger brings its free units home and sells them.
     fn survive_an_outage(&mut self) -> Verdict {
-        let ledger = self.dice.any(self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger))).unwrap_or(0);
-        let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
+        let ledger = self.any_sound_ledger();
+        self.trace(|| format!("ledger {ledger} is on its own"));
+        if self.cast.rogue.is_none() || self.dice.percent(30) {
+            self.darken_all_but(ledger);
+        }
+        self.bring_home(ledger)?;
+        self.reconnect();
+        Ok(())
+    }
+
+    fn any_sound_ledger(&mut self) -> LedgerId {
+        self.dice.any(self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger))).unwrap_or(0)
+    }
+
+    fn darken_all_but(&mut self, ledger: LedgerId) {
         let needed =
             |id| self.chains.has_served(id, ledger) || self.live_weights(ledger).any(|weights| weights[id] > 0);
         let dark =
             group((0..self.processes.len()).filter(|&id| self.processes[id].validator.is_some_and(|id| !needed(id))));
-        self.trace(|| format!("ledger {ledger} is on its own"));
-        if self.cast.rogue.is_none() || self.dice.percent(30) {
-            self.isolate(dark, Traffic::All, Micros::MAX);
-        }
+        self.isolate(dark, Traffic::All, Micros::MAX);
+    }
+
+    fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
+        let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
         let concerned = |order: &Order| order.author.operator() == Some(ledger) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: transfers arrive", ledger)?;
-        partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_home(ledger, from));
+        partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
         self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: the moves home arrive", ledger)?;
         self.check_all_came_home(ledger)?;
-        self.sell_a_unit(ledger, home)?;
-        self.reconnect();
-        Ok(())
+        self.sell_a_unit(ledger, home)
     }
 
     fn sell_a_unit(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
@@ -158,6 +220,7 @@ impl World {
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
             self.sabotage();
+            self.gorge();
             self.send_orders()?;
             self.run_for(POLL_INTERVAL)?;
         }

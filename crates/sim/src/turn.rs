@@ -140,7 +140,8 @@ impl World {
             self.restarts.end(seat, ledger);
             process.rolled_back.remove(&(seat.partition, ledger));
         }
-        let (name, peaceful) = (&process.name, self.cast.adversaries.is_empty());
+        let (name, peaceful) = (&self.processes[seat.process].name, self.cast.adversaries.is_empty());
+        let process = &self.processes[seat.process];
         let path = match note {
             Note::LateTwoA => Path::LateTwoA,
             Note::Rejoined(_) => Path::Rejoined,
@@ -148,6 +149,9 @@ impl World {
             Note::InvalidBlock(_) if !peaceful => Path::InvalidBlock,
             Note::LedgerForked(ledger) if !self.cast.is_sound(ledger) => Path::PartnerForked,
             Note::RivalSets(ledger) if !self.cast.is_sound(ledger) => Path::RivalSets,
+            Note::Thrifty(ledger) if self.feast.is_some() && self.cast.is_sound(ledger) => Path::Thrifty,
+            Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
+            Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
             Note::Wished(_) => return Ok(()),
             Note::BadSnapshot(_) if process.tampered => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),

@@ -160,8 +160,8 @@ impl World {
         Book { key: self.clients.next_key(), legs, ..Book::default() }
     }
 
-    pub fn order_all_home(&mut self, ledger: LedgerId, from: PartitionId) {
-        let to = self.network.ledger(ledger).name.clone();
+    pub fn order_all_moved(&mut self, ledger: LedgerId, from: PartitionId, to: PartitionId) {
+        let to = self.network.partition_name(to).into();
         let (key, ledger, from) = self.names(ledger, from);
         self.order(Operation::Move(Move { key, ledger, all: true, from, to, ..Move::default() }));
     }

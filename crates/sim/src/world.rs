@@ -14,6 +14,7 @@ use crate::chains::Chains;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Storm;
+use crate::gluttony::Feast;
 use crate::process::{Process, ProcessId};
 use crate::restarts::Restarts;
 use crate::rules::Rules;
@@ -70,6 +71,7 @@ pub struct World {
     pub wire: Wire,
     pub storm: Storm,
     pub plot: Plot,
+    pub feast: Option<Feast>,
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
@@ -103,6 +105,7 @@ impl World {
             wire: Wire::default(),
             storm: Storm::draw(&mut dice, theme),
             plot: Plot::draw(&mut dice, theme),
+            feast: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),

@@ -16,6 +16,8 @@ pub struct Admission {
     pub owner: Option<LedgerId>,
     /// The cost of executing it, in touches of a pool, of about 0.2 µs each.
     pub work: u64,
+    /// Its ledger needs it to bring its items home or change its validators, and nobody else can make another such.
+    pub vital: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +38,15 @@ pub struct Execution {
     /// The state after this block, if a snapshot is due. Every replica must choose the same blocks, and only joint
     /// ones that are neither merges nor handovers.
     pub frozen: Option<Box<dyn Frozen>>,
+    pub footprint: Footprint,
+}
+
+/// About how many bytes the application holds for a block until it is pruned.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Footprint {
+    /// For items that left the partition. Each leaves a chain only once, so on one chain this is bounded by the state.
+    pub released: u64,
+    pub other: u64,
 }
 
 /// A cheap, unchanging copy of the state, which another thread turns into a snapshot.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Handover, Hash, Height, LedgerId, PartitionId, SetId};
+use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, SetId};
 
 /// The most bytes in the entries of one block, and so in one entry.
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
@@ -75,6 +75,11 @@ impl Draft {
 impl Header {
     pub fn hash(&self) -> Hash {
         Hash::of("chimera/1/header", self)
+    }
+
+    /// Whether its lists are no longer than a valid block's.
+    pub fn is_small(&self) -> bool {
+        self.draft.links.len().max(self.results.handovers.len()) <= LEDGERS_PER_PARTITION_MAX
     }
 }
 

@@ -144,6 +144,7 @@ impl Sets {
         let old = Some(SetId { ledger, epoch: epoch.wrapping_sub(1) });
         let voters = decision.statement.ballot.sets.iter().copied().find(|id| id.ledger == ledger);
         let bound = voters == old
+            && header.is_small()
             && header.draft.link(ledger).map(|link| link.set) == old
             && header.draft.partition == self.partition
             && header.results.handovers.contains(&set.hash())

@@ -138,10 +138,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
         let kept = self.fetching.target.filter(|target| self.fetching.helper.is_some() && is_wanted(target));
         self.fetching.turn += 1;
-        let [side, any, kind, ..] = Hash::of("chimera/1/fetch", &self.fetching.turn).0.map(usize::from);
+        let [side, any, kind, detour, ..] = Hash::of("chimera/1/fetch", &self.fetching.turn).0.map(usize::from);
         let decision = self.sides[&self.ledgers[side % self.ledgers.len()]].decision.as_ref();
         let decided = decision.map(|quorum| quorum.statement.block).filter(|block| kind % 4 > 0 && is_wanted(block));
-        *self.fetching.target.insert(kept.or(decided).unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1))
+        let drawn = decided.unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
+        // Nobody may have a waypoint's ancestors any more.
+        let direct = self.fetching.helper.is_none() && detour % 4 == 0;
+        let target = self.shorten_the_way(kept.unwrap_or(if direct { drawn } else { self.waypoint_before(drawn) }));
+        *self.fetching.target.insert(target)
     }
 
     /// Ledgers take turns, so that one can't crowd out another with validators who never answer. Every other turn goes
@@ -172,16 +176,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         } else if above < self.tree.root().height() {
             Some(self.archive.read_above(above, &mut self.disk))
         } else {
-            let (mut blocks, mut bytes) = (Vec::new(), 0);
+            let (mut blocks, mut quorums, mut bytes) = (Vec::new(), Vec::new(), 0);
             let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry(&block, above));
             for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
                 blocks.push(node.block.clone());
+                // The asker will serve a long solo chain from its log one day, and needs decisions along it for that.
+                let solo = node.draft().links.len() < self.ledgers.len() && quorums.is_empty();
+                quorums.extend(node.decisions.first().filter(|_| solo).map(|decision| decision.quorum.clone()));
                 bytes += borsh::object_length(&node.block).unwrap_or(FETCH_BYTES_MAX);
                 if bytes >= FETCH_BYTES_MAX {
                     break;
                 }
             }
-            Some(Message::Blocks { blocks, quorums: Vec::new(), settled_to: 0 })
+            Some(Message::Blocks { blocks, quorums, settled_to: 0 })
         };
         self.send(
             [from],

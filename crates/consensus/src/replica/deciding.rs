@@ -8,9 +8,10 @@ use chimera_types::{
 };
 
 use super::Replica;
+use super::waypoints::Vouched;
 use crate::acceptor::Mark;
-use crate::tree::{Decision, Node};
-use crate::{Message, Note, Output, Record};
+use crate::tree::{Decision, Node, Tree};
+use crate::{Message, Note, Output, Payer, Record};
 
 /// For each combination of ledgers, so that none can crowd out another's.
 const WAITING_MAX: usize = 256;
@@ -21,6 +22,7 @@ pub(super) struct Learning {
     known: BTreeMap<Statement, Vec<Vec<LedgerId>>>,
     /// Verified polkas and decisions whose block hasn't been executed.
     pub waiting: Vec<(Quorum, Vec<LedgerId>)>,
+    pub waypoints: Vec<Vouched>,
     /// The highest block that every ledger decided in one joint ballot, with that quorum. No ledger within its fault
     /// bound can still decide a block with an ancestor that forks below it.
     pub unanimous: Option<Quorum>,
@@ -41,6 +43,12 @@ impl Learning {
 
     pub fn unanimous_height(&self) -> Height {
         self.unanimous.as_ref().map(|quorum| quorum.statement.height).max(self.prunable.map(|root| root.0)).unwrap_or(0)
+    }
+
+    /// Forgets the quorums on blocks that were refused or abandoned.
+    pub fn forget_dead(&mut self, tree: &Tree) {
+        let awaited = |statement: &Statement| self.waiting.iter().any(|(quorum, _)| quorum.statement == *statement);
+        self.known.retain(|statement, _| tree.contains(&statement.block) || awaited(statement));
     }
 
     pub fn restart_at(&mut self, height: Height, root: Hash) {
@@ -66,7 +74,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if quorum.statement.kind != Kind::TwoA && !self.is_of_every_ledger(&quorum) {
             return;
         }
-        if !self.is_news(&quorum.statement, &ledgers) {
+        if !self.is_news(&quorum.statement, &ledgers) || self.payer_of_quorum(&quorum, &ledgers).is_none() {
             return;
         }
         if self.check_signatures(from, |replica| replica.sets.verify(&quorum).ok()).is_none() {
@@ -105,16 +113,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes in a verified quorum of `ledgers`.
     pub(super) fn learn(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
         let statement = &quorum.statement;
+        let Some(payer) = self.payer_of_quorum(&quorum, &ledgers) else { return };
         match statement.kind {
             Kind::Snapshot => return self.on_snapshot_quorum(quorum),
-            Kind::Wish => return self.enter_view(&quorum, &ledgers),
+            Kind::Wish => return self.follow_view(&quorum, &ledgers, payer),
             Kind::OneB | Kind::TwoA => {}
         }
         if self.learning.knows(statement, &ledgers) {
             return;
         }
-        self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
-        self.enter_view(&quorum, &ledgers);
+        if statement.height >= self.tree.root().height() {
+            self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
+            self.charge_for_quorum(payer, &quorum);
+        }
+        self.follow_view(&quorum, &ledgers, payer);
         if !self.tallies.was_passed_on(statement) {
             self.announce(&quorum, &ledgers);
         }
@@ -140,9 +152,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if alike.len() >= WAITING_MAX {
             // The lowest are needed to move at all, and the newest to know where to.
             let (dropped, _) = self.learning.waiting.remove(alike[WAITING_MAX / 2]);
-            self.learning.known.remove(&dropped.statement);
+            if self.learning.known.remove(&dropped.statement).is_some() {
+                self.refund_quorum(&dropped, &ledgers);
+            }
         }
         self.learning.waiting.push((quorum, ledgers));
+    }
+
+    /// Enters the view of a quorum, which is then logged as its ticket.
+    fn follow_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId], payer: Payer) {
+        let before: Vec<_> = ledgers.iter().map(|ledger| self.sides[ledger].view).collect();
+        self.enter_view(quorum, ledgers);
+        for (&ledger, old) in ledgers.iter().zip(before) {
+            let new = self.sides[&ledger].view;
+            if new != old {
+                self.charge_for_quorum(payer, quorum);
+            }
+            if old.1 > 0 && new.1 == 0 {
+                self.note_joint_term(ledger);
+            }
+        }
     }
 
     /// Passes a polka or decision on to subscribers and, from a hub, to its region.
@@ -180,6 +209,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ready: Vec<_> =
             self.learning.waiting.extract_if(.., |(quorum, _)| tree.contains(&quorum.statement.block)).collect();
         self.learning.waiting.retain(|(quorum, _)| quorum.statement.height > root);
+        self.learning.waypoints.retain(|waypoint| waypoint.height > root && !tree.contains(&waypoint.block));
         for (quorum, ledgers) in ready {
             self.apply(quorum, ledgers);
         }
@@ -234,7 +264,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return Some(tip);
         }
         let bases = self.sides.values().map(|side| self.tree.get(&side.decided.1).map_or(0, |node| node.base));
-        let base = bases.min()?.min(self.learning.committed);
+        let base = Some(bases.min()?.min(self.learning.committed)).filter(|&base| base > self.tree.root().height())?;
         let root = self.tree.chain(ledger, &tip.1).find(|node| node.height() <= base)?;
         (root.committed && root.height() == base && !root.draft().is_merge()).then_some((base, root.hash))
     }
@@ -255,6 +285,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             node.committed = node.decided_through.len() == self.ledgers.len();
             let (block, committed) = (node.block.clone(), node.committed);
             self.pending.forget_decided(node, ledger);
+            self.refund_releases(&hash);
             self.app.decide(ledger, &hash);
             self.side_mut(ledger).decided = (block.header.draft.height, hash);
             self.look_for_nonce(ledger, &block);
@@ -304,7 +335,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(hash) = frozen {
             self.queue_snapshot(hash);
         }
-        self.tree.reroot(root);
+        self.reroot(root, old);
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
         self.learning.known.retain(|statement, _| statement.height >= height);

@@ -15,8 +15,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn wanted(&self) -> Vec<(Height, Hash)> {
         let offered = self.sides.values().flat_map(|side| [side.offers.front(), side.offers.back()]).flatten();
         let statements = self.learning.waiting.iter().map(|(quorum, _)| &quorum.statement).chain(offered);
-        let missing = statements.filter(|s| s.height > self.tree.root().height() && !self.tree.contains(&s.block));
-        let mut wanted: Vec<_> = missing.map(|statement| (statement.height, statement.block)).collect();
+        let waypoints = self.learning.waypoints.iter().map(|waypoint| (waypoint.height, waypoint.block));
+        let mut wanted: Vec<_> = statements.map(|s| (s.height, s.block)).chain(waypoints).collect();
+        wanted.retain(|(height, block)| *height > self.tree.root().height() && !self.tree.contains(block));
         wanted.sort_unstable();
         wanted.dedup();
         wanted
@@ -26,19 +27,29 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut incomplete = BTreeMap::new();
         for (_, hash) in self.wanted() {
             let alive = match self.orphans.lineage(hash, &self.tree, &mut incomplete) {
-                Lineage::Complete(line) => {
-                    let checked = self.is_decided_by_all(&hash);
-                    line.iter().all(|next| self.orphans.take(next).is_some_and(|w| self.execute(w, checked)))
-                }
+                Lineage::Complete(line) => self.execute_line(&line, &hash),
                 Lineage::Missing(_) => true,
                 Lineage::Dead => false,
             };
             if !alive {
                 self.learning.waiting.retain(|(quorum, _)| quorum.statement.block != hash);
+                self.learning.waypoints.retain(|waypoint| waypoint.block != hash);
                 self.sides.values_mut().for_each(|side| side.offers.retain(|offer| offer.block != hash));
             }
         }
         self.apply_waiting();
+    }
+
+    /// Executes the orphans that lead to a wanted block, as long as they are valid and somebody pays for them.
+    fn execute_line(&mut self, line: &[Hash], wanted: &Hash) -> bool {
+        let is_joint = |hash| self.orphans.draft(hash).is_some_and(|draft| draft.links.len() == self.ledgers.len());
+        let last_joint = line.iter().rposition(is_joint);
+        let (vouchers, checked) = (self.vouchers(wanted), self.is_decided_by_all(wanted));
+        line.iter().enumerate().all(|(index, &hash)| {
+            let Some(whole) = self.orphans.take(&hash) else { return false };
+            let payer = self.payer_of_block(&whole, Some(index) < last_joint, wanted, &vouchers);
+            payer.filter(|_| self.execute(whole, checked)).map(|payer| self.change_payer(hash, payer)).is_some()
+        })
     }
 
     /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
@@ -114,8 +125,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.pending.mark_included(&entry_hashes, hash);
-        let Execution { next_sets, frozen, .. } = execution;
-        self.tree.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
+        let Execution { next_sets, frozen, footprint, .. } = execution;
+        let charge = self.charge_for_block(&block, footprint);
+        self.tree.insert(Node { entry_hashes, next_sets, frozen, charge, ..Node::new(hash, block.clone(), position) });
         self.emit(Output::Executed { hash, block });
     }
 }

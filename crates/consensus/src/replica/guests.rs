@@ -43,6 +43,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return;
         }
+        // An operator could otherwise bring in more with each new key.
+        for (guest, _) in self.guests.extract_if(.., |_, account| !self.app.may_follow(account)) {
+            if !self.validators.contains(&guest) {
+                self.peers.remove(&guest);
+            }
+        }
         let fellows: Vec<_> =
             self.guests.iter().filter(|(_, other)| **other == account).map(|(guest, _)| *guest).collect();
         let heard_at = |guest: &&Identity| self.peers.get(guest).and_then(|peer| peer.heard_at);

@@ -267,7 +267,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
-        let picked = match draft.is_merge() || after_merge {
+        let picked = match draft.is_merge() || after_merge || self.must_settle(ballot) {
             true => Default::default(),
             false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
         };
@@ -313,7 +313,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let settleable = self.settleable(draft, parent);
         let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
             || self.now.monotonic >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
-        if (stale || early) && !self.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }
+        let due = settleable != draft.settled && (stale || early);
+        if due && !self.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }
     }
 
     /// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader

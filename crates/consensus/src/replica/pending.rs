@@ -246,14 +246,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Turns { carrier: self.me, validators: self.validators.len() }
     }
 
-    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+    pub(super) fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let admission = match entry {
-            Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), work: 1 },
+            Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), work: 1, vital: false },
             _ => self.app.admit(entry)?,
         };
         let fits =
             admission.work <= BLOCK_WORK_MAX && admission.owner.is_none_or(|owner| self.ledgers.contains(&owner));
-        if fits { Ok(admission) } else { Err(Rejection::Invalid) }
+        match admission.owner {
+            _ if !fits => Err(Rejection::Invalid),
+            Some(owner) if !admission.vital && self.is_thrifty(owner) => Err(Rejection::Early),
+            _ => Ok(admission),
+        }
     }
 
     fn enqueue(&mut self, sender: Identity, entry: Entry, role: Role, delay: Duration) -> Result<Hash, Refusal> {
@@ -386,8 +390,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut due = Vec::new();
         let lagging: Vec<_> = self.ledgers.iter().copied().filter(|&ledger| !self.has_caught_up(ledger)).collect();
         let tips: BTreeMap<_, _> = self.ledgers.iter().filter_map(|&l| Some((l, self.living_proposal(l)?))).collect();
+        let thrifty: Vec<_> = self.ledgers.iter().filter(|&&ledger| self.is_thrifty(ledger)).copied().collect();
         for item in self.pending.items.values_mut() {
             let ledger = item.owner().unwrap_or(self.ledgers[0]);
+            if item.admission.take_if(|a| !a.vital && a.owner.is_some_and(|owner| thrifty.contains(&owner))).is_some() {
+                (item.offered_at, item.included_in) = (None, None);
+            }
             // A block that the leader isn't building on holds nothing.
             let leads_to = |tip: Hash, block| !self.tree.contains(&tip) || self.tree.extends(ledger, &tip, block);
             let tip = tips.get(&ledger).copied();

@@ -65,7 +65,7 @@ fn survey(disk: &mut impl Disk) -> Survey {
         match Record::read(disk, position) {
             Some(Record::Block(block)) => survey.chain.push((position, block.header.draft.height)),
             Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => survey.certificates.push(quorum),
-            Some(Record::Quorum(_)) => survey.chain.push((position, u64::MAX)),
+            Some(Record::Quorum(_) | Record::Payer(..)) => survey.chain.push((position, u64::MAX)),
             Some(Record::Votes(acceptor)) => survey.acceptor = acceptor,
             Some(Record::Lost(ledgers)) => survey.lost = Some(ledgers),
             Some(Record::Handover(handover)) => survey.handovers.push(handover),
@@ -131,6 +131,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             leads: BTreeMap::new(),
             pending: Default::default(),
             gossip: Default::default(),
+            spending: Default::default(),
             relaying: Default::default(),
             backlogs: Default::default(),
             fetching: Default::default(),
@@ -176,6 +177,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .chain(manifests.iter().rev())
             .any(|manifest| whole(&mut self.disk, manifest) && self.restore(manifest));
 
+        self.review_spending();
         let floor = self.tree.root().height();
         for (position, _) in survey.chain.into_iter().filter(|&(_, height)| height > floor) {
             self.replaying = Some(position);
@@ -196,6 +198,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     self.learning.reported = self.learning.prunable;
                     self.prune();
                 }
+                Some(Record::Payer(block, payer)) => self.change_payer(block, payer),
                 _ => {}
             }
         }

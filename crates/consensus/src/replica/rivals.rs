@@ -13,9 +13,9 @@ use super::Replica;
 use crate::{Message, Note, Output, Record, SideStatus};
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    /// Whether a ballot needs the votes of a ledger that has signed rival sets, together with another's.
+    /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
     pub(super) fn is_shunned(&self, ballot: &Ballot) -> bool {
-        ballot.sets.len() > 1 && !self.rivals.is_empty()
+        ballot.sets.len() > 1 && (!self.rivals.is_empty() || self.is_overdrawn())
     }
 
     pub(super) fn compare_lines(&mut self, peer: Identity, sides: &[SideStatus]) {

@@ -259,7 +259,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             ),
             (ignored.is_some_and(|since| expired(since.max(opened_at))), "an entry is ignored"),
             (!self.is_current(&ballot), "a partner has left the ballot"),
-            (self.is_shunned(&ballot), "a ledger has signed rival sets"),
+            (self.is_shunned(&ballot), "a ledger is beyond its fault bound"),
         ]
         .into_iter()
         .find_map(|(holds, reason)| holds.then_some(reason))
@@ -271,6 +271,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let age = now.saturating_sub(side.pace.entered_at);
         if !ballot.is_joint() {
             let back_off = self.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
+            let back_off = back_off * self.reluctance(ledger);
             let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
             // After a restart nothing shows what the round has done, and an idle leader owes nothing.
             let idle = !self.awaits_progress(ledger) && age >= CALM_TIMEOUTS * self.timeout(ledger);

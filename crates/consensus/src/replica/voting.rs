@@ -103,6 +103,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The greatest height that `draft` may settle on top of `parent`, unless it is the joint child of a merge.
     pub(super) fn settleable(&self, draft: &Draft, parent: &Node) -> Height {
         let (ledger, settled) = (draft.links[0].set.ledger, parent.draft().settled);
+        // This spares a walk down a long solo chain.
+        if self.learning.committed <= settled {
+            return settled;
+        }
         // What a joint block settles becomes the base of all that follows.
         let limit = if draft.links.len() > 1 { self.learning.unanimous_height() } else { Height::MAX };
         let unsettled: Vec<_> =

@@ -34,6 +34,9 @@ pub struct Cluster {
     pub fetches: usize,
     /// These send everything but proposals.
     pub withholding: BTreeSet<usize>,
+    /// These send everything but their votes on snapshots.
+    pub shy_of_snapshots: BTreeSet<usize>,
+    timing: Timing,
     hubs: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
     proven: BTreeMap<Hash, (Duration, Proven)>,
@@ -105,6 +108,8 @@ impl Cluster {
             proposals_sent: BTreeMap::new(),
             fetches: 0,
             withholding: BTreeSet::new(),
+            shy_of_snapshots: BTreeSet::new(),
+            timing: Timing::default(),
             hubs: Vec::new(),
             proven: BTreeMap::new(),
             decided: BTreeMap::new(),
@@ -142,9 +147,15 @@ impl Cluster {
             region: format!("r{}", index % 3),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             seeds: Vec::new(),
-            timing: Timing::default(),
+            timing: self.timing,
         };
         self.replicas[index] = Some(Replica::open(config, Tape, self.disks[index].clone(), self.clock()));
+    }
+
+    pub fn restart_with(&mut self, timing: Timing) {
+        self.timing = timing;
+        (0..=GATEWAY).for_each(|index| self.start(index));
+        self.run(5_000);
     }
 
     pub fn kill(&mut self, index: usize) {
@@ -206,6 +217,8 @@ impl Cluster {
         for output in self.replica(index).outputs() {
             match output {
                 Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}
+                Output::Send { message: Message::Vote(vote, _), .. }
+                    if vote.statement.kind == Kind::Snapshot && self.shy_of_snapshots.contains(&index) => {}
                 Output::Send { to, message, .. } => {
                     self.fetches += usize::from(index != GATEWAY && matches!(message, Message::Fetch { .. }));
                     if let Message::Proposal(proposal) = &message {

@@ -19,6 +19,13 @@ pub struct Stored {
 #[derive(Default, Clone)]
 pub struct MemoryDisk(pub Rc<RefCell<Stored>>);
 
+impl MemoryDisk {
+    pub fn bytes(&self) -> usize {
+        let stored = self.0.borrow();
+        stored.records[stored.first as usize..].iter().map(Bytes::len).sum()
+    }
+}
+
 impl Disk for MemoryDisk {
     fn recovered(&mut self) -> Vec<Position> {
         (self.0.borrow().first..self.0.borrow().records.len() as Position).collect()
@@ -55,6 +62,8 @@ pub enum Command {
     Bundle(u64),
     Own(LedgerId, u64),
     NextSet(Arc<ValidatorSet>),
+    /// A bundle too.
+    Large(u64, Vec<u8>),
 }
 
 impl Command {
@@ -82,11 +91,11 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let owner = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) => None,
+            Command::Bundle(_) | Command::Large(..) => None,
             Command::Own(ledger, _) => Some(ledger),
             Command::NextSet(set) => Some(set.id.ledger),
         };
-        Ok(Admission { owner, work: 1 })
+        Ok(Admission { owner, work: 1, vital: owner.is_some() })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
@@ -101,6 +110,7 @@ impl Application for Tape {
             results: Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers },
             frozen: (due && next_set.is_none()).then(|| Box::new(Tape) as Box<dyn Frozen>),
             next_sets: next_set.into_iter().collect(),
+            footprint: Footprint::default(),
         })
     }
 

@@ -4,6 +4,7 @@ mod catching_up;
 mod cluster;
 mod fakes;
 mod forgeries;
+mod long_solo;
 mod partner;
 mod relays;
 

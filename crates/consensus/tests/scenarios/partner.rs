@@ -82,3 +82,25 @@ fn the_root_moves_once_every_chain_has_settled_it() {
     decide(&mut cluster, 0, 0..4, &[second]);
     assert!(cluster.replica(GATEWAY).block(&start).is_none());
 }
+
+#[test]
+fn a_ledger_cannot_hand_over_without_end() {
+    let mut sets = disjoint().replica(GATEWAY).sets().clone();
+    let (network, partition) = (sets.network().clone(), sets.partition());
+    let signers: Vec<_> = (4..8).map(secret).collect();
+    let mut hand_over = |epoch: Epoch| {
+        let old = sets.latest(B).clone();
+        let set = Arc::new(ValidatorSet { id: SetId { ledger: B, epoch }, ..ValidatorSet::clone(&old) });
+        let links = vec![Link { set: old.id, parent: Hash::ZERO }];
+        let draft = Draft { partition, height: epoch.into(), links, time_ms: 0, settled: 0, body: Hash::ZERO };
+        let results = Results { handovers: vec![set.hash()], ..Tape.execute(&draft, &[]).unwrap().results };
+        let (header, ballot) = (Header { draft, results }, Ballot { term: 0, round: 1, sets: vec![old.id] });
+        let statement = Statement { kind: Kind::TwoA, ballot, height: epoch.into(), block: header.hash() };
+        let digest = statement.digest(&network, partition);
+        let shares = signers.iter().map(|secret| secret.share(Scheme::Simulated, &digest)).collect::<Vec<_>>();
+        let decision =
+            Quorum::new(statement, Signers(vec![0b1111]), Scheme::Simulated.aggregate(shares.iter()).unwrap());
+        sets.adopt(&Arc::new(Handover { set, header, decision })).is_ok()
+    };
+    assert_eq!((1..20_000).take_while(|&epoch| hand_over(epoch)).count(), 16_384);
+}

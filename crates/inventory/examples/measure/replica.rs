@@ -39,7 +39,13 @@ pub fn network() -> Arc<Network> {
 
 fn inventory(network: &Arc<Network>, partition: PartitionId, store: &Store) -> Inventory {
     let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
-    let config = Config { seed: [3; 16], keep_receipts: false, snapshot_work: SNAPSHOT_WORK_DEFAULT, cold };
+    let config = Config {
+        seed: [3; 16],
+        keep_receipts: false,
+        snapshot_work: SNAPSHOT_WORK_DEFAULT,
+        side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+        cold,
+    };
     Inventory::new(network.clone(), partition, config)
 }
 

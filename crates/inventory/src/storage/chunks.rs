@@ -76,6 +76,15 @@ impl Chunks {
         self.full.len() as u64 * CHUNK_ITEMS + self.ends.len() as u64
     }
 
+    /// In memory and on disk together.
+    pub fn bytes(&self) -> usize {
+        let length = |full: &Full| match &full.place {
+            Place::Hot(chunk, _) => chunk.0.whole().len(),
+            Place::Cold(address) => address.length,
+        };
+        self.full.iter().map(length).sum::<usize>() + self.data.len()
+    }
+
     #[inline]
     pub fn get(&self, ordinal: u64) -> Cow<'_, [u8]> {
         let slot = (ordinal % CHUNK_ITEMS) as usize;

@@ -22,7 +22,7 @@ pub struct ColdStorage {
 /// What it takes to find and check a chunk's items in its pieces.
 pub struct Address {
     pub pieces: Vec<Hash>,
-    length: usize,
+    pub(super) length: usize,
     count: usize,
     groups: Box<[Group]>,
 }

@@ -24,6 +24,10 @@ impl Names {
         self.0.len() as u32
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
     pub fn get(&self, number: u32) -> NameBytes {
         let (item, model) = (self.0.get(number.into()), self.0.get((number - number % FAMILY_NAMES).into()));
         let (Some((&[start, end], middle)), Some(model)) = (item.split_first_chunk(), model.get(2..)) else {

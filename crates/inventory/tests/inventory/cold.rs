@@ -27,7 +27,13 @@ impl Frugal {
         let directory = MemoryDirectory::default();
         let store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap();
         let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: 0 });
-        let config = Config { seed: [5; 16], keep_receipts: false, snapshot_work: 1, cold };
+        let config = Config {
+            seed: [5; 16],
+            keep_receipts: false,
+            snapshot_work: 1,
+            side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            cold,
+        };
         Frugal { app: Inventory::new(NETWORK.clone(), chain.id, config), directory, store, height: 0, cold: Vec::new() }
     }
 

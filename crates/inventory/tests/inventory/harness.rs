@@ -55,7 +55,13 @@ pub fn inventory(partition: PartitionId, seed: u8, snapshot_work: u64) -> Invent
     Inventory::new(
         NETWORK.clone(),
         partition,
-        Config { seed: [seed; 16], keep_receipts: true, snapshot_work, cold: None },
+        Config {
+            seed: [seed; 16],
+            keep_receipts: true,
+            snapshot_work,
+            side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            cold: None,
+        },
     )
 }
 
@@ -151,7 +157,7 @@ impl Chain {
         self.time_ms += 1;
         let body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         let draft = Draft { partition: self.id, height, links, time_ms: self.time_ms, settled, body };
-        let Execution { results, next_sets, frozen } = self.app.execute(&draft, &entries)?;
+        let Execution { results, next_sets, frozen, .. } = self.app.execute(&draft, &entries)?;
         let header = Header { draft, results };
         let hash = header.hash();
         self.snapshots.extend(frozen.map(|frozen| (hash, pieces(frozen))));

@@ -11,4 +11,5 @@ mod moving;
 mod properties;
 mod reading;
 mod retention;
+mod room;
 mod validators;

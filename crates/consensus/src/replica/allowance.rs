@@ -1,0 +1,258 @@
+//! Bounds what a shared partition's replica holds, whatever a ledger signs.
+//!
+//! Blocks leave memory only when every ledger has settled them, and the log only when every ledger has signed a
+//! snapshot. So each ledger has an *allowance* for the time until then, and a replica ignores one that goes far beyond.
+//! A correct ledger never does: it becomes *thrifty* halfway, and keeps the rest for bringing its items home.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Block, Disk, Entry, Footprint, Hash, Height, LedgerId, Quorum};
+
+use super::Replica;
+use super::waypoints::Vouched;
+use crate::bills::{Bills, Charge, Payer};
+use crate::orphans::Whole;
+use crate::tree::Node;
+use crate::{Note, Output, Record};
+
+/// What a block and a quorum take besides their contents.
+const BLOCK_BYTES: u64 = 4_096;
+const QUORUM_BYTES: u64 = 512;
+const RECORD_BYTES: u64 = 512;
+/// The limits, in eighths of the allowance. Leaders hold back before voters object, since their bills differ a little.
+const THRIFTY_LEADER: u64 = 4;
+const THRIFTY_VOTER: u64 = 5;
+const PROPOSALS_MAX: u64 = 8;
+const SOLO_QUORUMS_MAX: u64 = 16;
+const SETTLING_LEADER: u64 = 6;
+const SETTLING_VOTER: u64 = 8;
+const LOG_MAX: u64 = 128;
+const SNAPSHOT_VOTE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Spending {
+    bills: Bills,
+    /// About how much the log has grown since the newest certified snapshot, which is at this height.
+    logged: u64,
+    certified: Height,
+    /// The thrifty ledgers, and how often each has tried a joint term since it became so.
+    thrifty: BTreeMap<LedgerId, u32>,
+    overdrawn: bool,
+    snapshot_vote_at: Duration,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn eighths(&self, count: u64) -> u64 {
+        // A base chain prunes all that it decides, and has no partner.
+        if self.ledgers.len() == 1 { u64::MAX } else { (self.config.timing.allowance / 8).saturating_mul(count) }
+    }
+
+    fn owes(&self, payer: Payer, eighths: u64) -> bool {
+        self.spending.bills.of(payer) >= self.eighths(eighths)
+    }
+
+    /// Room for every ledger's solo chain, and for the joint blocks.
+    fn total_max(&self) -> u64 {
+        8 * (self.ledgers.len() as u64 + 1)
+    }
+
+    /// Whether more is held than correct ledgers could have caused. Joint ballots then get no vote.
+    pub(super) fn is_overdrawn(&self) -> bool {
+        self.spending.bills.total() >= self.eighths(self.total_max()) || self.spending.logged >= self.eighths(LOG_MAX)
+    }
+
+    /// Whether a ledger is solo, and orders only vital entries.
+    pub(super) fn is_thrifty(&self, ledger: LedgerId) -> bool {
+        self.sides[&ledger].view.1 > 0 && self.owes(Payer::Solo(ledger), THRIFTY_LEADER)
+    }
+
+    /// Whether a leader should propose only empty blocks until more are settled.
+    pub(super) fn must_settle(&self, ballot: &Ballot) -> bool {
+        ballot.is_joint() && self.owes(Payer::Joint, SETTLING_LEADER)
+    }
+
+    /// How many times as long as usual a ledger stays solo. Each failed merge costs it a block.
+    pub(super) fn reluctance(&self, ledger: LedgerId) -> u32 {
+        self.spending.thrifty.get(&ledger).map_or(1, |&attempts| 2u32.saturating_pow(attempts))
+    }
+
+    /// Who of `signers` can still pay for something that is normally `usual`'s.
+    fn payer_among(&self, signers: &[LedgerId], usual: Payer) -> Option<Payer> {
+        if signers.len() == self.ledgers.len() {
+            return Some(Payer::Joint);
+        }
+        // A correct ledger's chain has no more of the others' blocks than its voters held when they last voted jointly.
+        let solvent = |&payer: &Payer| match payer {
+            Payer::Solo(_) => !self.owes(payer, SOLO_QUORUMS_MAX),
+            _ => !self.owes(payer, self.total_max() + 8),
+        };
+        let payer = |&ledger: &LedgerId| if usual == Payer::Solo(ledger) { usual } else { Payer::Voucher(ledger) };
+        signers.iter().map(payer).find(solvent)
+    }
+
+    /// Who pays for a quorum of `signers`. If nobody can, it is ignored.
+    pub(super) fn payer_of_quorum(&self, quorum: &Quorum, signers: &[LedgerId]) -> Option<Payer> {
+        let solo = signers.first().filter(|_| !quorum.statement.ballot.is_joint());
+        self.payer_among(signers, solo.map_or(Payer::Joint, |&ledger| Payer::Solo(ledger)))
+    }
+
+    pub(super) fn charge_for_quorum(&mut self, payer: Payer, quorum: &Quorum) {
+        let bytes = size_of_quorum(quorum);
+        self.spending.logged += bytes;
+        // Joint quorums are no more than the joint blocks and terms, which the log's limit covers.
+        if payer != Payer::Joint {
+            self.spending.bills.charge(payer, bytes);
+        }
+    }
+
+    pub(super) fn refund_quorum(&mut self, quorum: &Quorum, signers: &[LedgerId]) {
+        let bytes = size_of_quorum(quorum);
+        self.spending.logged = self.spending.logged.saturating_sub(bytes);
+        if let Some(payer) = self.payer_of_quorum(quorum, signers).filter(|&payer| payer != Payer::Joint) {
+            self.spending.bills.refund(payer, bytes);
+        }
+    }
+
+    pub(super) fn note_joint_term(&mut self, ledger: LedgerId) {
+        if let Some(attempts) = self.spending.thrifty.get_mut(&ledger).filter(|_| self.replaying.is_none()) {
+            *attempts += 1;
+        }
+    }
+
+    /// Who pays for executing a block on the way to `wanted`, which a quorum or a proposal names. Without one it is refused.
+    ///
+    /// A solo block below a joint one isn't its own ledger's to pay for: a Byzantine partner may have made it up.
+    pub(super) fn payer_of_block(
+        &mut self,
+        whole: &Whole,
+        below_joint: bool,
+        wanted: &Hash,
+        vouchers: &[Vouched],
+    ) -> Option<Payer> {
+        let usual = if below_joint { Payer::Joint } else { Payer::of(&whole.block.header.draft, self.ledgers.len()) };
+        let payer =
+            |word: &Vouched| self.payer_among(&word.signers, if word.below_joint { Payer::Joint } else { usual });
+        if let Some(payer) = vouchers.iter().filter_map(payer).min() {
+            return Some(payer);
+        }
+        let mut offers = self.sides.values().flat_map(|side| &side.offers);
+        let ballot = &offers.find(|offer| offer.block == *wanted)?.ballot;
+        let ledger = ballot.sets[0].ledger;
+        let (payer, allowed) = if ballot.is_joint() {
+            let modest = !self.owes(Payer::Joint, SETTLING_VOTER) || (self.is_next(whole) && self.settles(whole));
+            (Payer::Joint, modest && !self.is_overdrawn())
+        } else if usual == Payer::Solo(ledger) {
+            let modest = !self.owes(usual, THRIFTY_VOTER) || (self.is_next(whole) && self.is_vital(ledger, whole));
+            (usual, modest && !self.owes(usual, PROPOSALS_MAX))
+        } else {
+            (Payer::Voucher(ledger), !self.owes(Payer::Voucher(ledger), PROPOSALS_MAX))
+        };
+        allowed.then_some(payer)
+    }
+
+    /// Whether a block was itself proposed, near the decided ones. A ballot can have only a few such in vain.
+    fn is_next(&self, whole: &Whole) -> bool {
+        let draft = &whole.block.header.draft;
+        let sides = || draft.links.iter().filter_map(|link| self.sides.get(&link.set.ledger));
+        sides().any(|side| side.offers.iter().any(|offer| offer.block == whole.hash))
+            && sides().any(|side| draft.height <= side.decided.0 + 2 * self.config.timing.window)
+    }
+
+    /// Whether a joint block adds nothing, and keeps up with the verdicts that let the root move.
+    fn settles(&self, whole: &Whole) -> bool {
+        let Block { header, entries } = &*whole.block;
+        let unsettled = header.draft.height.saturating_sub(header.draft.settled);
+        entries.is_empty() && (header.draft.is_merge() || unsettled <= 2 * self.config.timing.window)
+    }
+
+    /// Whether a solo block has only vital entries, each for the first time, or is one that its round needs.
+    fn is_vital(&mut self, ledger: LedgerId, whole: &Whole) -> bool {
+        let (side, draft) = (&self.sides[&ledger], &whole.block.header.draft);
+        let parent = draft.links[0].parent;
+        if whole.block.entries.is_empty() {
+            let opens = !side.pace.fruitful || self.tree.get(&parent).is_some_and(|parent| parent.hands_over(ledger));
+            return opens || draft.height <= side.pad_to;
+        }
+        let undecided = self.tree.chain(ledger, &parent).take_while(|node| node.height() > side.decided.0);
+        let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
+        whole.entry_hashes.iter().all(|hash| seen.insert(hash))
+            && whole.block.entries.iter().all(|entry| self.admit(entry).is_ok_and(|admission| admission.vital))
+    }
+
+    /// Charges a new block to its usual payer.
+    pub(super) fn charge_for_block(&mut self, block: &Block, footprint: Footprint) -> Charge {
+        let entries = block.entries.iter().map(Entry::size).sum::<usize>() as u64;
+        let payer = Payer::of(&block.header.draft, self.ledgers.len());
+        let bytes = BLOCK_BYTES + entries + footprint.other + footprint.released;
+        self.spending.logged += RECORD_BYTES + entries;
+        self.spending.bills.charge(payer, bytes);
+        Charge { payer, bytes, refundable: footprint.released }
+    }
+
+    pub(super) fn change_payer(&mut self, block: Hash, payer: Payer) {
+        let Some(Node { charge, .. }) = self.tree.get_mut(&block).filter(|node| node.charge.payer != payer) else {
+            return;
+        };
+        self.spending.bills.refund(std::mem::replace(&mut charge.payer, payer), charge.bytes);
+        self.spending.bills.charge(payer, charge.bytes);
+        self.log(Record::Payer(block, payer));
+    }
+
+    /// Bringing items home must not use up the allowance, however many they are.
+    pub(super) fn refund_releases(&mut self, block: &Hash) {
+        if let Some(Node { charge, .. }) = self.tree.get_mut(block).filter(|node| node.draft().links.len() == 1) {
+            let refund = std::mem::take(&mut charge.refundable);
+            charge.bytes -= refund;
+            self.spending.bills.refund(charge.payer, refund);
+        }
+    }
+
+    /// Moves the root up from height `old`. A ledger's abandoned blocks stay on its bill, since they stay in the log.
+    pub(super) fn reroot(&mut self, root: Hash, old: Height) {
+        let settled: Vec<_> = self.tree.ancestry(&root, old).into_iter().map(|node| node.hash).collect();
+        for hash in settled {
+            let Some(node) = self.tree.get_mut(&hash) else { continue };
+            let Charge { payer, bytes, .. } = std::mem::replace(&mut node.charge, Charge::NONE);
+            self.spending.bills.refund(payer, bytes);
+        }
+        let abandoned = self.tree.reroot(root).into_iter().filter(|node| node.charge.payer == Payer::Joint);
+        self.spending.bills.refund(Payer::Joint, abandoned.map(|node| node.charge.bytes).sum());
+    }
+
+    /// Starts the bills afresh once the log has been pruned, and acts on them.
+    pub(super) fn review_spending(&mut self) {
+        let certified = self.snapshots.certified_manifest().map_or(0, |manifest| manifest.header.draft.height);
+        if std::mem::replace(&mut self.spending.certified, certified) != certified {
+            (self.spending.bills, self.spending.logged) = Default::default();
+            self.tree.nodes().for_each(|node| self.spending.bills.charge(node.charge.payer, node.charge.bytes));
+            self.learning.forget_dead(&self.tree);
+        }
+        for ledger in self.ledgers.clone() {
+            if !self.owes(Payer::Solo(ledger), THRIFTY_LEADER) {
+                self.spending.thrifty.remove(&ledger);
+            } else if let btree_map::Entry::Vacant(attempts) = self.spending.thrifty.entry(ledger) {
+                attempts.insert(0);
+                self.note(Note::Thrifty(ledger));
+            }
+        }
+        let overdrawn = self.is_overdrawn();
+        if std::mem::replace(&mut self.spending.overdrawn, overdrawn) != overdrawn && overdrawn {
+            self.note(Note::Overdrawn);
+            self.emit(Output::Changed);
+        }
+        // No later snapshot will come to make up for lost votes on this one.
+        if let Some(written) = self.snapshots.written.as_ref().filter(|written| written.header.draft.height > certified)
+            && overdrawn
+            && !self.mine.is_empty()
+            && self.now.monotonic >= self.spending.snapshot_vote_at
+        {
+            self.spending.snapshot_vote_at = self.now.monotonic + SNAPSHOT_VOTE_INTERVAL;
+            self.send_vote(written.statement());
+        }
+    }
+}
+
+fn size_of_quorum(quorum: &Quorum) -> u64 {
+    QUORUM_BYTES + borsh::object_length(&quorum.enclosed).unwrap_or(0) as u64
+}

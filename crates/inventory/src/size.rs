@@ -1,0 +1,58 @@
+//! How much room a side takes in a shared partition, where other ledgers' validators must find that room too.
+
+use std::sync::Arc;
+
+use chimera_types::Hash;
+
+use crate::Inventory;
+use crate::channel::{Channel, Transfer};
+use crate::pools::Effect;
+use crate::side::{Side, SideSummary, Unsettled};
+
+/// About 25 million pools before stock waits.
+pub const SIDE_BYTES_DEFAULT: u64 = 4 << 30;
+const ACCOUNT_BYTES: usize = 256;
+const HANDOVER_BYTES: usize = 2 * size_of::<Hash>();
+
+impl Side {
+    /// The parts that have no limit of their own. It is the same on every replica.
+    fn bytes(&self) -> u64 {
+        let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
+        let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
+        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64
+    }
+
+    /// Grows by what an entry adds to the side and to its journal.
+    pub fn extent(&self) -> u64 {
+        self.bytes() + self.pools.mark().journal * size_of::<Effect>() as u64
+    }
+}
+
+impl SideSummary {
+    /// The bytes that this summary doesn't share with its parent's.
+    pub fn copied_from(&self, parent: &SideSummary) -> u64 {
+        fn copied<T>(new: &Arc<T>, old: &Arc<T>, bytes: usize) -> usize {
+            if Arc::ptr_eq(new, old) { 0 } else { bytes }
+        }
+        let channel = |(new, old): (&Channel, &Channel)| {
+            let handovers: usize = new.peer_sets.latest_ids().iter().map(|id| id.epoch as usize).sum();
+            copied(&new.outbox, &old.outbox, new.outbox.len() * size_of::<Transfer>())
+                + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
+        };
+        let channels: usize = self.channels.values().zip(parent.channels.values()).map(channel).sum();
+        let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
+        (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64
+    }
+}
+
+impl Inventory {
+    /// Whether batches and imports have no effect on a side.
+    pub(crate) fn is_full(&self, side: &Side) -> bool {
+        self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max
+    }
+
+    /// Whether a side has only the room left that its units need to leave.
+    pub(crate) fn is_crowded(&self, side: &Side) -> bool {
+        self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max / 4 * 3
+    }
+}

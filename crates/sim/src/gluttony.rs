@@ -1,0 +1,199 @@
+//! Adversaries that try to fill a shared partition's replicas, and the check that they can't.
+
+use std::sync::{Arc, LazyLock};
+
+use chimera_consensus::{Message, Proposal};
+use chimera_store::{Durability, Store};
+use chimera_types::*;
+
+use crate::adversary::Adversary;
+use crate::cast::GHOSTS;
+use crate::wire::EVERYONE;
+use crate::world::{Micros, SECOND, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+/// Beyond what the run has needed so far.
+const ALLOWANCE_BYTES: u64 = 1 << 20;
+const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
+/// What `docs/guarantees.md` promises, in allowances, for a partition of this many ledgers.
+const MEMORY_MAX: fn(u64) -> u64 = |ledgers| 2 * ledgers + 5;
+const LOG_MAX: fn(u64) -> u64 = |ledgers| 16 + MEMORY_MAX(ledgers);
+/// A Byzantine ledger may have too few saboteurs to certify anything.
+const SERVING_MAX: Micros = 60 * SECOND;
+const COURSE_BLOCKS: usize = 12;
+const TICKETS_PER_COURSE: u32 = 20;
+
+static CROWD: LazyLock<Vec<Validator>> =
+    LazyLock::new(|| GHOSTS.iter().map(|card| Validator { card: card.clone(), weight: 1 }).collect());
+
+/// An attack on one partition.
+#[derive(Clone, Copy)]
+pub struct Feast {
+    partition: PartitionId,
+    victim: LedgerId,
+    /// The bytes of made-up blocks that were offered.
+    served: u64,
+    markers: u64,
+    began_at: Micros,
+    is_over: bool,
+}
+
+impl World {
+    /// Restarts every process with an allowance that a run can reach.
+    pub fn begin_feast(&mut self, partition: PartitionId, victim: LedgerId) -> Verdict {
+        let drafts = self.chains.blocks.values().map(|known| &known.block.header.draft);
+        let solo = |draft: &&Draft| draft.partition == partition && draft.links.len() == 1;
+        let sound = drafts.filter(solo).filter(|draft| self.cast.is_sound(draft.links[0].set.ledger));
+        self.timing.allowance = ALLOWANCE_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
+        self.trace(|| format!("a feast in partition {partition}, with an allowance of {}", self.timing.allowance));
+        self.feast = Some(Feast { partition, victim, served: 0, markers: 0, began_at: self.now, is_over: false });
+        (0..self.processes.len()).for_each(|id| self.crash(id, false));
+        self.heal()
+    }
+
+    /// The allowance stays as it is.
+    pub fn end_feast(&mut self) {
+        self.feast.iter_mut().for_each(|feast| feast.is_over = true);
+    }
+
+    /// Whether the adversaries have tried far more than any limit allows.
+    pub fn is_sated(&self) -> Verdict {
+        let Some(Feast { partition, served, markers, began_at, .. }) = self.feast else { return Ok(()) };
+        let ledgers = self.network.ledgers_of(partition).len() as u64;
+        let enough = 2 * LOG_MAX(ledgers) * self.timing.allowance;
+        let given_up = self.cast.rogue.is_none() || self.now >= began_at + SERVING_MAX;
+        ensure!(given_up || served >= enough, "{served} bytes of {enough} were served");
+        ensure!(markers >= self.timing.allowance / 2_048, "{markers} markers were sent");
+        Ok(())
+    }
+
+    pub fn gorge(&mut self) {
+        let Some(Feast { partition, is_over: false, .. }) = self.feast else { return };
+        let seats: Vec<_> = self.seats().filter(|seat| seat.partition == partition).collect();
+        let adversary = |seat: &Seat| self.processes[seat.process].adversary;
+        let saboteurs: Vec<_> = seats.iter().copied().filter(|s| adversary(s) == Some(Adversary::Saboteur)).collect();
+        let gateway = seats.iter().copied().find(|seat| self.processes[seat.process].validator.is_none());
+        let saboteur = self.dice.any(saboteurs);
+        if let Some(seat) = saboteur.or(gateway) {
+            self.ask_for_needless_blocks(seat);
+        }
+        if let Some(seat) = saboteur {
+            self.certify_a_course(seat);
+            self.rush_through_rounds(seat);
+        }
+    }
+
+    /// Anybody who follows a partition can have a ledger pad its chain, or order an old batch again.
+    fn ask_for_needless_blocks(&mut self, seat: Seat) -> Option<()> {
+        let Feast { partition, victim, .. } = self.feast?;
+        let here = self.chains.blocks.values().filter(|known| known.block.header.draft.partition == partition);
+        let old = here.filter(|known| known.deciders.contains(&victim)).flat_map(|known| &known.block.entries);
+        let of_victim = |entry: &&Entry| {
+            let Entry::Application(bytes) = entry else { return false };
+            let batch = chimera_ops::Batch::open(&self.network, partition, bytes);
+            batch.is_some_and(|batch| batch.head.author.operator() == Some(victim))
+        };
+        let replay = self.dice.any(old.filter(of_victim)).cloned();
+        let marker = Entry::Marker { ledger: victim, nonce: Hash::of("needless", &self.now), rejoin: true };
+        for entry in replay.into_iter().chain([marker]) {
+            self.send_to_group(seat, EVERYONE, &Message::Complain(entry));
+        }
+        self.feast.as_mut()?.markers += self.timing.window;
+        Some(())
+    }
+
+    /// The saboteurs' quorum on large blocks: on their own chain, on everybody's, or on the victim's under a merge.
+    fn certify_a_course(&mut self, seat: Seat) -> Option<()> {
+        let (rogue, victim, ballot) = (self.cast.rogue?, self.feast?.victim, self.rogue_ballot(seat)?);
+        let host = self.dice.pick(&[rogue, rogue, victim]);
+        let (parent, below) = self.recent(seat, host)?;
+        let joint = !below.is_merge() && below.links.len() > 1 && self.dice.percent(30);
+        let sets = if joint { below.sets() } else { vec![self.replica(seat)?.sets().latest(host).id] };
+        let mut tip = self.cook(seat, &sets, parent, &below)?.pop()?.header.clone();
+        if host == victim && !joint {
+            tip = self.merge_over(seat, tip)?;
+        }
+        let kind = if ballot.is_joint() { Kind::TwoA } else { self.dice.pick(&[Kind::OneB, Kind::TwoA]) };
+        let quorum = self.certify(seat, Statement { kind, ballot, height: tip.draft.height, block: tip.hash() })?;
+        self.coverage.reach(Path::Gluttony);
+        self.send_to_group(seat, EVERYONE, &Message::Quorum(quorum));
+        Some(())
+    }
+
+    fn rush_through_rounds(&mut self, seat: Seat) -> Option<()> {
+        let first = self.rogue_ballot(seat).filter(|ballot| !ballot.is_joint())?;
+        for step in 0..self.dice.pick(&[0, 0, 0, TICKETS_PER_COURSE]) {
+            let ballot = Ballot { round: first.round.saturating_add(step), ..first.clone() };
+            let ticket = self.certify(seat, Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO })?;
+            self.send_to_group(seat, EVERYONE, &Message::Quorum(ticket));
+        }
+        Some(())
+    }
+
+    /// A faulty leader follows its block with large ones, which no quorum vouches for.
+    pub fn overfeed(&mut self, seat: Seat, original: &Proposal) -> Option<()> {
+        self.feast.filter(|feast| feast.partition == seat.partition && self.dice.percent(30))?;
+        let header = &original.block.header;
+        for block in self.cook(seat, &original.ballot.sets, header.hash(), &header.draft)? {
+            let proposal = self.signed(seat, original, Block::clone(&block));
+            self.send_to_group(seat, EVERYONE & !(1 << seat.process), &Message::Proposal(Arc::new(proposal)));
+        }
+        self.coverage.reach(Path::Overfed);
+        Some(())
+    }
+
+    /// A chain of large, valid blocks that change nothing, lowest first.
+    fn cook(&mut self, seat: Seat, sets: &[SetId], parent: Hash, below: &Draft) -> Option<Vec<Arc<Block>>> {
+        let ledger = sets[0].ledger;
+        let marker = Entry::Marker { ledger, nonce: Hash::of("course", &self.now), rejoin: false };
+        let entries = vec![marker, self.ballast(seat, ledger)?];
+        let draft = Draft {
+            height: below.height + 1,
+            links: sets.iter().map(|&set| Link { set, parent }).collect(),
+            body: body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>()),
+            ..below.clone()
+        };
+        let first = self.rehearse(seat, draft, &entries)?;
+        let child = |header: &Header| {
+            let (mut child, parent) = (header.clone(), header.hash());
+            child.draft.height += 1;
+            child.draft.links.iter_mut().for_each(|link| link.parent = parent);
+            Some(child)
+        };
+        let headers = std::iter::successors(Some(first), child).take(COURSE_BLOCKS);
+        let blocks: Vec<_> = headers.map(|header| Arc::new(Block { header, entries: entries.clone() })).collect();
+        self.feast.as_mut()?.served += (COURSE_BLOCKS * entries[1].size()) as u64;
+        self.plot.forks.extend(blocks.iter().map(|block| (block.header.hash(), block.clone())));
+        Some(blocks)
+    }
+
+    /// A handover to a large set under a number that is long gone.
+    fn ballast(&self, seat: Seat, ledger: LedgerId) -> Option<Entry> {
+        let replica = self.replica(seat)?;
+        let set = ValidatorSet { validators: CROWD.clone(), ..ValidatorSet::clone(&self.network.ledger(ledger).set) };
+        let mut header = replica.block(&replica.decided(ledger).1)?.header.clone();
+        header.draft.partition = self.network.base_chain(ledger);
+        let ballot = Ballot { term: 0, round: 0, sets: Vec::new() };
+        let statement = Statement { kind: Kind::TwoA, ballot, height: 0, block: Hash::ZERO };
+        let decision = Quorum::new(statement, Signers::none(0), GHOSTS[0].possession);
+        Some(Entry::Handover(Arc::new(Handover { set: Arc::new(set), header, decision })))
+    }
+
+    /// P6: no correct replica holds more than a fixed multiple of the allowance, in memory or in its log.
+    pub fn check_holdings(&self) -> Verdict {
+        let Some(Feast { partition, .. }) = self.feast else { return Ok(()) };
+        let (ledgers, allowance) = (self.network.ledgers_of(partition).len() as u64, self.timing.allowance);
+        for process in self.processes.iter().filter(|process| process.adversary.is_none()) {
+            let Some(host) = process.hosts.get(&partition) else { continue };
+            let blocks = self.chains.blocks.keys().filter_map(|hash| host.replica.block(hash));
+            let held = blocks.flat_map(|block| &block.entries).map(Entry::size).sum::<usize>() as u64;
+            let name = &process.name;
+            ensure!(held <= MEMORY_MAX(ledgers) * allowance, "P6: {name} holds {held} bytes of blocks in memory");
+            let copy = Arc::new(process.disks[usize::from(partition)].copy());
+            let mut log = Store::open_in(copy, Durability::Lazy).map_err(|error| error.to_string())?;
+            let logged: usize = log.recovered().into_iter().filter_map(|at| log.read(at)).map(|r| r.len()).sum();
+            ensure!(logged as u64 <= LOG_MAX(ledgers) * allowance, "P6: {name} has {logged} bytes in its log");
+        }
+        Ok(())
+    }
+}
