@@ -12,7 +12,7 @@ use chimera_types::*;
 
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
 use crate::clients::receipts_of;
-use crate::wire::Group;
+use crate::wire::{Group, group};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -96,6 +96,15 @@ impl Chains {
 
     pub fn has_served(&self, validator: ValidatorId, ledger: LedgerId) -> bool {
         self.weights_from(ledger, 0).any(|weights| weights[validator] > 0)
+    }
+
+    /// The correct validators that have sent this vote.
+    pub fn voters(&self, partition: PartitionId, statement: &Statement) -> Group {
+        if statement.kind == Kind::TwoA {
+            return self.two_as.get(statement).copied().unwrap_or(0);
+        }
+        let votes = self.one_bs.get(&(partition, statement.ballot.clone(), statement.height));
+        group(votes.into_iter().flatten().filter(|(_, block)| *block == statement.block).map(|(voter, _)| *voter))
     }
 
     pub fn snapshot_made(&mut self, manifest: &Manifest) -> Verdict {

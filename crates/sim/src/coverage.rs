@@ -56,6 +56,8 @@ paths! {
     LateTwoA,
     OverlapProof,
     BreachedMargin,
+    /// Real votes of unconnected ledgers came with sets that make them look connected.
+    ForgedOverlap,
     Handover,
     HandoverWhileSolo,
     /// A validator got a new key under its old name.

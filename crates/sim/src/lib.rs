@@ -14,6 +14,7 @@ mod coverage;
 mod dice;
 mod faults;
 mod flood;
+mod forgery;
 mod gluttony;
 mod process;
 mod reads;

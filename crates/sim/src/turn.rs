@@ -107,6 +107,7 @@ impl World {
                 self.restarts.note_decision(seat, ledger, self.now);
                 self.note_arrivals(seat, ledger);
                 self.answer(seat, hash, Some(ledger))?;
+                self.forge_a_proof(seat, ledger, hash)?;
                 if self.dice.percent(5) {
                     self.check_reads(seat)?;
                 }
