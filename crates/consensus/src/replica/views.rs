@@ -46,11 +46,11 @@ pub(super) struct Pace {
     calm_since: Duration,
     /// This view has decided a block of its own kind.
     pub fruitful: bool,
-    /// It is new and has yet to, so that entries must wait longer; and when that ended.
+    /// It has yet to decide an entry, so that entries must wait longer; and when that ended.
     opening: bool,
     opened_at: Duration,
     /// Times gone solo since the last commit.
-    solo_spells: u32,
+    pub solo_spells: u32,
     /// It has rested in this view, and so may have seen no polka for a while.
     pub rested: bool,
     pub slow_pongs: u32,
@@ -77,7 +77,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let view = (ballot.term, ballot.round);
         let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
         let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
-        let after_outage = view.1 == 0 && self.sides.values().any(|side| side.view.1 > 0);
+        // A ticket that this validator's solo ledger isn't asking for was made of wishes from before the outage.
+        let ends_outage = |(ledger, side): (_, &super::Side)| {
+            side.view.1 > 0 && (side.pace.wishes.is_wishing() || !self.mine.contains(ledger))
+        };
+        let after_outage = view.1 == 0 && self.sides.iter().any(ends_outage);
         for &ledger in &entering {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let follows = view.1 == 0 && view.0 <= self.sides[&ledger].view.0.saturating_add(JOINT_CANDIDATES);
@@ -181,10 +185,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if fruit {
                 let spells = (now.saturating_sub(pace.calm_since).as_millis() / calm.as_millis().max(1)) as u32;
                 (pace.unrest, pace.calm_since) = (pace.unrest.saturating_sub(spells), pace.calm_since + calm * spells);
-                if std::mem::take(&mut pace.opening) {
-                    (pace.opened_at, pace.unrest) = (now, pace.unrest / 2);
+                // A merge and its child can hold no entries, so they don't show that those waiting have had their turn.
+                if !block.entries.is_empty() && std::mem::take(&mut pace.opening) {
+                    pace.opened_at = now;
                 }
-                pace.fruitful = true;
+                if !std::mem::replace(&mut pace.fruitful, true) {
+                    pace.unrest /= 2;
+                }
                 pace.failures *= u32::from(starving);
                 pace.solo_spells *= u32::from(solo || starving);
             }

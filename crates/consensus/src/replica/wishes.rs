@@ -31,6 +31,12 @@ pub(super) struct Wishes {
     echoes: BTreeMap<(u32, u32), Duration>,
 }
 
+impl Wishes {
+    pub fn is_wishing(&self) -> bool {
+        self.own.is_some()
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Wishing {
     since: Duration,
@@ -70,7 +76,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             wishing.since = now;
         }
         let (may_go_solo, given_up) = (self.ledgers.len() > 1 && grievance.is_some(), self.has_given_up(ledger));
-        let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + timeout);
+        // Once there is something to merge anyway, going solo again costs little.
+        let forbearance = if self.sides[&ledger].pace.solo_spells > 0 { self.patience() } else { timeout };
+        let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + forbearance);
         // A solo round that gets no ticket may lack only validators who are waiting in the next term.
         let joint = !solo || (round == 0 && !given_up) || now >= wishing.since + 4 * timeout;
         // A term whose leader went with the last one would cost far more than waiting for that leader's answer.

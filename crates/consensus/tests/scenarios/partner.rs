@@ -1,4 +1,4 @@
-//! Ledger B is Byzantine, and shows a follower its quorums in the worst order.
+//! Ledger B is Byzantine, and shows its quorums in the worst order or at the worst time.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
 use crate::disjoint;
-use crate::fakes::Tape;
+use crate::fakes::{Command, Tape};
 
 fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -> Arc<Block> {
     let partition = cluster.replica(GATEWAY).sets().partition();
@@ -22,22 +22,26 @@ fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -
     })
 }
 
-/// Shows the gateway a 2a quorum of `signers` on the last of `blocks`, and answers its fetches with them.
-fn decide(cluster: &mut Cluster, term: u32, signers: std::ops::Range<usize>, blocks: &[Arc<Block>]) {
-    let (header, sets) = (&blocks.last().unwrap().header, cluster.replica(GATEWAY).sets().clone());
-    let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
-    let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
+fn quorum(sets: &Sets, statement: Statement, signers: std::ops::Range<usize>) -> Quorum {
     let (voters, digest) =
         (sets.voters(&statement.ballot).unwrap(), statement.digest(sets.network(), sets.partition()));
     let mut bitmap = Signers::none(voters.members().len());
     signers.clone().for_each(|index| bitmap.insert(voters.index_of(&secret(index).identity()).unwrap()));
     let shares: Vec<_> = signers.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-    let quorum = Quorum {
+    Quorum {
         statement,
         signers: bitmap,
         signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
         enclosed: Vec::new(),
-    };
+    }
+}
+
+/// Shows the gateway a 2a quorum of `signers` on the last of `blocks`, and answers its fetches with them.
+fn decide(cluster: &mut Cluster, term: u32, signers: std::ops::Range<usize>, blocks: &[Arc<Block>]) {
+    let (header, sets) = (&blocks.last().unwrap().header, cluster.replica(GATEWAY).sets().clone());
+    let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
+    let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
+    let quorum = quorum(&sets, statement, signers);
 
     let mut inbox = vec![(secret(0).identity(), Message::Quorum(quorum))];
     for _ in 0..10 {
@@ -103,4 +107,33 @@ fn a_ledger_cannot_hand_over_without_end() {
         sets.adopt(&Arc::new(Handover { set, header, decision })).is_ok()
     };
     assert_eq!((1..20_000).take_while(|&epoch| hand_over(epoch)).count(), 16_384);
+}
+
+/// B wishes for a term and goes dark. Its ticket reaches A `solo_ms` after A has gone solo. Returns whether A then decides
+/// its own business within `limit_ms`.
+fn outlasts_a_late_ticket(solo_ms: u64, limit_ms: u64) -> bool {
+    let mut cluster = disjoint();
+    cluster.cut.extend(4..8);
+    cluster.submit(Command::Own(A, 1));
+    while cluster.replica(GATEWAY).is_joint() {
+        cluster.run(1);
+    }
+    cluster.run(solo_ms);
+    let (term, sets) = (cluster.replica(0).status().ledgers[0].term + 1, cluster.replica(0).sets().clone());
+    let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
+    let ticket = quorum(&sets, Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO }, 0..8);
+    let now = Now { monotonic: cluster.now, wall_ms: cluster.now.as_millis() as u64 };
+    for index in 0..4 {
+        cluster.replica(index).receive(secret(4).identity(), Message::Quorum(ticket.clone()), now);
+        assert!(cluster.replica(index).is_joint());
+    }
+    let own = cluster.submit(Command::Own(A, 2));
+    cluster.run(limit_ms);
+    cluster.proven(&own).is_some()
+}
+
+#[test]
+fn a_late_ticket_holds_up_a_solo_ledger_only_briefly() {
+    assert!(outlasts_a_late_ticket(0, 1_500));
+    assert!(outlasts_a_late_ticket(2_000, 3_000));
 }
