@@ -19,7 +19,10 @@ pub enum Payer {
 impl Payer {
     /// Who pays for a block in the ordinary course, in a partition of this many ledgers.
     pub(crate) fn of(draft: &Draft, ledgers: usize) -> Payer {
-        if draft.links.len() < ledgers { Payer::Solo(draft.links[0].set.ledger) } else { Payer::Joint }
+        match draft.links[..] {
+            [link] if ledgers > 1 => Payer::Solo(link.set.ledger),
+            _ => Payer::Joint,
+        }
     }
 }
 
