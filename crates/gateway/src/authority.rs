@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use chimera_node::read_key;
 use chimera_ops::{Author, TravelerKey};
-use chimera_types::{Hash, Identity, LedgerId, Network, Secret};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::{GatewayConfig, ValidatorConfig};
 
@@ -20,6 +20,15 @@ pub struct Authority {
 impl Authority {
     pub fn is_gateway(&self) -> bool {
         !self.signers.is_empty()
+    }
+
+    /// An account's key is for every partition, and an operator's only for its ledger's.
+    pub fn keys_to_follow(&self, network: &Network) -> BTreeMap<PartitionId, Secret> {
+        let key = |partition| {
+            let mut roles = [None].into_iter().chain(network.ledgers_of(partition).iter().copied().map(Some));
+            roles.find_map(|role| self.signers.get(&role)).map(|(_, secret)| (partition, secret.clone()))
+        };
+        network.partitions().filter_map(key).collect()
     }
 
     pub fn of_validator(config: &ValidatorConfig, network: &Network) -> Authority {

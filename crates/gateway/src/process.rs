@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chimera_node::{Node, Role, read_genesis};
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
@@ -45,17 +45,10 @@ impl Server {
     pub fn gateway(config: &GatewayConfig) -> Result<Server> {
         let network = read_genesis(&config.node.genesis)?;
         let authority = Authority::of_gateway(config, &network)?;
-        let (_, account) = authority.signers.values().next().context("a gateway needs account_key or operator_keys")?;
-        let role = Role::Follower { account: account.clone() };
-        let mut node = config.node.clone();
-        if config.account_key.is_none() {
-            // Only a ledger's own partitions let its operator follow.
-            let operator = authority.signers.keys().flatten().next();
-            let own = network.partitions().filter(|&p| operator.is_some_and(|own| network.ledgers_of(p).contains(own)));
-            node.partitions.get_or_insert_with(|| own.map(|p| network.partition_name(p).into()).collect());
-        }
+        ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
+        let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
         let workers = std::thread::available_parallelism().map_or(1, usize::from).min(GATEWAY_WORKERS_MAX);
-        Server::start(&node, role, &config.api, workers, Office::new(network, authority))
+        Server::start(&config.node, role, &config.api, workers, Office::new(network, authority))
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {

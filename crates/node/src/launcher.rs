@@ -13,7 +13,7 @@ use crate::courier::Slot;
 use crate::data_dir::DataDir;
 use crate::handle::Shared;
 use crate::partition::Partition;
-use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica};
+use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica, Role};
 
 type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
 
@@ -21,8 +21,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub shared: Arc<Shared<H::Request>>,
     pub config: Config,
     pub secret: Secret,
-    /// Whom a follower acts for. A validator has none.
-    pub account: Option<Secret>,
+    pub role: Role,
     /// The partitions that the configuration lets this process run.
     pub allowed: Vec<PartitionId>,
     pub data: DataDir,
@@ -45,12 +44,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl<H: Hook> Launcher<H> {
     pub fn validates(&self) -> bool {
-        self.account.is_none()
+        matches!(self.role, Role::Validator)
     }
 
-    /// A gateway runs every partition, and a validator those of the ledgers that it is or was in.
+    /// A gateway runs the partitions that it has a key for, and a validator those of the ledgers that it is or was in.
     pub fn is_wanted(&self, partition: PartitionId) -> bool {
-        !self.validates()
+        self.role.account_in(partition).is_some()
             || self.shared.network.ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
     }
 

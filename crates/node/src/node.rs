@@ -1,5 +1,6 @@
 //! Starting and stopping a node, and a key's first start.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -15,13 +16,21 @@ use crate::launcher::Launcher;
 use crate::metrics::Metrics;
 use crate::{Config, Handle, Hook, Replica, read_genesis, read_key};
 
-#[expect(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Role {
     Validator,
-    /// Follows without voting, on behalf of an admitted account or an operator.
+    /// Follows these partitions without voting, each with the key of an account or an operator that it admits.
     Follower {
-        account: Secret,
+        accounts: BTreeMap<PartitionId, Secret>,
     },
+}
+
+impl Role {
+    pub(crate) fn account_in(&self, partition: PartitionId) -> Option<&Secret> {
+        match self {
+            Role::Validator => None,
+            Role::Follower { accounts } => accounts.get(&partition),
+        }
+    }
 }
 
 /// A running validator or follower. Dropping it stops it, and waits for its threads.
@@ -58,11 +67,7 @@ impl<R: Send + 'static> Node<R> {
     ) -> Result<Node<R>> {
         let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
         let (identity, allowed, mut config) = (secret.identity(), config.check(&network)?, config.clone());
-        let account = match role {
-            Role::Validator => None,
-            Role::Follower { account } => Some(account),
-        };
-        let (validates, card) = (account.is_none(), genesis_card(&network, &identity));
+        let (validates, card) = (matches!(role, Role::Validator), genesis_card(&network, &identity));
         // A follower doesn't sync its log, and a replica votes wherever its key has weight.
         ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
         config.region = config.region.or(card.map(|card| card.region.clone()));
@@ -82,7 +87,7 @@ impl<R: Send + 'static> Node<R> {
             shared: shared.clone(),
             config,
             secret,
-            account,
+            role,
             allowed,
             data,
             transport,

@@ -83,7 +83,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         network,
         partition,
         secret: launcher.secret.clone(),
-        account: launcher.account.clone(),
+        account: launcher.role.account_in(partition).cloned(),
         region: config.region.clone().unwrap_or_default(),
         nonce: Hash(random()?),
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),

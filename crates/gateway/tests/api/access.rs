@@ -32,6 +32,18 @@ fn each_token_has_only_its_role() {
 }
 
 #[test]
+fn a_gateway_without_an_account_serves_each_operator_whose_key_it_has() {
+    let mut cluster = Cluster::start();
+    cluster.start_gateway("operators", |config| config.account_key = None);
+    cluster.await_ready("operators");
+    for (ledger, token) in [("hotel", HOTEL), ("rail", RAIL)] {
+        let stock =
+            json!({"op": "stock", "key": "s", "ledger": ledger, "pool": "p", "units": "0-1", "partition": SHARED});
+        assert_eq!(at(&cluster.post("operators", token, &stock), "/status"), "committed", "{ledger}");
+    }
+}
+
+#[test]
 fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
     let mut cluster = Cluster::unstarted();
     cluster.start_gateway("gateway", |_| {});

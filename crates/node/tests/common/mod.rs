@@ -136,7 +136,8 @@ impl Cluster {
     }
 
     pub fn start_with(&mut self, number: u8, config: &Config) {
-        let role = if number < GATEWAY { Role::Validator } else { Role::Follower { account: secret(ACCOUNT) } };
+        let accounts = [HOTEL, RAIL, BOTH].map(|partition| (partition, secret(ACCOUNT))).into();
+        let role = if number < GATEWAY { Role::Validator } else { Role::Follower { accounts } };
         self.nodes.insert(number, Node::start(config, role, |_, _| Runner).unwrap());
     }
 
