@@ -71,6 +71,14 @@ fn a_genesis_with_an_unproven_vote_key_is_refused() {
 }
 
 #[test]
+fn a_localnets_command_never_goes_to_the_url_in_the_environment() {
+    let (dir, elsewhere) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut retire = command(dir.path());
+    retire.env("CHIMERA_URL", format!("http://{}", elsewhere.local_addr().unwrap()));
+    finish(retire.args("retire --dir net --ledger hotel p".split(' '))).fails_with("both a localnet and CHIMERA_URL");
+}
+
+#[test]
 fn a_tokens_file_keeps_its_owner() {
     let home = tempfile::tempdir().unwrap();
     let (path, add) = (home.path().join("tokens.toml"), || run(home.path(), "token add --file tokens.toml".split(' ')));

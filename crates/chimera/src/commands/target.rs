@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Config};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
@@ -15,6 +15,7 @@ use chimera_types::{LedgerId, Network, PartitionId, Sets};
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
+const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -25,7 +26,7 @@ pub struct Target {
     #[arg(long, env = "CHIMERA_DIR")]
     pub dir: Option<PathBuf>,
     /// A gateway. With several, a request moves on when one fails
-    #[arg(long, env = "CHIMERA_URL", value_delimiter = ',')]
+    #[arg(long, env = URL_VARIABLE, value_delimiter = ',')]
     url: Vec<String>,
     /// The genesis that certificates are verified against
     #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
@@ -59,6 +60,11 @@ impl Target {
 
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
     pub fn connect(&self) -> Result<Connection> {
+        // A variable left over from work on a real network would take a localnet's command there.
+        ensure!(
+            self.dir.is_none() || std::env::var_os(URL_VARIABLE).is_none(),
+            "both a localnet and {URL_VARIABLE} are given; unset that variable, or drop --dir and CHIMERA_DIR"
+        );
         let manifest = self.dir.as_deref().map(Manifest::read).transpose()?;
         let manifest = manifest.as_ref();
         let urls = Some(self.url.clone()).filter(|urls| !urls.is_empty()).or(manifest.map(gateway_urls));
