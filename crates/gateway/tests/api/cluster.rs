@@ -1,7 +1,7 @@
 //! Real validators and gateways of two ledgers, on loopback, in this process.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -86,7 +86,10 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         // Only a process's first cluster can set the logger.
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind("127.0.0.1:0").unwrap()));
+        // On 127.0.0.1 any other program's connection could take the port of a validator that is stopped.
+        let own = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+        let host = if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST };
+        let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind((host, 0)).unwrap()));
         let peers = listeners.iter().map(|(name, listener)| (*name, listener.local_addr().unwrap())).collect();
         let (network, dir) = (Network::new(genesis(&peers)).unwrap(), tempfile::tempdir().unwrap());
         std::fs::write(dir.path().join("genesis.json"), serde_json::to_vec(network.genesis()).unwrap()).unwrap();
