@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chimera_types::{Committee, Hash, Identity, Network, PartitionId, SealKeys};
+use chimera_types::{Committee, Identity, Member, Network, PartitionId, SealKeys};
 
 use crate::reserve::Room;
 
@@ -15,6 +15,9 @@ pub(crate) const HUBS_MAX: usize = 8;
 /// A nearest quorum has weight to spare, by this part of it.
 const SPARE_PART: u64 = 12;
 
+/// A region's foremost members have at least this part of its first one's weight.
+const FOREMOST_PART: u64 = 4;
+
 /// Which region leads, by its rank, over a cycle of ballots. Mostly the best, so that a failed leader's successor is
 /// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is the turn of
 /// any other region's member.
@@ -22,7 +25,7 @@ const CYCLE: [Option<usize>; 6] = [Some(0), Some(0), Some(1), Some(0), Some(0), 
 
 pub(crate) struct Region {
     pub name: String,
-    /// Those in the most ledgers first, and otherwise in an order that differs between partitions.
+    /// In the order in which they lead and serve as hubs.
     pub members: Vec<Identity>,
     /// The same members' places in the committee.
     pub seats: Vec<usize>,
@@ -43,20 +46,30 @@ pub(crate) struct Placement {
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
 
+/// Those in the most ledgers come first, and then the heaviest, since weight is the only sign of a machine's size. Each
+/// partition begins at another of the foremost, so that one of them doesn't lead all.
+fn in_turn(partition: PartitionId, mut members: Vec<&Member>) -> Vec<Identity> {
+    let standing = |member: &Member| {
+        let weights = member.weights.iter().filter(|&&weight| weight > 0).map(|&weight| u64::from(weight));
+        (weights.clone().count(), weights.sum::<u64>())
+    };
+    members.sort_by_key(|member| (Reverse(standing(member)), &member.card.name));
+    let (ledgers, weight) = standing(members[0]);
+    let foremost = members.partition_point(|member| standing(member) >= (ledgers, weight / FOREMOST_PART));
+    members[..foremost].rotate_left(usize::from(partition) % foremost);
+    members.iter().map(|member| member.card.identity).collect()
+}
+
 impl Placement {
     pub fn new(network: &Network, partition: PartitionId, committee: Arc<Committee>) -> Placement {
-        let mut ordered: Vec<_> = committee.members().iter().collect();
-        ordered.sort_by_cached_key(|member| {
-            let ledgers = member.weights.iter().filter(|&&weight| weight > 0).count();
-            (Reverse(ledgers), Hash::of("chimera/1/placement", &(partition, &member.card.name)))
-        });
-        let mut by_name = BTreeMap::<&str, Vec<Identity>>::new();
-        for member in ordered {
-            by_name.entry(&member.card.region).or_default().push(member.card.identity);
+        let mut by_name = BTreeMap::<&str, Vec<&Member>>::new();
+        for member in committee.members() {
+            by_name.entry(&member.card.region).or_default().push(member);
         }
         let seats = |members: &[Identity]| members.iter().filter_map(|member| committee.index_of(member)).collect();
         let mut regions: Vec<_> = by_name
             .into_iter()
+            .map(|(name, members)| (name, in_turn(partition, members)))
             .map(|(name, members)| Region { name: name.into(), seats: seats(&members), members })
             .collect();
         // A leader adds the way from a client to it, and from it to the voters. Far places weigh most, as in a p99.
