@@ -17,6 +17,8 @@ const FULL_BLOCK_BYTES: usize = 30_000;
 /// larger still, until blocks are full and few.
 const LARGE_BLOCK_BYTES: usize = 60_000;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
+/// Between hosts it goes through several relays, and each takes in all of it first.
+const RELAYED_TIME_PER_BYTE: Duration = Duration::from_nanos(600);
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub(super) struct Tempo {
     best: Option<(Duration, Duration)>,
     /// A moving average of the time beyond the best.
     excess: Duration,
+    /// What a large block's size explains of that.
+    time_per_byte: Duration,
 }
 
 impl Tempo {
@@ -61,7 +65,7 @@ impl Tempo {
     pub fn gap_after(&self, last: &Block, timing: &Timing, ambient: Duration) -> Duration {
         let bytes = last.size();
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
-        let queued = self.drag().saturating_sub(TIME_PER_BYTE * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32);
+        let queued = self.drag().saturating_sub(self.time_per_byte * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32);
         timing.block_interval * (tenths + 50) / 60
             + (queued * tenths / 10).min(timing.timeout / 4)
             + ambient * (tenths - 10) / 20
@@ -70,8 +74,12 @@ impl Tempo {
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn time_polka(&mut self, polka: &Statement) {
-        let enough = self.leads.contains_key(&polka.ballot).then(|| self.quorum_round_trip(&polka.ballot));
-        if let Some((lead, enough)) = self.leads.get_mut(&polka.ballot).zip(enough) {
+        if !self.leads.contains_key(&polka.ballot) {
+            return;
+        }
+        let (enough, direct) = (self.quorum_round_trip(&polka.ballot), self.placement(&polka.ballot).on_one_host);
+        if let Some(lead) = self.leads.get_mut(&polka.ballot) {
+            lead.tempo.time_per_byte = if direct { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
             lead.tempo.on_polka(polka.height, enough, self.now.monotonic);
         }
     }

@@ -147,7 +147,10 @@ impl Index {
 
     pub fn probe(&self, name: &[u8]) -> Probe {
         let hash = self.hasher.hash(name);
-        Probe { shard: hash as usize % SHARDS, tag: (hash >> POSITION_BITS).min((EMPTY >> POSITION_BITS) - 1) << POSITION_BITS }
+        Probe {
+            shard: hash as usize % SHARDS,
+            tag: (hash >> POSITION_BITS).min((EMPTY >> POSITION_BITS) - 1) << POSITION_BITS,
+        }
     }
 
     /// Starts loading the probe's slot.
