@@ -14,6 +14,9 @@ const LATE_BY: Duration = Duration::from_millis(120);
 /// The round trips that a new hub has for making its connections and opening their windows. If it were judged sooner,
 /// each of a far region's members would fail in turn.
 const WARMING_TRIPS: u32 = 5;
+/// That time doubles while hubs fail this soon after it. The region is then probably catching up, which each change upsets.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(5);
+const WARMING_DOUBLINGS_MAX: u32 = 3;
 /// How long the leader itself feeds a hub that was late while another hub fed it.
 const DIRECT_FOR: Duration = Duration::from_secs(60);
 
@@ -23,6 +26,8 @@ struct Hub {
     first: Height,
     warm_at: Duration,
     direct_until: Duration,
+    /// How many hubs before it failed in quick succession.
+    relapses: u32,
 }
 
 #[derive(Default)]
@@ -83,9 +88,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let start = old.map_or(0, |old| old + usize::from(failed));
             let mut turns = members.iter().cycle().skip(start).take(members.len());
             let hub = turns.find(|member| self.seems_alive(ballot.sets[0].ledger, member));
-            let warm_at = now + WARMING_TRIPS * self.round_trip_to(&region.name);
+            let relapsed = late.map(|hub| state.chosen[&hub]).filter(|hub| now < hub.warm_at + RELAPSE_WITHIN);
+            let relapses = relapsed.map_or(0, |hub| (hub.relapses + 1).min(WARMING_DOUBLINGS_MAX));
+            let warm_at = now + (WARMING_TRIPS << relapses) * self.round_trip_to(&region.name);
             let record = |hub: Identity| match state.chosen.get(&hub) {
-                None => Hub { first: height, warm_at, direct_until: warm_at },
+                None => Hub { first: height, warm_at, direct_until: warm_at, relapses },
                 Some(&old) if late == Some(hub) => Hub { first: height, direct_until: now + DIRECT_FOR, ..old },
                 Some(&old) if now < old.warm_at => Hub { first: height, ..old },
                 Some(&old) => old,

@@ -106,6 +106,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         offers.push_back(statement);
         if moved {
+            self.note_sources(proposal);
             self.subscribe();
         }
     }

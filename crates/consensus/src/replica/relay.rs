@@ -29,6 +29,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub(super) struct Relaying {
     bypass: Duration,
     bypass_until: Duration,
+    /// The leader and this region's hub, and since when they have been.
+    sources: (Vec<Identity>, Duration),
     /// When a relay last passed on a proposal.
     served_at: Duration,
     /// The last proposal went on to other validators.
@@ -91,7 +93,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let tree = RelayTree::of(placement, &proposal.hubs, &self.config.region);
         if let Some((place, tree)) = tree.and_then(|tree| Some((tree.place_of(&self.me)?, tree))) {
             to.retain(|member| !tree.members.contains(member));
-            to.extend(tree.fed_by(place, &|member| self.is_down(member)));
+            to.extend(tree.fed_by(place, &|member| !self.seems_alive(proposal.ballot.sets[0].ledger, member)));
         } else if !to.is_empty() {
             self.hold_back(proposal, &mut to);
         }
@@ -127,10 +129,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Some(leaf.filter(|leaf| !bypassing && !self.is_down(leaf)).unwrap_or(hub))
     }
 
-    /// A block had to be fetched.
+    pub(super) fn note_sources(&mut self, proposal: &Proposal) {
+        let placement = self.placement(&proposal.ballot);
+        let is_near = |hub: &&Identity| {
+            placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.config.region)
+        };
+        let sources: Vec<_> = proposal.hubs.iter().take(1).chain(proposal.hubs.iter().find(is_near)).copied().collect();
+        if sources != self.relaying.sources.0 {
+            self.relaying.sources = (sources, self.now.monotonic);
+        }
+    }
+
+    /// A block had to be fetched. Just after a change of leader or hub the whole region does that, and no relay is at fault.
     pub(super) fn bypass_relays(&mut self) {
         let (relaying, now) = (&mut self.relaying, self.now.monotonic);
-        if now >= relaying.bypass_until {
+        if now >= relaying.bypass_until.max(relaying.sources.1 + BYPASS_MIN) {
             let relapsed = now < relaying.bypass_until + 2 * relaying.bypass;
             relaying.bypass = if relapsed { (2 * relaying.bypass).min(BYPASS_MAX) } else { BYPASS_MIN };
             relaying.bypass_until = now + relaying.bypass;
