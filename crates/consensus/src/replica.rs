@@ -43,7 +43,7 @@ use crate::orphans::Orphans;
 use crate::placement::Placement;
 use crate::tally::Tallies;
 use crate::tree::Tree;
-use crate::{Config, Message, Note, Now, Output, Record, Standing};
+use crate::{Config, Message, Note, Now, Output, Record, Standing, WINDOW};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
@@ -281,7 +281,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.keep_in_touch();
             self.download_pieces();
             self.send_backlogs(&[]);
-            self.tallies.sweep(self.tree.root().height(), now.monotonic);
+            // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
+            let decided = |ledger| self.sides.get(&ledger).map_or(0, |side| side.decided.0.saturating_sub(WINDOW));
+            let floor =
+                |ballot: &Ballot| ballot.ledgers().map(decided).min().unwrap_or(0).max(self.tree.root().height());
+            self.tallies.sweep(floor, now.monotonic);
             self.next_step = now.monotonic + IDLE_STEP;
         }
         if self.is_busy() {

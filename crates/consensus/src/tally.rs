@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Seal, Sets, Share, Signers, Statement, Vote,
+    Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Seal, Sets, Share, Signers, Statement, Vote,
 };
 
 /// How many statements one voter may be the first to bring.
@@ -166,15 +166,16 @@ impl Tallies {
         })
     }
 
-    /// Forgets old shares, and votes on blocks below `root`.
-    pub fn sweep(&mut self, root: Height, now: Duration) {
+    /// Forgets old shares, and votes on blocks below their ballot's `floor`.
+    pub fn sweep(&mut self, floor: impl Fn(&Ballot) -> Height, now: Duration) {
         if now < self.swept_at + SWEEP_INTERVAL {
             return;
         }
         self.swept_at = now;
         self.open.retain(|statement, tally| {
             tally.shares.retain(|_, (_, at)| now < *at + lifetime(statement.kind));
-            let passed = matches!(statement.kind, Kind::OneB | Kind::TwoA) && statement.height < root;
+            let passed =
+                matches!(statement.kind, Kind::OneB | Kind::TwoA) && statement.height < floor(&statement.ballot);
             !passed && !tally.shares.is_empty()
         });
         self.opened.clear();
