@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chimera_types::{Committee, Identity, Member, Network, PartitionId, SealKeys};
+use chimera_types::{Committee, Hash, Identity, Member, Network, PartitionId, SealKeys};
 
 use crate::reserve::Room;
 
@@ -53,10 +53,14 @@ fn in_turn(partition: PartitionId, mut members: Vec<&Member>) -> Vec<Identity> {
         let weights = member.weights.iter().filter(|&&weight| weight > 0).map(|&weight| u64::from(weight));
         (weights.clone().count(), weights.sum::<u64>())
     };
-    members.sort_by_key(|member| (Reverse(standing(member)), &member.card.name));
+    // Equals relay and succeed each other in another order in each partition.
+    let lot = |member: &Member| Hash::of("chimera/1/placement", &(partition, &member.card.name));
+    members.sort_by_cached_key(|member| (Reverse(standing(member)), lot(member)));
     let (ledgers, weight) = standing(members[0]);
     let foremost = members.partition_point(|member| standing(member) >= (ledgers, weight / FOREMOST_PART));
-    members[..foremost].rotate_left(usize::from(partition) % foremost);
+    let mut by_name: Vec<_> = (0..foremost).collect();
+    by_name.sort_by_key(|&place| &members[place].card.name);
+    members[..foremost].rotate_left(by_name[usize::from(partition) % foremost]);
     members.iter().map(|member| member.card.identity).collect()
 }
 
