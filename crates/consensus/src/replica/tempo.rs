@@ -19,6 +19,8 @@ const LARGE_BLOCK_BYTES: usize = 60_000;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
 /// Between hosts it goes through several relays, and each takes in all of it first.
 const RELAYED_TIME_PER_BYTE: Duration = Duration::from_nanos(600);
+/// Lateness says nothing about the validators once they have had no block for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(4);
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -35,6 +37,9 @@ pub(super) struct Tempo {
 
 impl Tempo {
     pub fn on_proposal(&mut self, height: Height, now: Duration) {
+        if self.sent.back().is_some_and(|&(_, at)| now >= at + IDLE_AFTER) {
+            self.excess = Duration::ZERO;
+        }
         self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
         self.sent.push_back((height, now));
     }
