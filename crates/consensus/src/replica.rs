@@ -289,7 +289,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.next_step = now.monotonic + IDLE_STEP;
         }
         if self.is_busy() {
-            self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
+            // A change of leader waits for the hails that go out then.
+            let late =
+                self.mine.iter().filter_map(|&ledger| self.leader_late_at(ledger)).filter(|&at| at > now.monotonic);
+            self.next_step = late.fold(self.next_step.min(now.monotonic + BUSY_STEP), Duration::min);
         }
     }
 

@@ -133,10 +133,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.sides[&ledger].pace.owed_since.is_some_and(|since| self.now.monotonic >= since + time)
     }
 
-    /// Whether a leader that was under way is half way to counting as silent.
-    pub(super) fn is_leader_late(&self, ledger: LedgerId) -> bool {
-        self.sides[&ledger].pace.fruitful
-            && self.has_owed_for(ledger, self.timeout(ledger) * SILENT_FIFTHS / 10 + self.lag(ledger))
+    /// When a leader that is under way will be half way to counting as silent.
+    pub(super) fn leader_late_at(&self, ledger: LedgerId) -> Option<Duration> {
+        let pace = &self.sides[&ledger].pace;
+        Some(pace.owed_since.filter(|_| pace.fruitful)? + self.timeout(ledger) * SILENT_FIFTHS / 10 + self.lag(ledger))
     }
 
     /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:

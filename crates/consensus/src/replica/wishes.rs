@@ -67,7 +67,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let earlier = pace.wishes.own.take();
         let (grievance, timeout, round) = (self.grievance(ledger), self.timeout(ledger), self.sides[&ledger].view.1);
         let failing = round == 0 && grievance.is_some();
-        if failing || (round == 0 && self.is_leader_late(ledger)) {
+        if failing || (round == 0 && self.leader_late_at(ledger).is_some_and(|at| now >= at)) {
             self.hail_leaders(ledger);
         }
         let Some(reason) = grievance.or_else(|| self.preference(ledger)) else { return round > 0 };
