@@ -300,8 +300,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn deadline(&self) -> Duration {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let on_time = |ledger| !self.has_owed_for(ledger, RELAXED_STEP + self.lag(ledger));
-        let flowing = self.sides.iter().all(|(&ledger, side)| side.proposed.is_some() && on_time(ledger));
+        let flowing = self.sides.iter().all(|(&ledger, side)| side.proposed.is_some() && !self.is_leader_late(ledger));
         let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
         let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
         let step = if relaxed { self.next_step.max(self.now.monotonic + pause()) } else { self.next_step };

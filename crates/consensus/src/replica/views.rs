@@ -13,6 +13,7 @@ use crate::{Message, Output, Record};
 /// How many terms and rounds beyond the latest handover an older set's ticket may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
 const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
+const OUSTED_UNREST_MAX: u32 = 3;
 /// A proposal takes one trip where a decision takes three, and faulty leaders may come several in a row.
 const SILENT_TIMEOUTS_MAX: u32 = 16;
 /// A leader that is under way may leave this much of a timeout between blocks. Its slowest pace takes half.
@@ -43,6 +44,8 @@ pub(super) struct Pace {
     /// Views that have followed each other quickly. Each lengthens the timeout. A view that does its job halves them,
     /// and a calm spell takes one off.
     pub unrest: u32,
+    /// What halving leaves at least. If working leaders are thrown out one after another, the timeout is too short.
+    unrest_min: u32,
     calm_since: Duration,
     /// This view has decided a block of its own kind.
     pub fruitful: bool,
@@ -86,9 +89,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let calm = CALM_TIMEOUTS * self.timeout(ledger);
             let follows = view.1 == 0 && view.0 <= self.sides[&ledger].view.0.saturating_add(JOINT_CANDIDATES);
             let bequest = self.bequest(ledger).filter(|_| follows);
-            // A leader that is gone says nothing about the timeout.
-            let absent = self.sides[&ledger].pace.failures <= 2
-                && self.ignores_hail(ledger, &self.leader(&self.ballot_of(ledger)));
+            // A leader that is gone says nothing about the timeout. One that has proposed may only be starved.
+            let (old, leader) = (&self.sides[&ledger], self.leader(&self.ballot_of(ledger)));
+            let gone = self.is_down(&leader) || (old.proposed.is_none() && self.ignores_hail(ledger, &leader));
+            let absent = gone && old.pace.failures <= 2;
             let side = self.side_mut(ledger);
             side.bequest = bequest;
             // A solo round that did its work is meant to be short.
@@ -97,6 +101,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
             let least = if after_outage { 3 } else { 0 };
             let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
+            let ousted = short && side.pace.fruitful && side.view.1 == 0 && view.1 == 0;
             let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
             let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
             side.pace = Pace {
@@ -105,6 +110,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 owed_since: Some(now),
                 failures,
                 unrest,
+                unrest_min: if ousted { unrest.min(OUSTED_UNREST_MAX) } else { 0 },
                 calm_since: now,
                 opening: true,
                 solo_spells,
@@ -190,7 +196,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     pace.opened_at = now;
                 }
                 if !std::mem::replace(&mut pace.fruitful, true) {
-                    pace.unrest /= 2;
+                    pace.unrest = (pace.unrest / 2).max(pace.unrest_min);
                 }
                 pace.failures *= u32::from(starving);
                 pace.solo_spells *= u32::from(solo || starving);

@@ -73,6 +73,18 @@ fn a_successor_that_is_cut_off_with_the_leader_gets_no_term() {
 }
 
 #[test]
+fn leaders_that_all_stall_now_and_then_are_given_more_time() {
+    let mut cluster = Cluster::new(0..GATEWAY, 0..GATEWAY);
+    cluster.load(20_000, |cluster, ms| match ms % 1_000 {
+        500 => cluster.cut = [cluster.leader()].into(),
+        950 => cluster.cut.clear(),
+        _ => {}
+    });
+    let terms = cluster.replica(GATEWAY).status().ledgers[0].term;
+    assert!(terms <= 12, "{terms} terms for 20 stalls");
+}
+
+#[test]
 fn an_idle_partition_replaces_a_killed_leader_before_it_is_needed() {
     let mut cluster = overlapping();
     let leader = cluster.leader();
