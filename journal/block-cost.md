@@ -86,6 +86,31 @@ of votes, which needs every validator's vote and gains Tokyo 30 ms.
 The price is slack. With few voters to spare, a lost validator sends the quorum to the fifth region until the leader wakes the
 reserves. And they learn late that a leader is silent, so they join their hub's wish.
 
+## Short time slices
+
+A trace of one block put Tokyo's decision 18 ms above the network's time at the median, and 33 ms at p90. Executing, signing and
+syncing account for 7; the rest is the slowest of a dozen voters waiting for a core. Since Linux 6.12 a thread with short slices
+takes the core from one with long slices, so I gave short ones to all but the resting. On one running network, 4 s for each row:
+
+| | Proposal to Tokyo's gateway, p50/p90 in ms |
+|---|---|
+| as it was | 210/225, 218/245, 216/237, 212/228 |
+| slices of 0.3 to 0.5 ms | 203/216, 210/224, 208/222 |
+| of 0.1 ms; of 1.2 ms; of 0.5 ms for the resting too | 218/232; 212/227; 216/233 |
+| the resting at idle priority | 209/228 |
+| threads pinned to groups of 8 cores; of 4 | 208/221; 213/224 |
+
+That looked like 6 ms. Whole builds in turn on Zen 3, for 20 s each, said otherwise. The second also had the changes to
+[changing leaders](changing-leaders.md) and curve25519-dalek's AVX-512 code, which Zen 3 can't use.
+
+| p99, ms | Before | With short slices |
+|---|---|---|
+| `tessera` | 351, 403, 402 | 390, 354, 359 |
+| `tessera-flat` | 568, 513, 535 | 649, 621, 600 |
+
+Where cores are short, more preemption seems to cost more than it saves, and the call needs `unsafe`. It is now
+[a patch](../experiments/README.md).
+
 ## Wrong guesses
 
 - **Huge pages.** I credited them with a gain that came from resting, in the same commit. Measured alone they saved no CPU, and the

@@ -132,7 +132,6 @@ impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         start_log(self.log_format);
         raise_file_limit();
-        chimera_node::Urgency::Prompt.adopt();
         end_quietly_at_closed_pipe();
         localnet::die_with_supervisor()?;
         match self.command {

@@ -19,7 +19,6 @@ mod peers;
 mod rations;
 mod report;
 mod storage;
-mod urgency;
 
 pub use chimera_consensus::{Now, Output};
 pub use config::{Config, Seed};
@@ -30,4 +29,3 @@ pub use files::{
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize};
-pub use urgency::Urgency;

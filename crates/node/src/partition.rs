@@ -19,7 +19,7 @@ use crate::peers::Peers;
 use crate::rations::Rations;
 use crate::report::Report;
 use crate::storage::{Letter, Storage};
-use crate::{Courier, Hook, Replica, SharedReplica, Urgency, random};
+use crate::{Courier, Hook, Replica, SharedReplica, random};
 
 /// A hub handles every validator's votes on every block, so a large partition has fewer blocks by default.
 const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
@@ -135,13 +135,8 @@ impl<H: Hook> Partition<H> {
 
     fn repeat_turns(&mut self) -> Result<()> {
         let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
-        let mut urgency = None;
         while !self.launcher.shared.fate.has_ended() {
             let unfinished = self.turn(&mut events)?;
-            let wanted = if self.replica.is_resting() { Urgency::Leisurely } else { Urgency::Prompt };
-            if urgency.replace(wanted) != Some(wanted) {
-                wanted.adopt();
-            }
             let now = self.started.elapsed();
             if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
                 tracing::info!("stopping: this validator is in none of the partition's ledgers");

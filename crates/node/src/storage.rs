@@ -13,7 +13,6 @@ use chimera_net::Waker;
 use chimera_store::{Job, Pieces, Store, Ticket};
 use chimera_types::{Identity, Shelf};
 
-use crate::Urgency;
 use crate::fate::Fate;
 use crate::metrics::Meters;
 
@@ -128,7 +127,6 @@ impl Storage {
             // Linux keeps a priority for each thread. Failing to lower it harms nothing.
             #[cfg(target_os = "linux")]
             let _ = rustix::process::nice(10);
-            Urgency::Leisurely.adopt();
             let start = Instant::now();
             let mut due = start;
             let written = job.run(|hash, piece| {

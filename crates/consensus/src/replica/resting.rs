@@ -34,11 +34,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         HOLD * u32::from(side.resting > 0 && self.rests(&self.ballot_of(ledger), &self.me, side.resting, &side.hubs))
     }
 
-    /// Whether nobody is waiting for this validator's votes.
-    pub fn is_resting(&self) -> bool {
-        self.sides.values().all(|side| side.resting > 0) && !self.lag(self.ledgers[0]).is_zero()
-    }
-
     /// How many of the reserves may rest, given the weight that is down or late.
     pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
         let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
