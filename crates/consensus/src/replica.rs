@@ -289,10 +289,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.next_step = now.monotonic + IDLE_STEP;
         }
         if self.is_busy() {
-            // A change of leader waits for the hails that go out then.
-            let late =
-                self.mine.iter().filter_map(|&ledger| self.leader_late_at(ledger)).filter(|&at| at > now.monotonic);
-            self.next_step = late.fold(self.next_step.min(now.monotonic + BUSY_STEP), Duration::min);
+            self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
         }
     }
 
@@ -300,10 +297,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn deadline(&self) -> Duration {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let flowing = self.sides.iter().all(|(&ledger, side)| side.proposed.is_some() && !self.is_leader_late(ledger));
+        let flowing = self.sides.values().all(|side| side.proposed.is_some());
         let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
         let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
-        let step = if relaxed { self.next_step.max(self.now.monotonic + pause()) } else { self.next_step };
+        // Once the leader is late, every step counts.
+        let late = self.mine.iter().filter_map(|&ledger| self.leader_late_at(ledger));
+        let relaxed_step = late.fold(self.now.monotonic + pause(), Duration::min);
+        let step = if relaxed { self.next_step.max(relaxed_step) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)
     }
 
