@@ -227,7 +227,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Decisions that come without their blocks show a hub's silence soonest.
         let patience = if self.fetching.has_begun() { FOLLOW_INTERVAL / 5 } else { 2 * FOLLOW_INTERVAL };
         let silent = |peer: &Identity| {
-            self.gossip.sources.contains_key(peer) && self.silence_of(peer).is_some_and(|silence| silence > patience)
+            let silent = self.silence_of(peer).map_or(self.fetching.has_begun(), |silence| silence > patience);
+            silent && self.gossip.sources.contains_key(peer)
         };
         for &ledger in &self.ledgers {
             let ballot = self.ballot_of(ledger);

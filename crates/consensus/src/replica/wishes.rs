@@ -25,8 +25,8 @@ const SOLO_CANDIDATES: u32 = 5;
 #[derive(Default)]
 pub(super) struct Wishes {
     own: Option<Wishing>,
-    /// When it may next hail the leaders of this term and the coming ones.
-    hail_at: Duration,
+    /// When it last hailed the leaders of this term and the coming ones.
+    hailed_at: Option<Duration>,
     /// When it may next join its hub's wish for each view.
     echoes: BTreeMap<(u32, u32), Duration>,
 }
@@ -68,7 +68,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (grievance, timeout, round) = (self.grievance(ledger), self.timeout(ledger), self.sides[&ledger].view.1);
         let failing = round == 0 && grievance.is_some();
         if failing || (round == 0 && self.leader_late_at(ledger).is_some_and(|at| now >= at)) {
-            self.hail_leaders(ledger);
+            self.hail_leaders(ledger, failing);
         }
         let Some(reason) = grievance.or_else(|| self.preference(ledger)) else { return round > 0 };
         let mut wishing = earlier.unwrap_or(Wishing { since: now, next_at: now, attempts: 0, solo_since: None });
@@ -125,11 +125,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         (0..JOINT_CANDIDATES).map(|step| self.ballot_at(ledger, (self.next_term().saturating_add(step), 0))).collect()
     }
 
-    fn hail_leaders(&mut self, ledger: LedgerId) {
+    fn hail_leaders(&mut self, ledger: LedgerId, failing: bool) {
         let (now, patience) = (self.now.monotonic, self.patience());
-        let hail_at = &mut self.side_mut(ledger).pace.wishes.hail_at;
-        if now >= *hail_at {
-            *hail_at = now + 2 * patience;
+        let pace = &mut self.side_mut(ledger).pace;
+        // Answers from before the leader's last block show nothing about its failure.
+        let outdated = |at: Duration| now >= at + 2 * patience || (failing && Some(at) < pace.owed_since);
+        if pace.wishes.hailed_at.is_none_or(outdated) {
+            pace.wishes.hailed_at = Some(now);
             let ballots = [self.ballot_of(ledger)].into_iter().chain(self.joint_candidates(ledger));
             ballots.for_each(|ballot| self.hail(self.leader(&ballot)));
         }
