@@ -15,7 +15,7 @@ The alternatives in this table were ruled out by reasoning, and weren't built.
 | A pool's units | sorted runs, six of them inline in the pool's one cache line | a bitmap | 65,536 units are 8 KiB as a bitmap and 4 bytes as a run. Taking the lowest free unit refills the holes that cancellations leave. |
 | Reads of decided state | each pool points at its newest effect in the undo journal, and each effect at the one before | a second, decided copy of the pools | A second copy doubles the cache misses of every validator, and most of them serve no reads. |
 | A booking's state | a later record under the same key | a flag changed in place | Chunks stay immutable, so undo is truncation, an older state is a shorter prefix, the feed is a scan, and snapshots repeat their pieces. |
-| Finding a key | 256 open-addressed shards of 8-byte slots, keyed with a secret of the process | one map from keys | The keys are in the records already. A shard grows from its tags alone, and at a load limit of its own. The index is never saved or iterated, so its secret can differ between replicas. |
+| Finding a key | 256 open-addressed shards of 8-byte slots, keyed with a secret of the process | one map from keys | The keys are in the records already. A large shard is 32 tables, and each grows from its tags alone, at its shard's own load limit. The index is never saved or iterated, so its secret can differ between replicas. |
 | Copy on write | pages that are owned or shared | `Arc::make_mut` on every write | The reference count is on another cache line. |
 | Retired pools | kept for ever, with their numbers | reusing numbers | A batch in flight names pools by number. |
 

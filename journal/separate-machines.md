@@ -41,13 +41,16 @@ on two cores. `air+hotel` then went solo before its hotel side was ready, and wa
 
 ## 145 validators
 
-`tessera` ran in two layouts. The machines whose processor was looked up were Zen 5. Each site had two or three eight-core
+**250,000/s was sustained in three runs of five**, on 50 eight-core machines. The other two turned away 0.1% of the bookings, so it is the edge.
+
+`tessera` ran in three layouts. The machines whose processor was looked up were Zen 5. Each site had two or three eight-core
 machines with a gateway and a generator each.
 
 - **Own:** a machine for each validator, with four cores for the 45 heaviest and two for the rest. Hosts took back up to 29% of a
   machine's time, and often 10%.
 - **Shared:** six validators on each of 25 eight-core machines. Hosts took back up to 6% of the busiest. *Pinned* means that each
   validator was held to four of those cores.
+- **Roomy:** three on each of 50 eight-core machines, pinned. Hosts took back up to 21% of the busiest.
 
 ```sh
 BLOCK_INTERVAL_MS=25 deploy/generate.sh ...
@@ -62,8 +65,9 @@ passed `chimera check`**, each generator's alone.
 | Bookings/s | Layout | Commit | p50, ms | p99, ms | Missed | Longest gap, ms | Bytes |
 |---|---|---|--:|--:|--:|--:|--:|
 | 25,000, 10 reads each | own, 20 ms between blocks | 5651234 | 270 | 365 | 0 | 415 | 3.05 |
-| the same for 30 s, and the leader of `hotel+rail` is killed | own, 20 ms | 5651234 | 265 | 406 | 0 | 454 | 4.26 |
-| **175,000** | shared, pinned | fbe9399 | 330 | 588 | 0 | 596 | 2.92 |
+| the same for 150 s, across four snapshots | shared, pinned | 34761ad | 256 | 339 | 0 | 397 | 2.76 |
+| 25,000, 10 reads each, for 30 s, and the leader of `hotel+rail` is killed | own, 20 ms | 5651234 | 265 | 406 | 0 | 454 | 4.26 |
+| 175,000 | shared, pinned | fbe9399 | 330 | 588 | 0 | 596 | 2.92 |
 | 210,000 | shared, pinned | fbe9399 | 421 | 4,135 | 53,037 | 977 | 3.78 |
 | 250,000 | shared | 45a1f41 | 350 | 1,191 | 1,096 | 626 | 3.00 |
 | 150,000 | own | fbe9399 | 371 | infinite | 127,983 | 2,909 | 3.88 |
@@ -73,8 +77,46 @@ passed `chimera check`**, each generator's alone.
 Builds marked 45a1f41 and fbe9399 were made just before those commits were rebased, and lack a few of their ancestors. In the first
 run linearizable reads had a p99 of 251 ms, and local ones 4.8 ms.
 
-**175,000/s was sustained once; the target of 250,000/s is missed.** On the own machines no rate that was tried above 25,000/s was
-sustained. The bytes are under 4 except in the run with the kill, where the other partition's leader sent 4.26.
+On the own machines no rate that was tried above 25,000/s was sustained. The bytes are under 4 except in the run with the kill, where
+the other partition's leader sent 4.26.
+
+### 250,000 a second
+
+On the roomy layout, in the order in which they ran. ✓ marks histories that were checked; those passed. Only 34761ad had link-time
+optimization. The builds were made before their commits were rebased, and a75e34f's lacked those after 00a9979 that aren't about this.
+
+| Commit | p50, ms | p99, ms | Missed, of 15 million | Longest gap, ms | Bytes | Hosts took back, mean |
+|---|--:|--:|--:|--:|--:|--:|
+| a75e34f, with the allocator's delay below | 387 | **587** | 0 | 480 | 2.92 | 1.5% |
+| a75e34f ✓ | 337 | **513** | 0 | 620 | 2.89 | 1.8% |
+| 34761ad | 431 | 5,104 | 112,500 | 992 | | |
+| a75e34f, with five machines' validators killed by mistake beforehand | 462 | 1,468 | 5,734 | 713 | 6.86 | |
+| 34761ad | 440 | infinite | 266,664 | 1,106 | 2.80 | 2.9% |
+| 26e27f2 | 429 | 828 | 10,550 | 667 | 3.00 | 3.7% |
+| 26e27f2 ✓ | 434 | 2,134 | 15,166 | 619 | 2.93 | 3.7% |
+| 26e27f2 | 433 | **639** | 0 | 639 | 3.19 | 4.7% |
+
+The attempts before those were on the shared layout, pinned, and none was sustained. Later rows have the second one's changes.
+
+| Attempt | Committed/s | p99, ms | Missed | |
+|---|--:|--:|--:|---|
+| 34761ad | 195,035 | infinite | 2,247,872 | One validator led both busy partitions. Each made 18 to 20 full blocks a second, of the 27 needed, and one changed its leader seven times. |
+| Leaders spread out; a block is allowed 600 ns a byte and not 300 (kept) | 248,632 | 3,486 | 38,111 | Polkas were 55 ms late, and 130 during snapshots. |
+| Data on tmpfs, for 40 s, to see whether the disk was the limit | 245,290 | 2,800 | 13,995 | It wasn't: fresh pages cost more than the disk. |
+| 2,000 ns a byte, so hardly any pause | 239,645 | infinite | 560,191 | The farthest region, which no quorum waits for, fell seconds behind. |
+| The allocator keeps freed pages for 30 s and not 1 | 249,914 | 1,020 | 0 | Page faults fell from 30,000 a second to 4,000. Not kept: the roomy layout did as well without it. |
+| With that, blocks of 100,000 work and not 60,000 | 244,943 | 5,382 | 127,801 | Each relay holds a larger block for longer. |
+
+**Who leads.** A region's members took turns in an order drawn for each partition, which gave one validator all four joint partitions of
+`tessera`. Now the heaviest go first, and each partition starts at another of them. The new order made two scenarios fail, through four faults that the
+old one had hidden. Relays still fed leaders that had been cut off, hails went out up to 25 ms late, a long solo chain used up
+the voters' tallies, and a leader kept its slow pace after being idle.
+
+**A killed leader at this rate** cost one change of leader in both runs. At a75e34f the farthest region then went through nearly all its
+members as hubs, and never caught up: each change made them fetch and ask the new hub for their own copies, which made it late too. Its two
+generators' reports were lost; the rest had a p99 of 1,070 ms and missed nothing. Since 26e27f2 a hub has longer after others have failed,
+and nobody bypasses the relays just after a change. That region then kept its hub. The gap was 1,051 ms and p99 3,699, and 63,340 bookings were
+turned away while the backlog drained.
 
 ### What stood in the way
 
@@ -96,10 +138,9 @@ than code. The histories of the last three rows were not checked.
 
 ### What limits it now
 
-- **The leader's thread,** which was 55 to 65% busy near the limit, with validators' threads at 35 to 45%. Blocks are then nearly full
-  at about 4,900 bookings, and any lateness slows the pace below what is offered.
-- **A change of leader at such rates** sets off more, as gateways complain that entries are ignored. That is what went wrong at 150,000/s
-  and 250,000/s on the own machines. In the second, the lead soon passed to light validators on two cores.
+- **The leader's thread,** which is 60 to 85% busy at 250,000/s, with the hubs' at 50%. It decodes each batch and checks its signature
+  on arrival, and then executes it. Blocks are over 80% full, so a backlog drains slowly, and gateways turn bookings away meanwhile.
+- **Stocking** by ten generators at once still makes a leader seem silent now and then, before the load begins.
 
 ## 1,000 validators
 
@@ -116,15 +157,32 @@ generators and gateways offered `holiday` at 10,000/s to two joint partitions, w
 | 10, with first leaders on emptier machines | 45a1f41 | 60 | 50,000 | 345 | 896 | 0 | 31 |
 | 12 | fbe9399 | 60 | 60,000 | 353 | 839 | 0 | 3.12 |
 
-**Throughput grows in step, at the rate offered. p99 is under 500 ms with two and six partitions, and not with twelve.** On 25
+There p99 was under 500 ms with two and six partitions, and not with twelve. On 25
 eight-core machines at 9a66113 the same three steps gave 398, 433 and 1,434 ms. With twelve, the six groups of the last run had a p99 of
-505 to 1,311 ms, and the busiest two-core machines were over 90% busy. Leaders' turns pay no regard to weight, so after one change a
-partition is often led from a crowded machine. No partition's own highest rate was looked for.
+505 to 1,311 ms, and the busiest two-core machines were over 90% busy. Leaders' turns paid no regard to weight, so after one change a
+partition was often led from a crowded machine.
 
 The fourth run was meant for twelve, but one group's stocking stalled. After each change of leader, about 170 validators offered the
 same imports within two seconds, and one leader received 1.2 GB for 21 MB ordered. The turns are now further apart for large entries.
 The last run, with the first one's placement, didn't stall; that is the only test of the change. Groups began stocking 5 s apart, since
 all at once took too long.
+
+### On 50 eight-core machines
+
+Each had 20 validators, and ten more ran the gateways and generators. Runs lasted 60 s, and nothing was missed.
+
+| Loaded joint partitions | Commit | Between blocks, ms | Committed/s | p50, ms | p99, ms | Bytes | Hosts took back, at least |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 2 | 26e27f2 | 100 | 10,000 | 314 | 445 | 3.10 | 19% of one machine |
+| 6 | 26e27f2 | 100 | 30,000 | 332 | 475 | 3.27 | 45% |
+| 12 | 34761ad | 100 | 60,000 | 325 | 457 | 2.76 | 13% |
+| 12, leaders spread out ✓ | a75e34f, with the allocator's delay | 100 | 60,000 | 324 | 454 | 3.29 | 23% |
+| 12, more blocks | a75e34f | 50 | 60,000 | 317 | 439 | 3.02 | 11% |
+| 12 | 26e27f2 | 100 | 60,000 | 356 | 508 | 3.08 | 25% |
+
+**Throughput grows in step, at the rate offered, and with twelve partitions p99 was under 500 ms in three runs of four.** The machines made the
+difference, and not the order of leaders: the old order did as well here. A leader's thread takes under a third of a core, which eight
+shared cores can spare and two crowded ones can't. Whether the new order helps on unequal machines was not measured, nor any partition's highest rate.
 
 ## Not measured
 

@@ -25,8 +25,9 @@ disk, nor the syncs, nor copying on write. It was the kernel filling about 300 M
 no CPU to spare. With CPU to spare, the two ways were alike. A virtual machine also pays its host for each page at its first use,
 which would explain why the effect varies so much, but that was not measured apart.
 
-**The gap of 6.5 s was not reproduced**, so it isn't certain that this was its cause. No run of `tessera` has crossed a snapshot of
-full size since. Staggering the replicas is not kept, since nothing showed that it helps.
+**The gap of 6.5 s was not reproduced**, so it isn't certain that this was its cause. [On separate machines](separate-machines.md#145-validators),
+with six validators to a disk, `tessera` crossed four snapshots in each busy partition in 150 s at 25,000/s. The longest gap was 397 ms, and p99
+by minute was 340, 339 and 337. On one machine, no run has crossed one of full size since. Staggering the replicas is not kept, since nothing showed that it helps.
 
 The price is that an old record's first read now goes to the disk. `booking-store.md` has what was done about that.
 
