@@ -9,7 +9,9 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | A 1b was checked only for the offered block, though it decides the ancestors too. One Byzantine leader could hide a false verdict or time in a parent (P2, P3). | Check every ancestor that has no polka. |
 | A reader that had adopted a handover above its own height took answers from new members who knew nothing yet (P4). | Count no answer until the handover is reached. |
 | A Byzantine partner withheld its votes on block R, had a merge decided whose other side forked below R, and then released them. Replicas made R their root and lost their own ledger's decided block (P6). | The root moves only to a height that every ledger's chain has settled. A joint block settles only what all decided in one ballot, and a merge on top of it may bring in nothing that forks lower. |
-| A copy of a disk from before the key's first start voted at once when restored. | A first start turns into a restart on signs that the key has served: see Restarts in the protocol. |
+| A copy of a disk from before the key's first start voted at once when restored. | A first start is a restart: see `rejoining.md`. |
+| A partner could fill every replica's memory and log with solo blocks, rounds, stock or handovers (P6). | Allowances: see `allowances.md`. |
+| A solo chain of over 4,096 blocks could never be fetched, so a ledger that had long been solo could not merge. Blocks come from the top, and the oldest arrival was dropped first. | Waypoints. |
 
 ## By fault runs on real processes
 

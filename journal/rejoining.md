@@ -18,3 +18,18 @@ validator to move at all.
 **Evidence.** The scenario tests, the simulator's wiped and rolled-back disks, and the exhaustive check (`model-check.md`).
 
 **Cost.** 65 blocks in each partition for each restart: under a second at the default pace.
+
+**A first start is a restart.** A log that said "this key is new" used to let it vote at once. A copy of that log says the same,
+so we looked for signs of age: a vote that a peer shows, or a block over 10 s old. A copy that was cut off, or shown only a fork
+with fresh times, saw none. Options:
+
+| Option | |
+|---|---|
+| Use up the key's pass at the first run, not at `init` | Covers a copy of the data disk, but not an image of the machine. |
+| A flag for the first run | Ends up in a unit file. |
+| **No exemption** | Chosen. It removes the signs of age too. |
+
+The price, in one run each on `tessera` with 145 validators on one machine: the network is stocked after 16 s instead of 7, since
+everyone first hears from a quorum, and a new validator is ready 3.4 s after it is added instead of 0.8. The longest gap in that
+churn was 1,128 ms against 1,351. My first version had a whole new set ask for markers before it knew that it needed none, which
+padded every chain with 65 blocks. With the exemption put back, 191 of 192 seeds fail the simulator's check on restarts.

@@ -20,7 +20,7 @@ pub enum Record {
     Handover(Arc<Handover>),
     /// A snapshot whose pieces are all stored.
     Snapshot(Arc<Manifest>),
-    /// The only record in the log of a key that has never voted. Writing it anywhere else breaks every promise.
+    /// Begins the log of a key that has never voted, which is then intact although it has no votes.
     Born,
     /// A polka that was believed for its seal. Its signature was not verified.
     Sealed(Quorum),

@@ -54,6 +54,7 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
         for message in [handovers, ticket.clone()].into_iter().chain(blocks.iter().cloned()).chain(quorums) {
             replica.receive(secret.identity(), message, Now::default());
         }
+        stand_ins::start_together(&mut replica, world.secrets.keys());
         replica.tick(Now::default());
         let is_one_b = |message: &Message| matches!(message, Message::Vote(vote, _) if vote.statement == *one_b);
         replica.outputs().iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))

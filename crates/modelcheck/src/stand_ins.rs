@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_consensus::{Config, Now, Record, Replica, Timing};
+use chimera_consensus::{Config, Message, Now, Record, Replica, SideStatus, Standing, Status, Timing};
 use chimera_types::{
     Admission, Application, Card, Disk, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity,
     Ledger, LedgerId, Network, PartitionId, Position, Rejection, Results, Scheme, Secret, SetId, Validator,
@@ -59,6 +59,23 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
     let mut log = Log::default();
     Record::Born.append_to(&mut log);
     Replica::open(config, Inert, log, Now::default())
+}
+
+/// Tells a replica that all its peers are starting too, so that it trusts its log.
+pub fn start_together<'a>(replica: &mut Replica<Inert, Log>, peers: impl Iterator<Item = &'a Identity>) {
+    let side = |&ledger: &LedgerId| SideStatus {
+        set: SetId { ledger, epoch: 0 },
+        line: Hash::ZERO,
+        disputed: false,
+        term: 0,
+        round: 0,
+        standing: Standing::Starting,
+        lock: None,
+    };
+    let sides = replica.sets().ledgers().iter().map(side).collect();
+    let status = Box::new(Status { reply: false, sides, quorums: Vec::new(), your_vote: None });
+    peers.for_each(|&peer| replica.receive(peer, Message::Status(status.clone()), Now::default()));
+    replica.tick(Now::default());
 }
 
 /// An application without state. An entry that holds a validator set makes its block a handover.

@@ -188,11 +188,7 @@ impl World {
         let records = copy.map_err(|error| error.to_string())?.recovered().len();
         for &ledger in self.network.ledgers_of(partition) {
             let seat = Seat { process: id, partition };
-            match records {
-                // Its key's first start.
-                1 => self.restarts.end(seat, ledger),
-                _ => self.restarts.begin(seat, ledger, records == 0 || store.damaged(), self.now),
-            }
+            self.restarts.begin(seat, ledger, records == 0 || store.damaged(), self.now);
         }
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.

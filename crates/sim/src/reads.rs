@@ -69,7 +69,7 @@ impl World {
     pub fn finish_reads(&mut self, seat: Seat) -> Verdict {
         let host = self.host(seat);
         let replica = &host.replica;
-        for (ledger, floor) in host.backlog.extract_if(.., |(ledger, _)| replica.is_ready(*ledger)) {
+        for (ledger, floor) in host.backlog.extract_if(.., |(ledger, _)| replica.has_started(*ledger)) {
             let height = replica.app().height(Some(ledger));
             ensure!(
                 height >= floor,

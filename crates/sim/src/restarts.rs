@@ -51,7 +51,7 @@ impl Restarts {
 impl World {
     pub fn note_readiness(&mut self, seat: Seat) {
         let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
-        let unready = replica.sets().ledgers().iter().filter(|&&ledger| !replica.is_ready(ledger));
+        let unready = replica.sets().ledgers().iter().filter(|&&ledger| !replica.has_started(ledger));
         self.restarts.unready_at.extend(unready.map(|&ledger| ((seat, ledger), self.now)));
     }
 

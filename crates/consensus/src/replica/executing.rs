@@ -115,7 +115,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn adopt_block(&mut self, hash: Hash, block: Arc<Block>, entry_hashes: Vec<Hash>, execution: Execution) {
         let position = self.log(Record::Block(block.clone()));
         let (draft, window) = (&block.header.draft, self.config.timing.window);
-        self.check_age(draft);
         for link in &draft.links {
             let side = self.side_mut(link.set.ledger);
             side.latest = hash;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Draft, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
+    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
 };
 
 use super::reads::Reads;
@@ -22,8 +22,6 @@ use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, S
 
 /// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A key may start this long after its set's first block, and still take itself for new.
-const JUST_JOINED_MS: u64 = 10_000;
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -34,9 +32,6 @@ pub(super) struct Start {
     markers: BTreeMap<LedgerId, Hash>,
     /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
     trusted: BTreeSet<LedgerId>,
-    /// Ledgers for which it votes only because its log says that the key is new. An old copy of a log may say so too.
-    newborn: BTreeSet<LedgerId>,
-    born_at_ms: u64,
     since: Duration,
     query_at: Duration,
 }
@@ -54,14 +49,12 @@ struct Survey {
     chain: Vec<(Position, u64)>,
     /// The last sealed polka of each ledger.
     sealed: BTreeMap<LedgerId, Quorum>,
-    born: bool,
     unreadable: bool,
 }
 
 fn survey(disk: &mut impl Disk) -> Survey {
     let mut survey = Survey::default();
-    let positions = disk.recovered();
-    for &position in &positions {
+    for position in disk.recovered() {
         match Record::read(disk, position) {
             Some(Record::Block(block)) => survey.chain.push((position, block.header.draft.height)),
             Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => survey.certificates.push(quorum),
@@ -71,7 +64,7 @@ fn survey(disk: &mut impl Disk) -> Survey {
             Some(Record::Handover(handover)) => survey.handovers.push(handover),
             Some(Record::Rival(rival)) => _ = survey.rivals.insert(rival.set.id.ledger, rival),
             Some(Record::Snapshot(manifest)) => survey.manifests.push(manifest),
-            Some(Record::Born) => (survey.born, survey.lost) = (positions.len() == 1, Some(Vec::new())),
+            Some(Record::Born) => survey.lost = Some(Vec::new()),
             Some(Record::Sealed(polka)) => {
                 survey.sealed.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
             }
@@ -84,23 +77,16 @@ fn survey(disk: &mut impl Disk) -> Survey {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Opens a replica on a new application and a log, which it replays.
     ///
-    /// An empty log is taken for a lost one, unless it holds just [`Record::Born`].
+    /// An empty log is taken for a lost one. One with just [`Record::Born`] is intact, and may be an old copy like any other.
     pub fn open(config: Config, app: A, mut disk: D, now: Now) -> Replica<A, D> {
         let survey = survey(&mut disk);
         let damaged = survey.unreadable || disk.damaged();
         let (network, partition) = (config.network.clone(), config.partition);
         let ledgers = network.ledgers_of(partition).to_vec();
         let standing = |ledger: LedgerId| match &survey.lost {
-            Some(lost) if !damaged && !lost.contains(&ledger) => {
-                if survey.born {
-                    Standing::Ready
-                } else {
-                    Standing::Starting
-                }
-            }
+            Some(lost) if !damaged && !lost.contains(&ledger) => Standing::Starting,
             _ => Standing::Lost,
         };
-        let newborn = ledgers.iter().copied().filter(|&ledger| standing(ledger) == Standing::Ready).collect();
         let mut replica = Replica {
             me: config.secret.identity(),
             app,
@@ -137,7 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             fetching: Default::default(),
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),
-            start: Start { newborn, born_at_ms: now.wall_ms, since: now.monotonic, ..Start::default() },
+            start: Start { since: now.monotonic, ..Start::default() },
             config,
         };
         replica.replay(survey);
@@ -221,13 +207,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.sides.iter().filter(|(_, side)| side.standing == Standing::Lost).map(|(&ledger, _)| ledger).collect()
     }
 
-    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it. A new key
-    /// may be an old copy of one, so it finds out with its first linearizable read.
-    pub fn is_ready(&self, ledger: LedgerId) -> bool {
-        self.has_started(ledger) && (self.reads.has_been_fresh(ledger) || !self.start.newborn.contains(&ledger))
-    }
-
-    /// Whether this replica has nothing left to do about a ledger until a client asks.
+    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
     pub fn has_started(&self, ledger: LedgerId) -> bool {
         let fresh = self.reads.has_been_fresh(ledger);
         match self.mine.contains(&ledger) {
@@ -244,32 +224,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    fn is_newborn(&self, ledger: LedgerId) -> bool {
-        self.start.newborn.contains(&ledger) && self.acceptor.votes(ledger).lock.is_none()
-    }
-
-    /// A block from well before this start shows that the key may have voted already.
-    pub(super) fn check_age(&mut self, draft: &Draft) {
-        if draft.time_ms.saturating_add(JUST_JOINED_MS) < self.start.born_at_ms {
-            self.doubt_birth(draft);
-        }
-    }
-
-    /// Turns a first start into an ordinary restart, for the ledgers whose set had this key at a block that it missed.
-    pub(super) fn doubt_birth(&mut self, missed: &Draft) {
-        for id in missed.links.iter().map(|link| link.set) {
-            if self.is_newborn(id.ledger) && self.sets.get(id).is_none_or(|set| set.weight_of(&self.me) > 0) {
-                self.start.newborn.remove(&id.ledger);
-                self.start.since = self.now.monotonic;
-                self.side_mut(id.ledger).standing = Standing::Starting;
-                self.emit(Output::Changed);
-            }
-        }
-    }
-
     /// Looks in a peer's status for a vote of this key that the log doesn't have.
     pub(super) fn check_for_rollback(&mut self, status: &Status) {
-        let unsure = |&ledger: &LedgerId| self.sides[&ledger].standing == Standing::Starting || self.is_newborn(ledger);
+        let unsure = |&ledger: &LedgerId| self.sides[&ledger].standing == Standing::Starting;
         let starting: Vec<_> = self.ledgers.iter().copied().filter(unsure).collect();
         let unlogged = |statement: &Statement| {
             starting.iter().any(|&ledger| {
@@ -297,7 +254,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             || status.quorums.iter().any(|quorum| unlogged(&quorum.statement) && signed(quorum));
         if shown {
             starting.iter().for_each(|&ledger| self.side_mut(ledger).standing = Standing::Lost);
-            self.start.newborn.clear();
             self.log(Record::Lost(self.lost_ledgers()));
             self.note(Note::RolledBack);
             self.emit(Output::Changed);
@@ -361,7 +317,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // A leader that takes over after the marker may not know to pad, and is asked again.
         let padding = side.resume_at.is_some() && self.now.monotonic < side.pace.progressed_at + PATIENCE / 3;
         let offered = self.start.markers.get(&ledger).is_some_and(|marker| self.pending.contains(marker));
+        // When a whole set starts together, nobody needs a marker.
+        let early =
+            self.acceptor.votes(ledger).voted.is_none() && self.now.monotonic < self.start.since + QUERY_INTERVAL;
         if !padding
+            && !(early && side.standing == Standing::Starting)
             && !offered
             && self.has_caught_up(ledger)
             && let Ok(hash) = self.submit(self.marker(ledger))

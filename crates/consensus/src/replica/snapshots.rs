@@ -221,7 +221,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             manifest.header.draft.height > self.tree.root().height() && !self.tree.contains(&manifest.header.hash());
         if missing.is_empty() && ahead && self.restore(&manifest) {
             self.emit(Output::Restored);
-            self.doubt_birth(&manifest.header.draft);
             self.snapshots.quorum = Some(quorum);
             self.certify_snapshot();
             self.fetching.finish();

@@ -44,10 +44,15 @@ fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
     }
     assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Thrifty(A)));
     assert!(cluster.replica(GATEWAY).decided(A).0 < 700);
-    for number in 0..100 {
+    for number in 0..300 {
         let own = cluster.submit(Command::Own(A, number));
         cluster.run(200);
-        assert_eq!(cluster.proven(&own).map(|proven| proven.decided_by.clone()), Some(vec![A]), "{number}");
+        assert_eq!(
+            cluster.proven(&own).map(|proven| proven.decided_by.clone()),
+            Some(vec![A]),
+            "{number}: {:?}",
+            cluster.notes
+        );
     }
     merges_again(&mut cluster);
 }

@@ -242,6 +242,16 @@ fn a_disk_from_before_the_first_start_is_noticed_by_its_votes() {
 }
 
 #[test]
+fn a_disk_from_before_the_first_start_waits_to_hear_from_a_quorum() {
+    let mut cluster = disjoint();
+    cluster.load(300, |_, _| {});
+    cluster.cut.insert(1);
+    restore_unborn_copy(&mut cluster);
+    cluster.run(8_000);
+    assert!(!is_ready(&mut cluster, 1));
+}
+
+#[test]
 fn a_first_start_in_a_running_partition_rejoins_like_a_restart() {
     let mut cluster = disjoint();
     // Peers that restart forget its votes.

@@ -101,14 +101,8 @@ impl<'a> Context<'a> {
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
         let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
-        // A new validator may vote from its first start, but has nothing to show until it has reached its own set.
-        let has_state = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).all(|ledger| {
-            let handover = self.replica.sets().handovers(ledger.set.ledger).last();
-            handover.is_none_or(|handover| handover.header.draft.height <= ledger.decided)
-        });
         for (&side, counter) in &door.counters {
-            let opened = counter.ready.load(Relaxed) || has_state;
-            counter.ready.store(opened && (validating || self.vantage().is_ready(side)), Relaxed);
+            counter.ready.store(validating || self.vantage().is_ready(side), Relaxed);
         }
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.common.behind_since_ms.unwrap_or(self.now_ms);

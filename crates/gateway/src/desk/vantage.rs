@@ -36,7 +36,10 @@ impl<'a> Vantage<'a> {
 
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
     pub fn is_ready(self, side: Option<LedgerId>) -> bool {
-        side.as_ref().map_or(self.ledgers(), std::slice::from_ref).iter().all(|&ledger| self.replica.is_ready(ledger))
+        side.as_ref()
+            .map_or(self.ledgers(), std::slice::from_ref)
+            .iter()
+            .all(|&ledger| self.replica.has_started(ledger))
     }
 
     pub fn is_lagging(self) -> bool {

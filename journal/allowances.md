@@ -1,0 +1,46 @@
+# What a partner can make a replica hold
+
+**Problem.** A shared partition prunes only what every ledger has settled, so a wholly Byzantine one could fill its partners' memory
+and disk. With the limits below switched off, the simulator's gluttons leave 50 to 90 MB in a replica whose bound is 9 MB, and stop
+only because the run does. The ways, found by reading every collection and every append to the log:
+
+1. Solo blocks: decided, with only a polka, or only proposed; on one chain or on forks.
+2. Joint blocks, or solo blocks *of the victim*, made up and certified by the partner alone, or put under a merge.
+3. Tickets for endless rounds, and quorums from endless ballots on one block or on none.
+4. Joint blocks that are committed and never settled. One faulty leader can do that too.
+5. No signature on snapshots, so that the log is never pruned.
+6. The victim's own chain: anybody who follows can send markers, which cost 65 blocks each, or replay old batches. Each failed merge costs a block too.
+7. Its side: pools, scattered units, operator keys, accounts, transfers that nobody acknowledges, and names of any length in imports.
+8. Handovers, which are kept for ever, and their headers' lists.
+9. Followers, 1,024 more with each rotation of its operator's keys.
+
+**Options.** Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Follow only one's own ledgers without limit | Wherever there is a margin, over a third of the victim is in the partner too. A partner can also name any validator in its set. And a merge would still bring in the whole chain. |
+| A rate in place of a limit | Always live, but no bound: one small block a second is 400 MB a day. |
+| Snapshots of one side, so that a solo chain is pruned | The only way to let a ledger work solo without limit. But a ledger that was away must take such a snapshot on its partner's word, so all state becomes hostile input, and replicas that loaded it may differ from those that executed the chain. Ways 2 to 9 would need limits all the same. |
+| **An allowance for each ledger, half of it kept for going home** | Chosen. It only withholds votes and attention, so it can't fork anything, and it changes no header or certificate. |
+
+A replica can't tell a busy correct ledger from a Byzantine one, so the limit binds both. What lets a correct one always merge is that
+it stops first. What lets it always go home is that past the half only its own operator can spend. Ways 7 and 8 are state, and have plain
+limits in execution. The price is in `docs/guarantees.md`.
+
+**Wrong guesses.**
+- I first billed a block to the ledger whose chain it is on. A partner can make up the victim's blocks. Billing the signer wasn't
+  enough either: the victim's quorum may decide a merge over such blocks, and its laggards would then have found it overdrawn.
+- I first left releases unbilled, since a side is bounded. On forks the same units leave any number of times. They are billed, and
+  refunded when decided.
+- I first forgave a bill when the root moved. Abandoned blocks leave memory then, but not the log.
+- I took for granted that a long solo chain could be merged. Beyond 4,096 blocks it couldn't be fetched. Each decision and each
+  proposal also walked the whole chain: a test with 5,000 blocks went from 70 s to 14.
+- The first version looked at a block's first link before its shape was checked. The fuzzer's seeds panicked on it.
+
+**Left.**
+- A base chain has no limit, and a ledger can make any validator run its own by naming it. Closing that needs a validator's consent to each ledger.
+- A leader queues 64 MiB for each validator, for 5 s. A partner with 1,000 validators is bounded only by that and the network.
+- If a partner has a merge settled over more than 512 blocks that no decision covers, a laggard can't fetch them from the log. It
+  catches up at the second snapshot after.
+- Faulty leaders within the bound can end a partition's bundles too, if they get 8 GiB of abandoned blocks into the log between
+  two snapshots. Each term lets them waste one allowance.
