@@ -127,9 +127,55 @@ These runs don't judge Byzantine validators, a breached margin, forged certifica
 hostile peers, the pruning of keys, or the README's performance figures. A wiped validator's contradicting its votes would show
 only if a peer caught it.
 
+## What judges each promise
+
+[Guarantees](../docs/guarantees.md#promises) names the checker's verdict and the tests for P1 to P6 and for each promise of the API.
+The README and the other pages promise these too. Tests are under `crates/`.
+
+| Promise | Page | Judged by |
+|---|---|---|
+| Safety needs no clock, and survives Byzantine validators and a breached margin | Guarantees | Only the simulator and `modelcheck` |
+| A vote is synced before it is sent; a power loss takes no certified booking | Protocol | `node/tests/guards.rs`, the simulator, and the runs on separate machines |
+| A restart of everything comes up by itself; losing a gateway loses nothing | Protocol, Architecture | `kill-all`, `kill-gateway`, `kill-mover` |
+| A key's first start waits for a quorum | Protocol | `consensus/tests/scenarios`, `churn` |
+| Whoever signs twice is removed, on evidence that verifies offline | Operations | `node/tests/cluster.rs`, `chimera/tests/setup.rs`, the simulator |
+| A full, damaged or foreign disk gives an error and corrupts nothing | Operations | `store/tests/log.rs`, `node/tests/guards.rs`, `inventory/tests/inventory/cold.rs` |
+| A sleeper verifies through a whole change of validators | Clients | `node/tests/cluster.rs`, the clients' vectors |
+| `status --stop` and `--retired`; a validator's new key; `move --all` and `--back` | Operations | `chimera/tests/failures.rs` |
+| A partner's holdings are bounded, and a long solo chain merges | Guarantees | The simulator and `long_solo.rs`, with allowances of 1 to 4 MiB |
+| Floods and overload harm nobody else, and an accepted write is never dropped | API | `chimera/tests/floods.rs`, `net/tests/hostile.rs`, `gateway/tests/api/streams.rs` |
+| Tokens have roles and rotate; travelers are hidden | API | `gateway/tests/api`, `chimera/tests/commands.rs` |
+| Clients retry, and accept no false certificate | Clients | `client/tests/client`, `clients/check` |
+| An old data directory opens, and old certificates verify | Operations | `chimera/tests/fixtures.rs` |
+| An import can be repeated; `rebalance` follows demand | Commands | `chimera/tests/commands.rs`, `demand.rs` |
+| The console's security | Console | `gateway/console/check` |
+
+Nothing judges these:
+
+- Recovery times under 30 s. A run prints them and fails only at 30 s, so a slower outage passes CI. The tables above compare them with their targets.
+- Speeds and sizes, which are measured and not asserted, and the 4 s in which the status notices silence.
+- The allowances at full size, and a replica's real memory beside its estimate.
+- The limits of 8,192 connections and of 128 followers for an account.
+- The systemd units, the Prometheus rules, and an upgrade in which two versions run together.
+- A full disk, a flipped bit or a clock jump on a whole network of real processes.
+
 ## Changes to other fault tests
 
-The tester reviewed these, and accepted them. Every earlier assertion of the simulator is kept or is stricter. Four things are looser:
+The tester reviewed each change to the simulator, the model check, the scenarios and the fault runner.
+
+From 34761ad to 3e70c73 no assertion, limit, seed or workload was removed or eased, with one small exception.
+
+| Change | Verdict |
+|---|---|
+| The simulator judges a key's first start like any restart | Stricter: it was exempt. |
+| It asks `has_started` in place of `is_ready` | The same. They differed only for a first start, and the gateway asks this one. |
+| Feasts, forged proofs and ten scenarios | New. A feast comes after all of a run's other phases. It has no disk faults, since a thrifty ledger lets nobody rejoin. |
+| Saboteurs serve at most 512 blocks at once | The same: outside a feast they have at most 400. |
+| `modelcheck` tells a replica that its peers are starting too | As strict. The replica would not vote otherwise, and each scenario must still reach its decisions. |
+| The API tests listen on an address of their own | The same. |
+| The fault runner ignores errors of its last client tasks | **Looser** in a test build, where it hides their panics. A release build aborts on any. |
+
+Before 34761ad, every assertion of the simulator was kept or made stricter. Four things became looser, and were accepted:
 
 - CI runs 192 seeds in place of 300, but they must now reach every rare path.
 - A restarted validator may trust its log if a third of any past set was unready within 10 s. Before, nothing judged that.
