@@ -33,6 +33,8 @@ pub struct Door {
     pub solo: AtomicBool,
     /// The replica is catching up, and gives no local reads.
     pub lagging: AtomicBool,
+    /// This validator has left the partition, and may never catch up with it.
+    pub closed: AtomicBool,
     pub inbox: Inbox,
     pub replica: RwLock<Option<SharedReplica>>,
 }
@@ -77,7 +79,8 @@ impl Office {
     }
 
     pub fn running(&self) -> Vec<PartitionId> {
-        self.node.get().map(Handle::running).unwrap_or_default()
+        let running = self.node.get().into_iter().flat_map(Handle::running);
+        running.filter(|&partition| !self.door(partition).closed.load(Relaxed)).collect()
     }
 
     /// Hands jobs to a partition's desk, or else answers them.

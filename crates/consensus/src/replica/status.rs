@@ -39,6 +39,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         first.1 == 0 && self.sides.values().all(|side| side.view == first)
     }
 
+    /// Whether this replica was a validator of the partition, and is none now. Its peers soon stop answering it.
+    pub fn has_left(&self) -> bool {
+        let earlier =
+            |latest: SetId| (0..latest.epoch).filter_map(move |epoch| self.sets.get(SetId { epoch, ..latest }));
+        self.mine.is_empty()
+            && self.sets.latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.me) > 0)
+    }
+
     pub fn status(&self) -> PartitionStatus {
         let ledger_status = |&ledger: &LedgerId| {
             let (ballot, side) = (self.ballot_of(ledger), &self.sides[&ledger]);

@@ -104,6 +104,7 @@ impl<'a> Context<'a> {
         for (&side, counter) in &door.counters {
             counter.ready.store(validating || self.vantage().is_ready(side), Relaxed);
         }
+        door.closed.store(!self.vantage().is_ready(None) && self.replica.has_left(), Relaxed);
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.common.behind_since_ms.unwrap_or(self.now_ms);
         self.common.behind_since_ms = (status.behind && status.joint).then_some(since_ms);

@@ -175,3 +175,22 @@ fn an_account_is_suspended_and_changes_its_key_without_losing_bookings() {
     cluster.await_ready("rotated");
     assert_eq!(cluster.post("rotated", ACCOUNT, &bundle("old")).holds, booked.holds);
 }
+
+#[test]
+fn a_validator_that_left_one_ledger_is_ready_for_its_other_after_a_restart() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    // After the second change the hotel's base chain no longer answers it.
+    for (name, weight) in [("s0", 0), ("h", 2)] {
+        let validators = json!([{"name": name, "weight": weight}]);
+        let op = json!({"op": "set_validators", "key": name, "ledger": "hotel", "validators": validators});
+        cluster.commit(HOTEL, &op);
+    }
+    cluster.stop("s0");
+    cluster.start_validator("s0");
+    cluster.await_ready("s0");
+
+    assert_eq!(at(&cluster.post("s0", ACCOUNT, &read_rooms("hotel")), "/error/code"), "partition_unavailable");
+    let seats = json!({"op": "read_pool", "partition": SHARED, "ledger": "rail", "pool": "seat", "counts": true});
+    assert_eq!(at(&cluster.post("s0", ACCOUNT, &seats), "/free"), 10);
+}
