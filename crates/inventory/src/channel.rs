@@ -18,6 +18,8 @@ use crate::side::Account;
 const TRANSFER_ITEMS_MAX: u32 = 1_024;
 /// A transfer takes no further item once it has this size.
 const TRANSFER_BYTES_FULL: usize = 128 << 10;
+/// It bears on execution, so it must not follow the compiler's layout.
+const TRANSFER_OVERHEAD_BYTES: usize = 104;
 /// An operator's batches wait while an outbox is beyond either of these.
 const OUTBOX_TRANSFERS_MAX: usize = 4_096;
 const OUTBOX_BYTES_MAX: usize = 64 << 20;
@@ -126,7 +128,7 @@ impl Channel {
     }
 
     pub fn outbox_bytes(&self) -> usize {
-        self.outbox.iter().map(|transfer| size_of::<Transfer>() + transfer.bytes.len()).sum()
+        self.outbox.iter().map(|transfer| TRANSFER_OVERHEAD_BYTES + transfer.bytes.len()).sum()
     }
 
     pub fn send(&mut self, OpenTransfer { bytes, items }: OpenTransfer) {

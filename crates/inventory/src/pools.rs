@@ -126,9 +126,8 @@ impl Pools {
     /// About what the pools take, with their indexes. A run counts for what moving it would take.
     pub fn bytes(&self) -> usize {
         const POOL_BYTES: usize = 96;
-        self.table.pools.len() as usize * POOL_BYTES
-            + self.names.bytes()
-            + self.table.spilled_runs() * size_of::<Effect>()
+        const RUN_BYTES: usize = 16;
+        self.table.pools.len() as usize * POOL_BYTES + self.names.bytes() + self.table.spilled_runs() * RUN_BYTES
     }
 
     #[inline]
