@@ -118,7 +118,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for link in &draft.links {
             let side = self.side_mut(link.set.ledger);
             side.latest = hash;
-            let rejoins = |entry: &Entry| matches!(entry, Entry::Marker { ledger, rejoin: true, .. } if *ledger == link.set.ledger);
+            let rejoins = |entry: &Entry| match entry {
+                Entry::Marker { ledger, rejoin, .. } => *rejoin && *ledger == link.set.ledger,
+                _ => false,
+            };
             if block.entries.iter().any(rejoins) {
                 side.pad_to = side.pad_to.max(draft.height + window);
             }

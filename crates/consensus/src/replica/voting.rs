@@ -67,10 +67,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let endorsed = |node: &Node| voted.is_some_and(|voted| self.tree.extends(ledger, &voted.block, &node.hash));
             // A vote decides the block's ancestors too, so those that nothing vouches for need the same checks.
             let mut unvouched = undecided.clone().take_while(|step| !endorsed(step) && !has_polka(step));
+            // A ballot's first block may be an old one.
+            let may_be_old = voted.is_none_or(|voted| Some(voted.rank) < ballot.rank(ledger));
             draft.link(ledger).is_some_and(|link| link.set == *set)
                 && unvouched.all(|step| self.settles_truly(step) && self.clock_lead_ms(step) <= CLOCK_TOLERANCE_MS)
- // A ballot's first block may be an old one.
- && (voted.is_none_or(|voted| Some(voted.rank) < ballot.rank(ledger)) || self.clock_lead_ms(node) >= -CLOCK_TOLERANCE_MS)
+                && (may_be_old || self.clock_lead_ms(node) >= -CLOCK_TOLERANCE_MS)
                 && handed_over
                 && self.tree.extends(ledger, &node.hash, &decided)
                 && (ballot.is_joint() || !draft.is_merge() || has_polka(node))
