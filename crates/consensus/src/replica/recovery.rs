@@ -318,11 +318,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let padding = side.resume_at.is_some() && self.now.monotonic < side.pace.progressed_at + PATIENCE / 3;
         let offered = self.start.markers.get(&ledger).is_some_and(|marker| self.pending.contains(marker));
         // When a whole set starts together, nobody needs a marker.
-        let early =
-            self.acceptor.votes(ledger).voted.is_none() && self.now.monotonic < self.start.since + QUERY_INTERVAL;
-        if !padding
-            && !(early && side.standing == Standing::Starting)
-            && !offered
+        let early = side.standing == Standing::Starting
+            && self.acceptor.votes(ledger).voted.is_none()
+            && self.now.monotonic < self.start.since + QUERY_INTERVAL;
+        if !(padding || early || offered)
             && self.has_caught_up(ledger)
             && let Ok(hash) = self.submit(self.marker(ledger))
         {
