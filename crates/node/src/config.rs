@@ -22,7 +22,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Which hub a gateway follows. A validator's region is on its card.
     pub region: Option<String>,
-    /// The least time between two blocks while this validator leads.
+    /// The least time between two blocks while this validator leads. It also sets the timeout and the pace of reads.
     pub block_interval_ms: Option<u64>,
     /// A file of delays and cuts to inject, for a network on one machine.
     pub conditions: Option<PathBuf>,

@@ -40,7 +40,7 @@ pub struct Node<R> {
     join: Box<dyn Fn() + Send + Sync>,
 }
 
-/// Prepares an empty data directory for a validator's key that has never voted, so that it may vote at once.
+/// Prepares an empty data directory for a validator's key that has never voted, so that its log counts as intact.
 ///
 /// Without this step an empty directory is taken for a lost disk, which is always safe. With it, a key that *has* voted
 /// could contradict itself, and no disk can tell: the caller must make sure that it happens once for each key.

@@ -67,7 +67,7 @@ pub struct Common {
     pub tls_certificate: Option<PathBuf>,
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
-    /// The least time between the blocks that it proposes
+    /// The least time between blocks. Timeouts follow it, so give every process the same
     #[arg(long, value_name = "MS")]
     pub block_interval_ms: Option<u64>,
     /// A localnet's delays and cuts.
