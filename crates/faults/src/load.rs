@@ -8,7 +8,7 @@ use fastrand::Rng;
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{MissedTickBehavior, sleep};
 
 use crate::session::{Session, is_final};
@@ -66,7 +66,7 @@ pub async fn run<F: Future<Output = ()> + Send + 'static>(
             _ = ticks.tick() => {}
             _ = stop.changed() => break,
         }
-        while stories.try_join_next().is_some() {}
+        std::iter::from_fn(|| stories.try_join_next()).for_each(pass_on_panic);
         let mut rng = rng.fork();
         let partition = session.partitions[rng.usize(..session.partitions.len())].clone();
         if stories.len() < STORIES_MAX {
@@ -75,9 +75,17 @@ pub async fn run<F: Future<Output = ()> + Send + 'static>(
             skipped += 1;
         }
     }
-    // Unlike `join_all`, this doesn't panic when an interrupted run cancels them.
-    while stories.join_next().await.is_some() {}
+    while let Some(ending) = stories.join_next().await {
+        pass_on_panic(ending);
+    }
     skipped
+}
+
+/// A story that an interrupted run has cancelled is no failure.
+fn pass_on_panic(ending: Result<(), JoinError>) {
+    if let Err(Ok(panic)) = ending.map_err(JoinError::try_into_panic) {
+        std::panic::resume_unwind(panic);
+    }
 }
 
 /// A booking of one unit of the ample pool on each of the partition's ledgers.
