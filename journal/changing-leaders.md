@@ -21,3 +21,25 @@ Single runs of `holiday` at 25,000/s on `tessera`, 12 to 14 s long with the faul
 in that region, because the turn that was anyone's could fall there too, and so the partition went solo. The next leader then
 sent its blocks for Europe through the hub that it had inherited in the dead region. Now no more than two terms in a row share a
 region, and a hub feeds another only while it is voting.
+
+## Losing the leader's region
+
+**Problem.** With blocks twice as frequent, cutting off the leader's region took 1.9 s, against a target of 1.5. I had blamed the
+lack of CPU. The logs of one cut, merged by time, showed four causes, and only the last is that.
+
+| Cause | Change |
+|---|---|
+| The next term's leader was in the same region, so a whole term was wasted. | When blocks are late, validators ping the next three leaders, and wish for the first that answers. |
+| The new leader chose hubs that were gone, and let the reserves rest with a fifth of the voters missing. | It doubts its predecessor's region until it hears from it, and counts that weight as lost. |
+| One validator led all four joint partitions, so they all changed at once. | Each partition has another first leader, and an idle one waits 1.5 s. |
+| The first block brought every validator several pairings in the same instant. | After a leader that simply stopped, it carries only the ticket. |
+
+The builds before and after the first, second and last of these, in turn on Zen 3, with the fault 6 s into 12 s at 25,000/s:
+
+| | Before: gap | p99 | After: gap | p99 |
+|---|--:|--:|--:|--:|
+| Leader killed | 827, 861, 674 | 972, 1,072, 929 | 676, 428, 489 | 876, 700, 813 |
+| Its region cut off | 2,832, 1,823, 1,884 | 3,086, 1,956, 2,072 | 1,101, 862, 1,893 | 1,338, 1,298, 1,430 |
+
+The 1,893 was on a base chain. Two faults that could explain it were fixed afterwards: answers from before a false alarm still counted as
+signs of life, and a gateway kept asking a hub that it had never heard. [Performance](../docs/performance.md#faults) has the current figures.

@@ -24,3 +24,11 @@ A ballot that decides a block now halves the count of doublings.
 
 **What failed.** Backing off all of a gateway's complaints let a censoring leader serve one entry in four seconds; the simulator
 caught it. Only repeats of one complaint back off now.
+
+**Halving went too far.** With a third of `tessera` wiped at a million bookings, on a host that also took back a tenth of the CPU, the
+leader changed every two seconds until the run failed. Each short term added a doubling, and its first decided block took it off again.
+Now, when leaders that do decide blocks are thrown out one after another, up to three doublings stay until a calm spell.
+
+**Selling at home once took 7.7 s** on `tessera-flat` with the machine to itself, which I had put down to starvation too. It was a joint
+ticket, completed from old wishes just after the others had gone solo. They took it for the partner's return and waited out its
+fourfold timeout twice. A ticket now ends an outage only for a validator that is wishing for one.
