@@ -79,6 +79,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | A piece that was damaged on disk stood in for the same piece of a later snapshot. Its records were dropped from memory, and the next read of them stopped the node. | 2 of 96,000 | A piece from before the start is checked before a snapshot relies on it. |
 | After a power loss, two validators of three had executed an abandoned block that held an import. So they called it early, and didn't join the third in asking for a leader (P6). | 1 of 96,000 | A carried entry that waits behind an undecided block counts as something to decide. |
 | A partner's false handover disowned its quorum on a block. Validators who were locked on a later block, which settled that one, refused it in every solo round (P6). | 1 of 60,000 | In a solo ballot a polka vouches for its block's verdict, as it did for an ancestor's. |
+| A replica that caught up on a few hundred blocks at once was billed for them until its next turn, and reported that a partner had ended the bundles. | 1 of 9,000 | Blocks are refunded when they are settled, not when they are pruned. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

@@ -208,14 +208,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Moves the root up from height `old`. A ledger's abandoned blocks stay on its bill, since they stay in the log.
-    pub(super) fn reroot(&mut self, root: Hash, old: Height) {
-        let settled: Vec<_> = self.tree.ancestry(&root, old).into_iter().map(|node| node.hash).collect();
+    /// Refunds the blocks above `old` that go when `root` becomes the root. That is a turn later, which is too late for a
+    /// replica that catches up on many blocks at once.
+    pub(super) fn refund_settled(&mut self, root: &Hash, old: Height) {
+        let settled: Vec<_> = self.tree.ancestry(root, old).into_iter().map(|node| node.hash).collect();
         for hash in settled {
             let Some(node) = self.tree.get_mut(&hash) else { continue };
             let Charge { payer, bytes, .. } = std::mem::replace(&mut node.charge, Charge::NONE);
             self.spending.bills.refund(payer, bytes);
         }
+    }
+
+    /// Moves the root up. A ledger's abandoned blocks stay on its bill, since they stay in the log.
+    pub(super) fn reroot(&mut self, root: Hash) {
         let abandoned = self.tree.reroot(root).into_iter().filter(|node| node.charge.payer == Payer::Joint);
         self.spending.bills.refund(Payer::Joint, abandoned.map(|node| node.charge.bytes).sum());
     }

@@ -250,7 +250,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if unanimous && height > self.learning.unanimous_height() {
                 self.learning.unanimous = Some(quorum.clone());
             }
-            self.learning.prunable = self.learning.prunable.max(self.next_root());
+            if let Some(root) = self.next_root().filter(|&root| Some(root) > self.learning.prunable) {
+                let old = self.learning.prunable.replace(root);
+                self.refund_settled(&root.1, old.map_or(0, |(height, _)| height));
+            }
             for set in next_sets.into_iter().filter(|set| ledgers.contains(&set.id.ledger)) {
                 self.adopt_handover(&Arc::new(Handover { set, header: header.clone(), decision: quorum.clone() }));
             }
@@ -335,7 +338,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(hash) = frozen {
             self.queue_snapshot(hash);
         }
-        self.reroot(root, old);
+        self.reroot(root);
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
         self.learning.known.retain(|statement, _| statement.height >= height);

@@ -79,3 +79,18 @@ fn bundles_wait_while_a_ledger_signs_no_snapshot_and_the_log_is_long() {
     merges_again(&mut cluster);
     assert!(cluster.proven(&bundle).unwrap().full);
 }
+
+#[test]
+fn catching_up_on_more_than_every_allowance_at_once_is_no_overdraft() {
+    let mut cluster = disjoint();
+    cluster.restart_with(Timing { allowance: 1 << 18, ..Timing::default() });
+    let laggard = (cluster.leader() + 1) % 8;
+    cluster.cut.insert(laggard);
+    for number in 0..250 {
+        cluster.submit(Command::Bundle(number));
+        cluster.run(20);
+    }
+    merges_again(&mut cluster);
+    assert!(cluster.replica(laggard).decided(A).0 > 250);
+    assert!(cluster.notes.iter().all(|(_, note)| *note != Note::Overdrawn), "{:?}", cluster.notes);
+}
