@@ -80,6 +80,9 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | After a power loss, two validators of three had executed an abandoned block that held an import. So they called it early, and didn't join the third in asking for a leader (P6). | 1 of 96,000 | A carried entry that waits behind an undecided block counts as something to decide. |
 | A partner's false handover disowned its quorum on a block. Validators who were locked on a later block, which settled that one, refused it in every solo round (P6). | 1 of 60,000 | In a solo ballot a polka vouches for its block's verdict, as it did for an ancestor's. |
 | A replica that caught up on a few hundred blocks at once was billed for them until its next turn, and reported that a partner had ended the bundles. | 1 of 9,000 | Blocks are refunded when they are settled, not when they are pruned. |
+| Faulty leaders of two correct ledgers each wasted a share of the allowances, and the sum stopped all joint votes. | 2 of 100,000 | Only blocks under a quorum count toward the sum. |
+| A restarted validator trusted its log because a peer had said that it wasn't ready, before that peer was in the set. | 1 of 100,000 | A peer's standing counts only for the set that it names. |
+| With the margin breached, a replica announced `overlap` for a polka that a handover had disowned. Its proof rightly didn't show it. | 1 of 100,000 | One test serves both. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

@@ -340,7 +340,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The strongest proof there is for a block from the root up, if any ledger has decided it.
     pub fn proof(&self, hash: &Hash) -> Option<Proof> {
-        self.tree.proof(hash, &self.sets, |draft| self.anchors(&draft.sets()))
+        self.tree.proof(hash, &self.sets)
     }
 
     /// The highest executed block that one of the partition's ledgers has decided.
@@ -363,10 +363,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             || self.is_behind()
             || !self.leads.values().all(leading::Lead::is_quiet)
             || self.mine.iter().any(|&ledger| self.awaits_progress(ledger))
-    }
-
-    fn anchors(&self, sets: &[SetId]) -> Vec<LedgerId> {
-        self.sets.committee(sets).map_or_else(|_| Vec::new(), |committee| committee.anchors().to_vec())
     }
 
     fn side_mut(&mut self, ledger: LedgerId) -> &mut Side {

@@ -78,12 +78,16 @@ impl Node {
         Some(Link { set, parent: self.hash })
     }
 
-    /// A decision from the same ballot as the joint polka, by one of `anchors`.
-    pub fn anchored_decision(&self, anchors: &[LedgerId]) -> Option<&Decision> {
-        let ballot = &self.joint_polka.as_ref()?.statement.ballot;
-        self.decisions
-            .iter()
-            .find(|d| d.quorum.statement.ballot == *ballot && d.ledgers.iter().any(|l| anchors.contains(l)))
+    /// The joint polka, unless a handover has disowned it, and a decision from its ballot by a ledger that is connected
+    /// to all the others.
+    pub fn overlap_quorums(&self, sets: &Sets) -> Option<(&Quorum, &Decision)> {
+        let (polka, committee) = (self.joint_polka.as_ref()?, sets.committee(&self.draft().sets()).ok()?);
+        let anchored = |decision: &&Decision| {
+            decision.quorum.statement.ballot == polka.statement.ballot
+                && decision.ledgers.iter().any(|ledger| committee.anchors().contains(ledger))
+        };
+        let decision = self.decisions.iter().find(anchored)?;
+        sets.weigh(polka).is_ok_and(|ledgers| ledgers == sets.ledgers()).then_some((polka, decision))
     }
 }
 
@@ -144,7 +148,7 @@ impl Tree {
     /// Whether every path down from a block passes through one block at its base.
     pub fn stands_on_base(&self, node: &Node) -> bool {
         let base = node.base.max(self.root().height());
-        let links = self.ancestry(&node.hash, base).into_iter().flat_map(|above| &above.draft().links);
+        let links = self.ancestry([node.hash], base).into_iter().flat_map(|above| &above.draft().links);
         let mut feet = links.filter_map(|link| self.get(&link.parent)).filter(|parent| parent.height() <= base);
         feet.next().is_some_and(|first| first.height() == base && feet.all(|foot| foot.hash == first.hash))
     }
@@ -162,9 +166,10 @@ impl Tree {
         })
     }
 
-    /// A block and its ancestors on every chain that are higher than `above`, highest first.
-    pub fn ancestry(&self, from: &Hash, above: Height) -> Vec<&Node> {
-        let mut frontier: BTreeMap<_, _> = self.get(from).map(|n| ((n.height(), n.hash), n)).into_iter().collect();
+    /// These blocks and their ancestors on every chain that are higher than `above`, highest first.
+    pub fn ancestry(&self, from: impl IntoIterator<Item = Hash>, above: Height) -> Vec<&Node> {
+        let tips = from.into_iter().filter_map(|hash| self.get(&hash));
+        let mut frontier: BTreeMap<_, _> = tips.map(|tip| ((tip.height(), tip.hash), tip)).collect();
         let mut found = Vec::new();
         while let Some((_, node)) = frontier.pop_last().filter(|((height, _), _)| *height > above) {
             found.push(node);
@@ -190,8 +195,8 @@ impl Tree {
         removed
     }
 
-    /// The strongest proof there is for a block. `anchors` gives the ledgers connected to all others at a block.
-    pub fn proof(&self, hash: &Hash, sets: &Sets, anchors: impl Fn(&Draft) -> Vec<LedgerId>) -> Option<Proof> {
+    /// The strongest proof there is for a block.
+    pub fn proof(&self, hash: &Hash, sets: &Sets) -> Option<Proof> {
         // A Byzantine ledger can disown its quorums with a false handover, and one bad quorum spoils a whole proof.
         let counts = |quorum: &Quorum, ledger| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
         let node = self.get(hash)?;
@@ -210,9 +215,7 @@ impl Tree {
             }
         }
         if let Some(through) = node.overlap_through.filter(|_| !node.committed).and_then(|hash| self.get(&hash))
-            && let Some((polka, decision)) =
-                through.joint_polka.as_ref().zip(through.anchored_decision(&anchors(through.draft())))
-            && sets.ledgers().iter().all(|&ledger| counts(polka, ledger))
+            && let Some((polka, decision)) = through.overlap_quorums(sets)
         {
             add(decision.ledgers[0], polka);
             add(decision.ledgers[0], &decision.quorum);

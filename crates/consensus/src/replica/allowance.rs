@@ -29,6 +29,8 @@ const SETTLING_LEADER: u64 = 6;
 const SETTLING_VOTER: u64 = 8;
 const LOG_MAX: u64 = 128;
 const SNAPSHOT_VOTE_INTERVAL: Duration = Duration::from_secs(2);
+/// Weighing walks the whole tree.
+const WEIGHING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Spending {
@@ -38,6 +40,9 @@ pub(super) struct Spending {
     certified: Height,
     /// The thrifty ledgers, and how often each has tried a joint term since it became so.
     thrifty: BTreeMap<LedgerId, u32>,
+    /// Whether the blocks under quorums were too many when last weighed, and when to weigh them again.
+    overweight: bool,
+    weigh_at: Duration,
     overdrawn: bool,
     snapshot_vote_at: Duration,
 }
@@ -59,7 +64,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether more is held than correct ledgers could have caused. Joint ballots then get no vote.
     pub(super) fn is_overdrawn(&self) -> bool {
-        self.spending.bills.total() >= self.eighths(self.total_max()) || self.spending.logged >= self.eighths(LOG_MAX)
+        self.spending.overweight || self.spending.logged >= self.eighths(LOG_MAX)
+    }
+
+    fn may_be_overweight(&self) -> bool {
+        self.spending.bills.total() >= self.eighths(self.total_max())
+    }
+
+    /// Whether too much lies under quorums, or would with one on `proposed`. What only a leader vouches for doesn't
+    /// count, or a few faulty leaders could end the bundles of correct ledgers.
+    pub(super) fn is_overweight_with(&self, proposed: Option<Hash>) -> bool {
+        let vouched = || self.tree.ancestry(self.learning.blocks_with_quorums().chain(proposed), 0);
+        self.may_be_overweight()
+            && vouched().iter().map(|node| node.charge.bytes).sum::<u64>() >= self.eighths(self.total_max())
     }
 
     /// Whether a ledger is solo, and orders only vital entries.
@@ -210,8 +227,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Refunds the blocks above `old` that go when `root` becomes the root. That is a turn later, which is too late for a
     /// replica that catches up on many blocks at once.
-    pub(super) fn refund_settled(&mut self, root: &Hash, old: Height) {
-        let settled: Vec<_> = self.tree.ancestry(root, old).into_iter().map(|node| node.hash).collect();
+    pub(super) fn refund_settled(&mut self, root: Hash, old: Height) {
+        let settled: Vec<_> = self.tree.ancestry([root], old).into_iter().map(|node| node.hash).collect();
         for hash in settled {
             let Some(node) = self.tree.get_mut(&hash) else { continue };
             let Charge { payer, bytes, .. } = std::mem::replace(&mut node.charge, Charge::NONE);
@@ -240,6 +257,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 attempts.insert(0);
                 self.note(Note::Thrifty(ledger));
             }
+        }
+        if !self.may_be_overweight() {
+            self.spending.overweight = false;
+        } else if self.now.monotonic >= self.spending.weigh_at {
+            self.spending.weigh_at = self.now.monotonic + WEIGHING_INTERVAL;
+            self.spending.overweight = self.is_overweight_with(None);
         }
         let overdrawn = self.is_overdrawn();
         if std::mem::replace(&mut self.spending.overdrawn, overdrawn) != overdrawn && overdrawn {

@@ -177,7 +177,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Some(self.archive.read_above(above, &mut self.disk))
         } else {
             let (mut blocks, mut quorums, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry(&block, above));
+            let nodes = block.map_or_else(Vec::new, |block| self.tree.ancestry([block], above));
             for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
                 blocks.push(node.block.clone());
                 // The asker will serve a long solo chain from its log one day, and needs decisions along it for that.

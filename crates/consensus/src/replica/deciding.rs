@@ -45,6 +45,10 @@ impl Learning {
         self.unanimous.as_ref().map(|quorum| quorum.statement.height).max(self.prunable.map(|root| root.0)).unwrap_or(0)
     }
 
+    pub fn blocks_with_quorums(&self) -> impl Iterator<Item = Hash> {
+        self.known.keys().map(|statement| statement.block)
+    }
+
     /// Forgets the quorums on blocks that were refused or abandoned.
     pub fn forget_dead(&mut self, tree: &Tree) {
         let awaited = |statement: &Statement| self.waiting.iter().any(|(quorum, _)| quorum.statement == *statement);
@@ -252,7 +256,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             if let Some(root) = self.next_root().filter(|&root| Some(root) > self.learning.prunable) {
                 let old = self.learning.prunable.replace(root);
-                self.refund_settled(&root.1, old.map_or(0, |(height, _)| height));
+                self.refund_settled(root.1, old.map_or(0, |(height, _)| height));
             }
             for set in next_sets.into_iter().filter(|set| ledgers.contains(&set.id.ledger)) {
                 self.adopt_handover(&Arc::new(Handover { set, header: header.clone(), decision: quorum.clone() }));
@@ -305,7 +309,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(node) = self.tree.get(&through).filter(|node| !node.committed && !node.decisions.is_empty()) else {
             return;
         };
-        if node.anchored_decision(&self.anchors(&node.draft().sets())).is_none() {
+        if node.overlap_quorums(&self.sets).is_none() {
             return;
         }
         let new = |node: &&Node| !node.committed && !node.draft().is_merge() && node.overlap_through.is_none();
@@ -327,7 +331,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         else {
             return;
         };
-        let settled = self.tree.ancestry(&root, old);
+        let settled = self.tree.ancestry([root], old);
         // Below a merge, a block may be no root for the blocks that follow.
         let frozen = settled.iter().take_while(|node| !node.draft().is_merge()).find(|node| node.frozen.is_some());
         let frozen = frozen.map(|node| node.hash);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, Sets, Statement,
+    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, SetId, Sets, Statement,
 };
 
 use super::reads::Reads;
@@ -26,8 +26,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Start {
-    /// The standing of each peer that has been heard since the start.
-    witnesses: BTreeMap<LedgerId, BTreeMap<Identity, Standing>>,
+    /// The standing of each peer that has been heard since the start. It says nothing about a later set.
+    witnesses: BTreeMap<SetId, BTreeMap<Identity, Standing>>,
     /// The markers that this replica has asked for.
     markers: BTreeMap<LedgerId, Hash>,
     /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
@@ -218,8 +218,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_witness(&mut self, from: Identity, sides: &[SideStatus]) {
         for side in sides {
-            if self.sides.get(&side.set.ledger).is_some_and(|own| own.standing == Standing::Starting) {
-                self.start.witnesses.entry(side.set.ledger).or_default().insert(from, side.standing);
+            let starting = self.sides.get(&side.set.ledger).is_some_and(|own| own.standing == Standing::Starting);
+            if starting && side.set == self.sets.latest(side.set.ledger).id {
+                self.start.witnesses.entry(side.set).or_default().insert(from, side.standing);
             }
         }
     }
@@ -230,7 +231,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let starting: Vec<_> = self.ledgers.iter().copied().filter(unsure).collect();
         let unlogged = |statement: &Statement| {
             starting.iter().any(|&ledger| {
-                let member = |set: &chimera_types::SetId| {
+                let member = |set: &SetId| {
                     set.ledger == ledger && self.sets.get(*set).is_none_or(|set| set.weight_of(&self.me) > 0)
                 };
                 let votes = self.acceptor.votes(ledger);
@@ -302,7 +303,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.resume(ledger);
                 self.begin_read();
             } else if query {
-                let heard = self.start.witnesses.get(&ledger);
+                let heard = self.start.witnesses.get(&self.sets.latest(ledger).id);
                 let members = self.sets.latest(ledger).validators.iter().map(|validator| validator.card.identity);
                 let asks = side.standing == Standing::Starting && side.resume_at.is_none();
                 unheard.extend(members.filter(|member| asks && heard.is_none_or(|heard| !heard.contains_key(member))));
@@ -330,7 +331,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn may_trust_log(&self, ledger: LedgerId) -> bool {
-        let witness = |member: &Identity| self.start.witnesses.get(&ledger)?.get(member);
+        let witness = |member: &Identity| self.start.witnesses.get(&self.sets.latest(ledger).id)?.get(member);
         let placement = &self.placements[&vec![self.sets.latest(ledger).id]];
         let is_quorum = |counts: &dyn Fn(&Identity) -> bool| {
             let members = placement.members().enumerate().filter(|(_, member)| counts(member));
@@ -344,7 +345,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn resume(&mut self, ledger: LedgerId) {
         self.side_mut(ledger).standing = Standing::Ready;
-        self.start.witnesses.remove(&ledger);
+        self.start.witnesses.retain(|set, _| set.ledger != ledger);
         if let Some(marker) = self.start.markers.remove(&ledger) {
             self.pending.remove(&marker);
         }

@@ -84,7 +84,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let best = self.sides[&ballot.sets[0].ledger].best.as_ref();
         let vouched =
             !ballot.is_joint() && !draft.is_merge() && best.is_some_and(|best| best.statement.block == node.hash);
-        on_every_chain && (joint_block || !ballot.is_joint()) && (vouched || self.settles_truly(node))
+        on_every_chain
+            && (!ballot.is_joint() || (joint_block && !self.is_overweight_with(Some(node.hash))))
+            && (vouched || self.settles_truly(node))
     }
 
     /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
