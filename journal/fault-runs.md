@@ -1,72 +1,50 @@
 # Fault runs
 
-Eleven runs of the release build of 688c757, by a tester who wrote none of the system. **The checker found no violation in their
-3.8 million lines. Ten passed, and one was cut short.** No process panicked or logged an error. None was repeated, and no limit
-was changed. Several times miss their targets; see [What was slow](#what-was-slow).
+Runs of release builds, by a tester who wrote none of the system. **The checker found no violation. One run failed, on a
+[stall](#a-stall-with-a-third-paused).** None was repeated on the same build, and no limit was changed. Times are in seconds. A *gap* is the longest time
+without a final answer to a booking in some partition.
 
-## One machine
+## The targets
+
+On a6badf5, with 145 validators and WAN delay on one 32-core machine. Each run had it to itself, and its host took back none of its time.
 
 ```sh
-# A
-chimera faults --network NETWORK --wan --faults dark,kill-leader,kill-all,wipe,rollback \
-    --ledger air --partition hotel+rail --fault-ms 5000 --rate 300 --seed 1
-# B
-chimera faults --network NETWORK --wan --wide --drills DRILLS --ledger air --fault-ms 4000 --rate 300
-# C
-chimera faults --network tessera --wan --wide --faults pause-leader,cut-region,churn,kill-gateway \
-    --drills lose-overlap --ledger hotel --rate 300
+chimera faults --network NETWORK --wan --wide --faults dark --ledger air --fault-ms 5000 --rate 300 \
+    --drills dark-rush,kill-source,kill-destination,kill-mover,lose-overlap
+benchmarks/measure --network NETWORK --workload churn --seconds 24 --check
+benchmarks/measure --network NETWORK --workload moves --seconds 15 --check
+chimera faults --dir DIR --faults rollback,wipe --rollback-age 60 --fault-ms 1000 --rate 300    # at a million bookings
 ```
 
-The machine has 32 cores. Run 1 had it nearly to itself. Runs 2 to 5 shared it with CI, at load averages of 175 to 230.
+| | Target | `tessera` | `tessera-flat` |
+|---|--:|--:|--:|
+| **Air dark**: gap in `hotel`, `rail` and `hotel+rail` | they go on | 0.5 | 0.3 |
+| From solo until every gateway says `partition_unavailable` | 1 | 0.75 | 0.07 |
+| From the cut until units are home and sold; in a rush | 5 | 3.6; 3.5 | 2.8; 2.9 |
+| Of 3,000 bundles in that rush: `overlap` answers; pending until air returned | | 186; 933 | 0; 222 |
+| From healing until bundles resume | 5 | 2.0 | 2.0 |
+| **`churn`** at 25,000/s: missed; gap | 0; 1 | 0; 0.45 | 0; 0.36 |
+| `require_overlap`: bundles refused; booked; gap in base chains | | 2,392; 0; 0.3 | 2,931; 0; 0.5 |
+| **`moves`** at 25,000/s: p99 in ms; that of `holiday` just before | no slower | 318; 315 | 344; 331 |
+| The source's leader; the destination's; the gateway dies amid 116 to 177 moves: gap | every unit arrives | 0.3; 0.4; 0.3 | 0.4; 0.5; 0.3 |
+| **At 1,025,000 bookings**, votes again after an empty disk; a copy from a minute before | 30 | 6.2; 6.1 | 6.1; 6.2 |
+| The same until a ledger commits on their votes: 29 and 44 wiped; 1 and 3 rolled back | 30 | 14.5; 7.0 | 15.0; 8.9 |
 
-| Run | | Lines | |
-|--:|---|--:|---|
-| 1 | A, `tessera`. On 6152a9f, with about 14 cores, this failed on a stall. | 187,815 | passed |
-| 2 | A, `tessera-flat` | 251,756 | **cut short** |
-| 3 | B, `tessera` | 187,641 | passed |
-| 4 | B, `tessera-flat` | 140,278 | passed |
-| 5 | C | 107,884 | passed |
-| 6 | `small`, `--wan --wide`: each fault once, some in pairs | 111,269 | passed |
-| 7 | `small`, `--rollback-age 60`, after a benchmark of 1,092,000 bookings | 68,213 | passed |
-| 8 | `small`, `--wide --drills suspend,rotate,dark-rush` | 43,831 | passed |
+On `tessera` every bundle with a margin that was sent over 100 ms before the cut got its answer without air. Later ones had no joint polka.
 
-Run 2 passed its five rounds, and then hit the 200 s for which it had the machine, while it read everything back. Its history
-was checked as far as it went. So on `tessera-flat` not every booking was read back after `kill-all`.
+The million came from 41 s of `holiday`. Under 5,000/s, the two heaviest validators of all three ledgers that led nothing were then killed together. One lost
+its disk, and the other got a copy from 3 s into the million. Their times run from the kill until their logs said that they vote on all twelve
+sides. Neither's first read was old, and all 79,022 pools read the same at both as before.
 
-Times are in seconds. A gap is the longest time without a final answer to a booking in some partition, and includes any time
-without a quorum. *Recovered* (every gateway books everywhere, and every validator is ready) and *voted* count from the fault's end.
+## A stall with a third paused
 
-| Fault | Run | Gap | Recovered | Voted | |
-|---|--:|--:|--:|--:|---|
-| `kill-leader` | 1; 2 | 0.2; 1.0 | 5.5; 16.8 | | |
-| `kill-all` | 1; 2 | 11.7; 21.7 | 15.2; 21.8 | | In run 1 bookings resumed after 4.3. |
-| `wipe` of 55; 46 validators | 1; 2 | 4.8; 10.1 | 15.8; 23.3 | 17.7; 29.2 | |
-| `rollback` of 3 | 1; 2 | 0.2; 0.9 | 6.8; 13.7 | 7.8; 17.5 | |
-| `rollback` by a minute; `wipe` | 7 | 0.5; 0.3 | 7.2; 5.2 | 8.0; 6.1 | At a million bookings |
-| `pause-leader`; `cut-region`; `churn`; `kill-gateway` | 5 | 1.5; 2.2; 2.4; 0.6 | 2.3; 5.0; 1.8; 1.9 | | |
-| `kill-source`; `kill-destination` | 3 | 0.9; 0.9 | 14.4; 15.0 | | 177 and 172 moves in flight. All 240 arrived. |
-| `kill-mover` | 3 | 0.7 | 2.5 | | 176 in flight. The 160 that had left arrived unaided. |
-| `lose-overlap` | 5; 4 | 1.3; 1.2 on base chains | 11.4; 14.5 | | 1,937 and 3,331 refusals, and no bundle booked. In run 5 bundles resumed 4.9 after the change back was sent. |
-
-With air dark, in `air+hotel`, `air+rail` and `air+hotel+rail`:
-
-| Run | Solo after | Then unavailable at every gateway | Sold at home | Resumed after healing | `overlap` answers |
-|--:|--:|--:|--:|--:|--:|
-| 1, `tessera` | 1.3 to 1.8 | 0.3 | 3.0 | 1.9 | |
-| 2, `tessera-flat` | | | **10.7** | 5.0 or less | |
-| 3, `tessera`, 3,000 bundles in a rush | 2.4 to 3.0 | 0.3 | **10.9** | **5.2** | 134 |
-| 4, `tessera-flat`, the same | 2.7 to 3.4 | 0.3 | **6.9** | 4.8 | 0, and 2,977 stayed pending |
-| 8, `small`, the same | 1.1 to 1.3 | 0.2 | 1.9 | 0.8 | 171 |
-
-Every `overlap` answer was upheld in full, and every pending bundle got its answer after healing. The first two columns are from
-the logs and the history; the drill's own figures poll the status, which lags on a loaded machine.
-
-Three more runs of that build were made afterwards by its author, with nothing else on the machine, and none had a violation. Command A
-on `tessera-flat` ran to its end (196,194 lines), but **sold at home only after 7.7 s**, and recovered 3.5 s after healing. An earlier commit
-had taken 2.7 s; whether the code or the host slowed is unknown. `benchmarks/measure --workload churn --seconds 24 --check` at 25,000/s missed
-nothing, with gaps of 458 ms on `tessera` and 423 ms on `tessera-flat`.
+`chimera faults --network tessera --wan --wide --rate 300 --seed 15` failed on a6badf5. It paused 57 validators, with 33.1% of rail, 32.1% of
+the hotel and 29% of air. Base chains went on after 1.7 to 4.2 s, two pairs after 15 and 17 s, and `air+hotel+rail` not within 30 s. Four terms
+went to paused leaders, and live ones were thrown out before they had decided anything.
 
 ## Separate machines
+
+This section and the next three are about 688c757.
 
 Five AMD EPYC virtual machines (two with four cores, three with two), one in each site, with the round trips of
 `reference/round-trips-ms.csv` and blocks 50 ms apart. Each had four validators and a gateway, and 16.6% to 22.3% of every ledger.
@@ -144,7 +122,7 @@ The README and the other pages promise these too. Tests are under `crates/`.
 | `status --stop` and `--retired`; a validator's new key; `move --all` and `--back` | Operations | `chimera/tests/failures.rs` |
 | A partner's holdings are bounded, and a long solo chain merges | Guarantees | The simulator and `long_solo.rs`, with allowances of 1 to 4 MiB |
 | Floods and overload harm nobody else, and an accepted write is never dropped | API | `chimera/tests/floods.rs`, `net/tests/hostile.rs`, `gateway/tests/api/streams.rs` |
-| Tokens have roles and rotate; travelers are hidden | API | `gateway/tests/api`, `chimera/tests/commands.rs` |
+| Tokens have roles and rotate; travelers are hidden | API | `gateway/tests/api`, `ops/tests/formats.rs` |
 | Clients retry, and accept no false certificate | Clients | `client/tests/client`, `clients/check` |
 | An old data directory opens, and old certificates verify | Operations | `chimera/tests/fixtures.rs` |
 | An import can be repeated; `rebalance` follows demand | Commands | `chimera/tests/commands.rs`, `demand.rs` |
