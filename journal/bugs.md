@@ -83,6 +83,10 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | Faulty leaders of two correct ledgers each wasted a share of the allowances, and the sum stopped all joint votes. | 2 of 100,000 | Only blocks under a quorum count toward the sum. |
 | A restarted validator trusted its log because a peer had said that it wasn't ready, before that peer was in the set. | 1 of 100,000 | A peer's standing counts only for the set that it names. |
 | With the margin breached, a replica announced `overlap` for a polka that a handover had disowned. Its proof rightly didn't show it. | 1 of 100,000 | One test serves both. |
+| A replica that had seen the other fork of a Byzantine partner never committed or pruned again. Its memory grew, and in the end it ignored its own ledger as overdrawn (P6). | 1 of 100,000 | A newer quorum of every ledger moves it to the fork that the others are on. |
+| Anybody could replay an operator's pruned batches, which counted as vital and used up what a ledger keeps for going home (P6). | 1 of 100,000 | An operation on retired pools alone isn't vital. |
+| An import that a new leader still called early lay in an old block, to no effect. The leader took it for ordered, for ever. | 1 of 100,000 | Deciding a block frees an early carried entry too. |
+| Leaders whose own lock was unprovable built below it in every term that they got, and so couldn't vote for their own blocks. | 1 of 100,000 | A leader never builds below its own lock. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

@@ -56,7 +56,7 @@ impl Office<'_> {
                 answer.holds.extend(report.holds);
                 answer
                     .others
-                    .extend(self.named_pools(body).into_iter().map(|pool| (self.side.ledger, Var(pool.into()))));
+                    .extend(self.side.named_pools(body).into_iter().map(|pool| (self.side.ledger, Var(pool.into()))));
                 let role = match *body {
                     Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
                     Body::Withdraw { .. } => Role::Release(None),
@@ -68,33 +68,6 @@ impl Office<'_> {
             });
             leaves.push((author, key, &operation), height, &answer, |_, pool| self.side.pools.get(pool).digest);
         }
-    }
-
-    /// The pools until whose retirement the operation's key is kept.
-    fn named_pools(&self, body: &Body) -> Vec<u32> {
-        let pools = &self.side.pools;
-        match body {
-            Body::Stock { pools: names, .. } => {
-                names.iter().map(|name| pools.find(&PoolDigest::of(name)).unwrap_or(UNKNOWN_POOL)).collect()
-            }
-            Body::Move { pools: digests, .. }
-            | Body::Withdraw { pools: digests, .. }
-            | Body::Retire { pools: digests } => {
-                digests.iter().map(|digest| pools.find(digest).unwrap_or(UNKNOWN_POOL)).collect()
-            }
-            Body::MoveAll { page, .. } => {
-                let page = self.page(*page);
-                let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
-                page.chain(yet_to_come).collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    /// The pools of one page of a move of all.
-    fn page(&self, page: u32) -> Range<u32> {
-        let start = page.saturating_mul(PAGE_POOLS);
-        start..self.side.pools.mark().count.min(start.saturating_add(PAGE_POOLS))
     }
 
     fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {
@@ -235,10 +208,39 @@ impl Office<'_> {
     }
 
     fn move_all(&mut self, page: u32, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
-        self.release(self.page(page), |movable| movable, (to, Item::Units), report);
+        self.release(self.side.page(page), |movable| movable, (to, Item::Units), report);
         let lot = |held: Held<Var>| Lot { pool: self.side.pools.name_text(held.pool.0 as u32), units: held.units };
         report.business.moved = report.holds.drain(..).map(lot).collect();
         report.business.pages = Some(self.side.pools.mark().count.div_ceil(PAGE_POOLS));
         if report.business.moved.is_empty() { Err(Reason::SoldOut) } else { Ok(()) }
+    }
+}
+
+impl Side {
+    /// The pools until whose retirement the operation's key is kept.
+    pub fn named_pools(&self, body: &Body) -> Vec<u32> {
+        let pools = &self.pools;
+        match body {
+            Body::Stock { pools: names, .. } => {
+                names.iter().map(|name| pools.find(&PoolDigest::of(name)).unwrap_or(UNKNOWN_POOL)).collect()
+            }
+            Body::Move { pools: digests, .. }
+            | Body::Withdraw { pools: digests, .. }
+            | Body::Retire { pools: digests } => {
+                digests.iter().map(|digest| pools.find(digest).unwrap_or(UNKNOWN_POOL)).collect()
+            }
+            Body::MoveAll { page, .. } => {
+                let page = self.page(*page);
+                let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
+                page.chain(yet_to_come).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The pools of one page of a move of all.
+    fn page(&self, page: u32) -> Range<u32> {
+        let start = page.saturating_mul(PAGE_POOLS);
+        start..self.pools.mark().count.min(start.saturating_add(PAGE_POOLS))
     }
 }

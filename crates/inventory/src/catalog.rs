@@ -47,6 +47,14 @@ impl Catalog {
         self.count = self.count.max(count);
     }
 
+    /// Forgets the pools that are numbered `count` or higher.
+    pub fn truncate(&mut self, count: u32) {
+        if count < self.count {
+            self.leaves.iter_mut().for_each(|leaf| leaf.numbers.retain(|&number| number < count));
+            self.count = count;
+        }
+    }
+
     fn insert(&mut self, pools: &Pools, number: u32) {
         let (leaf, at) = self.locate(pools, &pools.name(number));
         let numbers = &mut self.leaves[leaf].numbers;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAIRING_WORK;
-use chimera_ops::wire::Key;
+use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
-use crate::prepare::numbers_exist;
+use crate::prepare::{UNKNOWN_POOL, numbers_exist};
 use crate::records::{Name, Ordinal};
 use crate::side::{Side, SideSummary};
 use crate::track::Track;
@@ -158,6 +158,7 @@ impl Inventory {
         self.commands.iter().any(|command| {
             let name = Name { account: Var(0), key: command.key.clone() };
             side.state.keys.find(&name, side.decided().keys.end).first.is_none()
+                && !may_have_been_pruned(&side.state, &command.body)
         })
     }
 
@@ -255,4 +256,10 @@ impl Inventory {
         let side = |ledger| self.sides.iter().find(|side| side.state.ledger == ledger);
         numbers_exist(&mut self.commands, |ledger| side(ledger).map_or(0, |side| side.state.pools.mark().count))
     }
+}
+
+/// An operation on retired pools alone loses its key, and moves nothing. A page of them is still on the way to the next.
+fn may_have_been_pruned(side: &Side, body: &Body) -> bool {
+    let pools = if matches!(body, Body::MoveAll { .. }) { Vec::new() } else { side.named_pools(body) };
+    !pools.is_empty() && pools.iter().all(|&pool| pool != UNKNOWN_POOL && side.pools.get(pool).is_retired())
 }

@@ -189,6 +189,10 @@ impl Application for Inventory {
             self.book.decide(*block);
         }
         let side = &mut self.sides[slot];
+        // A ledger beyond its fault bound can leave a fork that it had decided.
+        if let Some(fork) = side.common_ancestor(side.decided_block(), *block).and_then(|fork| side.mark(&fork)) {
+            self.catalogs[slot].truncate(fork.pools.count);
+        }
         side.decide(*block);
         self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
     }

@@ -125,7 +125,7 @@ impl<S: Rewind> Track<S> {
     }
 
     pub fn decide(&mut self, block: Hash) {
-        if self.height(&block).is_some_and(|height| height > self.decided_height()) {
+        if self.nodes.contains_key(&block) {
             self.decided = block;
             self.rest();
         }
@@ -141,7 +141,9 @@ impl<S: Rewind> Track<S> {
 
     /// Forgets all but `root`, which is decided, and its descendants.
     pub fn prune(&mut self, root: Hash) {
-        self.decide(root);
+        if self.height(&root) > Some(self.decided_height()) {
+            self.decide(root);
+        }
         let Some(node) = self.nodes.get(&root).filter(|node| node.stash.is_none()) else { return };
         self.state.forget(&node.mark);
         let mut blocks: Vec<_> = self.nodes.iter().map(|(&block, node)| (node.height, block, node.parent)).collect();

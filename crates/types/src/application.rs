@@ -106,7 +106,8 @@ pub trait Application {
     /// Forgets an executed block that has no children.
     fn discard(&mut self, block: &Hash);
 
-    /// `ledger` has decided `block`. Called for each block of that ledger's chain, in order.
+    /// `ledger` has decided `block`. Called for each block of that ledger's chain, in order. A ledger beyond its fault
+    /// bound can go on from another fork above the root.
     fn decide(&mut self, ledger: LedgerId, block: &Hash);
 
     /// Makes `root`, a joint block that every ledger has decided, the root, and forgets all but its descendants.

@@ -248,7 +248,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if let Some(node) = self.tree.get_mut(&hash) {
                 node.decisions.push(decision);
             }
-            ledgers.iter().for_each(|&ledger| self.decide(ledger, hash));
+            let overrules = ledgers.len() > 1 && ledgers == self.ledgers && height > self.learning.committed;
+            ledgers.iter().for_each(|&ledger| self.decide(ledger, hash, overrules));
             let committed = self.tree.get(&hash).is_some_and(|node| node.committed);
             let unanimous = committed && ballot.is_joint() && ledgers == self.ledgers && !header.draft.is_merge();
             if unanimous && height > self.learning.unanimous_height() {
@@ -277,15 +278,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// `ledger` has a quorum on `through`, which decides it and its ancestors.
-    fn decide(&mut self, ledger: LedgerId, through: Hash) {
-        let (decided_height, decided) = self.sides[&ledger].decided;
+    ///
+    /// Of a ledger's forks the first one seen stands, until a newer quorum of every ledger `overrules` it. Otherwise this
+    /// replica could never again commit or prune what the others do.
+    fn decide(&mut self, ledger: LedgerId, through: Hash, overrules: bool) {
+        let decided = self.sides[&ledger].decided.1;
         if !self.tree.extends(ledger, &through, &decided) {
-            if !self.tree.extends(ledger, &decided, &through) {
-                self.note(Note::LedgerForked(ledger));
+            if self.tree.extends(ledger, &decided, &through) {
+                return;
             }
-            return;
+            self.note(Note::LedgerForked(ledger));
+            if !overrules {
+                return;
+            }
         }
-        let path = self.tree.chain(ledger, &through).take_while(|node| node.height() > decided_height);
+        let undecided = |node: &&Node| !node.committed && !node.decided_through.contains_key(&ledger);
+        let path = self.tree.chain(ledger, &through).take_while(undecided);
         for hash in path.map(|node| node.hash).collect::<Vec<_>>().into_iter().rev() {
             let Some(node) = self.tree.get_mut(&hash) else { continue };
             node.decided_through.insert(ledger, through);

@@ -190,7 +190,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A reported lock above every provable polka, to try building on. Only a faulty hub, which passed on good seals with
     /// a bad signature, or a lying reporter makes one. The real ones lie on one chain, so successive ballots try each
-    /// highest claim in turn, and none, until one wins a polka.
+    /// highest claim in turn, and only the leader's own lock, until one wins a polka.
     fn unproven_lock(&self, ballot: &Ballot, ledger: LedgerId) -> Option<Mark> {
         let best = self.best(ledger)?;
         let reported = self.leads[ballot].locks.iter().filter(|((_, of), _)| *of == ledger).map(|(_, lock)| *lock);
@@ -207,7 +207,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && ordinary
                 && self.tree.extends(ledger, &lock.block, &best.block)
         };
-        let claims: BTreeSet<Mark> = reported.chain(self.acceptor.votes(ledger).lock).filter(plausible).collect();
+        let own = self.acceptor.votes(ledger).lock.filter(plausible);
+        let claims: BTreeSet<Mark> = reported.filter(plausible).chain(own).collect();
         let outdone = |lock: &&Mark| {
             claims.iter().any(|other| other > *lock && self.tree.extends(ledger, &other.block, &lock.block))
         };
@@ -215,7 +216,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Steps of the golden ratio reach each choice within a few ballots, and keep no rhythm with the cycle of leaders.
         let fraction = ballot.term.wrapping_add(ballot.round).wrapping_mul(0x9E37_79B9);
         let turn = (u64::from(fraction) * (highest.len() as u64 + 1)) >> u32::BITS;
-        highest.get(turn as usize).map(|lock| **lock)
+        highest.get(turn as usize).map(|lock| **lock).or(own)
     }
 
     /// When the next block of an open ballot should be made, if anything calls for one and nothing forbids it.

@@ -149,7 +149,9 @@ impl Pending {
 
     /// Forgets what a block has finished with, now that `ledger` has decided it.
     pub fn forget_decided(&mut self, node: &Node, ledger: LedgerId) {
-        let finished = |item: &&Item| node.committed || item.admission.is_some_and(|a| a.owner == Some(ledger));
+        // A carried entry that is still early has no known owner.
+        let finished =
+            |item: &&Item| node.committed || item.admission.map_or(item.carried, |a| a.owner == Some(ledger));
         let held = node.entry_hashes.iter().filter_map(|hash| self.items.get(self.by_hash.get(hash)?));
         for hash in held.filter(finished).map(|item| item.hash).collect::<Vec<_>>() {
             match self.get_mut(&hash).filter(|item| item.carried) {

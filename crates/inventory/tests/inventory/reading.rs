@@ -44,6 +44,21 @@ fn reads_show_nothing_of_undecided_blocks() {
 }
 
 #[test]
+fn a_search_forgets_the_pools_of_a_fork_that_their_ledger_has_left() {
+    let mut world = World::stocked();
+    world.order(json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": ["new", "newer"], "units": "0",
+        "partition": "hotel+rail"}));
+    let (import, fork) = (world.imports(HOTEL, "hotel", "hotel+rail"), world.main().tips.clone());
+    world.main().solo(HOTEL, Vec::new());
+    world.main().solo(HOTEL, import);
+    assert_eq!(search(&mut world, json!({"prefix": ""})).concat().len(), 3);
+
+    world.main().tips = fork;
+    world.order(trip("a", 2));
+    assert_eq!(search(&mut world, json!({"prefix": ""})), [[("room".to_string(), 8)]]);
+}
+
+#[test]
 fn a_search_pages_through_a_prefix_or_a_list_in_order_of_name() {
     let mut world = World::stocked();
     let name = |n: u32| format!("{}/{n:04}", ["Graz", "Köln", "Wien"][n as usize % 3]);

@@ -75,3 +75,20 @@ fn only_what_brings_units_home_and_nobody_can_repeat_is_vital() {
     chain.solo(HOTEL, vec![batch.clone()]);
     assert!(!vital(chain, &batch));
 }
+
+#[test]
+fn an_operation_whose_key_may_have_been_pruned_is_not_vital() {
+    let mut world = World::stocked();
+    let home = |key| {
+        json!({"op": "move", "key": key, "ledger": "hotel", "pools": ["room"], "count": 1,
+        "from": "hotel+rail", "to": "hotel"})
+    };
+    let is_vital = |world: &mut World, operation| {
+        let batch = world.main().batch(&[operation]);
+        world.main().app.admit(&batch).unwrap().vital
+    };
+    assert!(is_vital(&mut world, home("before")));
+    crate::retention::retire(&mut world, "hotel", "room");
+    assert!(!is_vital(&mut world, home("after")));
+    assert!(is_vital(&mut world, all_home("all")));
+}
