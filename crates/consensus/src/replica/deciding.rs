@@ -192,6 +192,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 let placement = if statement.kind == Kind::OneB { self.placement(&ballot) } else { self.everyone() };
                 let side = &self.sides[&ledger];
                 to = placement.audience(&side.hubs, &self.me);
+                // The quorums must reach those whom a hub has failed, like the block.
+                if self.leads.get(&statement.ballot).is_some_and(|lead| lead.retried_height == statement.height) {
+                    to = placement.members().filter(|member| *member != self.me).collect();
+                }
                 to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, side.resting));
             }
         }

@@ -69,11 +69,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// The hubs for the proposal at `height`, with this leader first.
-    pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height) -> Vec<Identity> {
+    /// The hubs for the proposal at `height`, with this leader first. `after_reports` is whether a quorum has just spoken.
+    pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height, after_reports: bool) -> Vec<Identity> {
         let (placement, now) = (self.placement(ballot).clone(), self.now.monotonic);
         let state = &self.leads[ballot].hubs;
-        let mut chosen = BTreeMap::new();
+        let (mut chosen, mut doubted) = (BTreeMap::new(), Vec::new());
         for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
             let members = &region.members;
 
@@ -86,8 +86,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The fault may be that of the hub which fed it.
             let failed = late.is_some_and(|hub| !state.indirect.contains(&hub));
             let start = old.map_or(0, |old| old + usize::from(failed));
-            let mut turns = members.iter().cycle().skip(start).take(members.len());
-            let hub = turns.find(|member| self.seems_alive(ballot.sets[0].ledger, member));
+            let mut turns =
+                members.iter().cycle().skip(start).take(members.len()).filter(|member| !self.is_down(member));
+            let mut alive = turns.clone().filter(|member| self.seems_alive(ballot.sets[0].ledger, member));
+            let speaker = (failed || after_reports).then(|| self.first_heard_lately(alive.clone())).flatten();
+            let hub = speaker.or_else(|| alive.next()).or_else(|| turns.next());
+            // A hub seldom fails alone.
+            doubted.extend(members.iter().filter(|_| failed));
             let relapsed = late.map(|hub| state.chosen[&hub]).filter(|hub| now < hub.warm_at + RELAPSE_WITHIN);
             let relapses = relapsed.map_or(0, |hub| (hub.relapses + 1).min(WARMING_DOUBLINGS_MAX));
             let warm_at = now + (WARMING_TRIPS << relapses) * self.round_trip_to(&region.name);
@@ -114,7 +119,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             (lead.hubs.chosen, lead.hubs.indirect) = (chosen, indirect);
             lead.tempo.on_proposal(height, now);
         }
+        doubted.into_iter().for_each(|member| self.hail(member));
         hubs
+    }
+
+    /// The first of a region's members that was heard about as lately as any.
+    fn first_heard_lately<'a>(&self, mut members: impl Iterator<Item = &'a Identity> + Clone) -> Option<&'a Identity> {
+        let least = members.clone().filter_map(|member| self.silence_of(member)).min()?;
+        members.find(|member| self.silence_of(member).is_some_and(|silence| silence <= least + self.patience()))
     }
 
     pub(super) fn hubs_fed_directly(&self, proposal: &Proposal) -> Vec<Identity> {

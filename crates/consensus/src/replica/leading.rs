@@ -44,6 +44,8 @@ pub(super) struct Lead {
     settled_at: Duration,
     settled_early_at: Duration,
     retried_at: Duration,
+    /// The height of the last block that it had to send around the hubs.
+    pub retried_height: Height,
     pub hubs: Hubs,
     pub tempo: Tempo,
 }
@@ -83,6 +85,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     retried_at: now,
+                    retried_height: 0,
                     tempo: Tempo::default(),
                     hubs: Hubs::new(&self.sides[&ballot.sets[0].ledger].hubs),
                 },
@@ -349,7 +352,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let padding = ballot.ledgers().any(|ledger| block.header.draft.height < self.sides[&ledger].pad_to);
         // Solo blocks are few, and their decisions go to every ledger at once.
         let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
-        let hubs = self.choose_hubs(ballot, block.header.draft.height);
+        let hubs = self.choose_hubs(ballot, block.header.draft.height, first && !self.leads[ballot].inherits);
         // A block that nothing follows has no second chance.
         let resting = if more && (!first || self.leads[ballot].inherits) { self.count_resting(ballot) } else { 0 };
         let mut proposal =
@@ -410,8 +413,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Some(last)
                 if ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < last.block.header.draft.height) =>
             {
-                let proposal = Proposal { quorums: self.justification(ballot), ..Proposal::clone(&last) };
+                let mut proposal =
+                    Proposal { quorums: self.justification(ballot), resting: 0, ..Proposal::clone(&last) };
+                proposal.sign(&self.config.network, &self.config.secret);
                 self.send(others, Message::Proposal(Arc::new(proposal)));
+                self.leads
+                    .entry(ballot.clone())
+                    .and_modify(|lead| lead.retried_height = last.block.header.draft.height);
             }
             Some(_) => {}
         }

@@ -12,6 +12,8 @@ use crate::{Message, Proposal};
 
 /// How long a hub holds back blocks from those who rest. Waking for each block costs more than executing it.
 const HOLD: Duration = Duration::from_millis(300);
+/// Even one that rests pings a busy leader every second. This many timeouts without a word mean that it is gone.
+const ABSENT_AFTER_TIMEOUTS: u32 = 3;
 const HELD_BYTES_MAX: usize = 512 << 10;
 
 /// The proposals that a hub is holding back from one member.
@@ -38,6 +40,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
         let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
         let mut room = placement.room.clone();
+        let absent = |member: &Identity| {
+            *member != self.me && self.silence_of(member).is_none_or(|s| s > ABSENT_AFTER_TIMEOUTS * self.patience())
+        };
         for region in placement.regions.iter().filter(|_| !placement.reserves.is_empty()) {
             let due = self.due_from(ballot, &region.name);
             // Before any vote is due, only the last leader's neighbors are in doubt: they may have gone with it.
@@ -47,14 +52,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
             };
             let prompt =
                 |member| due.map_or_else(|| !in_doubt || heard(member), |due| lead.hubs.has_voted(member, due));
-            let late = |member| self.is_down(member) || !prompt(member);
+            let late = |member| self.is_down(member) || absent(member) || !prompt(member);
             let voters =
                 region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.rests(member, u16::MAX));
             if !voters.filter(|(_, member)| late(member)).all(|(&seat, _)| room.lose(&placement.committee, seat)) {
                 return 0;
             }
         }
-        placement.reserves.iter().take_while(|&&seat| room.take(&placement.committee, seat)).count() as u16
+        // Waking a reserve that is gone brings no vote.
+        let is_gone = |seat: usize| absent(&placement.committee.members()[seat].card.identity);
+        if !placement.reserves.iter().filter(|&&seat| is_gone(seat)).all(|&seat| room.lose(&placement.committee, seat))
+        {
+            return 0;
+        }
+        placement.reserves.iter().take_while(|&&seat| is_gone(seat) || room.take(&placement.committee, seat)).count()
+            as u16
     }
 
     /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.

@@ -61,6 +61,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if side.sealed.as_ref().and_then(mark) < mark(&polka) {
                 (side.sealed, side.pace.progressed_at) = (Some(polka.clone()), now);
             }
+            // The provable polka below this lock must outlast a restart too.
+            let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
+            if let Some(best) = self.sides[&ledger].best.clone().filter(|_| first && self.mine.contains(&ledger)) {
+                self.log(Record::Quorum(best));
+            }
         }
         self.lock_on(&polka.statement.clone(), Record::Sealed(polka));
     }

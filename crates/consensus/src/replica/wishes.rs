@@ -17,6 +17,8 @@ const WISH_INTERVAL_MIN: Duration = Duration::from_millis(150);
 const WISH_INTERVAL_MAX: Duration = Duration::from_millis(1_000);
 /// How many more validators each repeat of a wish goes to, in case those before were faulty.
 const COLLECTORS_PER_ATTEMPT: usize = 2;
+/// Attempts after which a wish that has no grievance behind it counts as in vain.
+const ATTEMPTS_BEFORE_HEDGING: usize = 4;
 /// How many of the next ballots' leaders are hailed, so that those who are cut off can be passed over together.
 pub(super) const JOINT_CANDIDATES: u32 = 3;
 const SOLO_CANDIDATES: u32 = 5;
@@ -67,7 +69,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let earlier = pace.wishes.own.take();
         let (grievance, timeout, round) = (self.grievance(ledger), self.timeout(ledger), self.sides[&ledger].view.1);
         let failing = round == 0 && grievance.is_some();
-        if failing || (round == 0 && self.leader_late_at(ledger).is_some_and(|at| now >= at)) {
+        if failing || round > 0 || self.leader_late_at(ledger).is_some_and(|at| now >= at) {
             self.hail_leaders(ledger, failing);
         }
         let Some(reason) = grievance.or_else(|| self.preference(ledger)) else { return round > 0 };
@@ -91,12 +93,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let mut ballots = Vec::new();
             if joint {
                 let mut terms = self.joint_candidates(ledger);
-                terms.truncate(if failing { terms.len() } else { 1 });
-                ballots.extend(self.choose_among(ledger, &terms, now - wishing.since));
+                terms.truncate(if failing || round > 0 { terms.len() } else { 1 });
+                let in_vain = now >= wishing.since + self.patience() || attempt >= ATTEMPTS_BEFORE_HEDGING;
+                ballots.extend(self.choose_among(ledger, &terms, in_vain));
             }
             if solo {
-                let waited = now - *wishing.solo_since.get_or_insert(now);
-                ballots.extend(self.choose_among(ledger, &self.solo_candidates(ledger), waited));
+                let in_vain = now >= *wishing.solo_since.get_or_insert(now) + self.patience();
+                ballots.extend(self.choose_among(ledger, &self.solo_candidates(ledger), in_vain));
             }
             wishes.extend(ballots.into_iter().map(|ballot| (ballot, attempt)));
             if attempt == 0 {
@@ -150,9 +153,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         candidates.iter().find(alive).unwrap_or(&candidates[0]).clone()
     }
 
-    /// The ballots to wish for: the first whose leader answers, and in case others see that differently, the very next.
-    fn choose_among(&self, ledger: LedgerId, candidates: &[Ballot], waited: Duration) -> Vec<Ballot> {
-        let next = candidates.first().filter(|_| waited >= self.patience());
+    /// The ballots to wish for: the first whose leader answers. If that has been in vain, others may see it differently,
+    /// so the very next too.
+    fn choose_among(&self, ledger: LedgerId, candidates: &[Ballot], in_vain: bool) -> Vec<Ballot> {
+        let next = candidates.first().filter(|_| in_vain);
         [self.first_alive(ledger, candidates)].into_iter().chain(next.cloned()).collect()
     }
 
