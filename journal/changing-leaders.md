@@ -43,3 +43,22 @@ The builds before and after the first, second and last of these, in turn on Zen 
 
 The 1,893 was on a base chain. Two faults that could explain it were fixed afterwards: answers from before a false alarm still counted as
 signs of life, and a gateway kept asking a hub that it had never heard. [Performance](../docs/performance.md#faults) has the current figures.
+
+## Nearly a third falls silent
+
+**Problem.** A fault run paused 57 of `tessera`'s validators, just under a third of each ledger, and `air+hotel+rail` made no bundle for
+30 s. Killing as many cost 0.4 s, so the trouble was silence. With no weight to spare, every live validator must vote on the same block.
+
+`chimera faults --network tessera --wan --faults pause,cut --rate 300 --fault-ms 5000 --seed 3` repeats it. Gaps are of the seven rounds with 40
+to 78 victims.
+
+| Step | Longest gaps, s |
+|---|---|
+| Hubs are chosen among those heard lately; a retried block's quorums go to everyone; a solo ledger passes over silent leaders | 2.6 to 8.0, and a stall in the next run |
+| Silent reserves count as lost, and a retry wakes all who rest | 2.1 to 4.3 |
+
+I was sure that it was the hubs, and it was not. Printing who hadn't voted at each retry showed the leader letting up to eleven reserves
+rest. It had counted the missing voters, and woken reserves in their place that were paused too. So only its retries ever made a quorum. A
+resting validator pings the leader every second, which is how the leader now knows.
+
+What is left is the ticket: it needs a wish from every live validator, and each has to find its own reason.
