@@ -5,8 +5,8 @@
 With 100 million bookings and 15 million pools, a validator should need at most 6 GiB, restart within 30 s, and keep 80% of
 its empty-state rate. With every record in memory, at 107 bytes each, the records alone would take 11 GB.
 
-**On a network of four validators all three are met**: 5.3 GiB, 21 to 25 s, and 96%. Two things fall short. Over the hour p99 rose
-from 33 to 43 ms. And with traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps 50 to 60%.
+**On a network of four validators all three are met**: 5.3 GiB, 17 to 25 s, and 96%. Over an hour p99 rose from 24 to 31 ms, but so had that of
+an empty network on the same machines. With traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps only 50 to 60%.
 
 ## Options
 
@@ -48,8 +48,29 @@ chimera bench --gateway here=URL --genesis genesis.json --workload holiday --rat
 None of 90 million bookings was missed; p50 was 23 ms, p99 40 ms and the longest gap 141 ms. Memory grew by 19 bytes a booking and
 the disk by 110. Cancelled bookings count too, since a key stays until its pools are retired.
 
-p99 was flat for 35 minutes and then 10 ms higher. The cause was not found. The step came when dozens of other virtual machines were
-started, and it hit the validators unequally, though all do the same work. That suggests shared hosts, and doesn't prove it.
+p99 was flat for 35 minutes and then 10 ms higher. A smaller test then showed one cause that grows with the state: whenever a shard of the key index
+grew, a partition stood still for 15 to 50 ms. Each shard is now 32 tables. The second hour had that, at a6badf5 with link-time optimization:
+
+| Minutes | p50, ms | p99 by minute, ms: least, median, most | Memory, GiB | Disk, GiB |
+|---|--:|---|--:|--:|
+| 1 to 10 | 15.8 | 23.8, 24.1, 24.2 | 3.22 | 2.4 |
+| 11 to 20 | 16.2 | 24.0, 24.5, 24.9 | 3.56 | 3.9 |
+| 21 to 30 | 16.6 | 24.7, 25.1, 26.6 | 3.87 | 5.5 |
+| 31 to 40 | 18.3 | 26.3, 27.4, 32.3 | 4.18 | 7.0 |
+| 41 to 50 | 19.9 | 28.1, 29.2, 33.2 | 4.47 | 8.5 |
+| 51 to 60 | 20.8 | 30.0, 30.5, 31.7 | 4.69 | 10.0 |
+
+Again none was missed, and the longest gap was 118 ms. The spikes were gone, but the rise was not. Every machine's CPU use had grown by half or
+more, and the simulator, on other machines from the same pool, had slowed by over a third in that hour. So I started an empty network beside the full one, and
+offered each 25,000/s for 30 s in turn:
+
+| Minutes after the hour, on the same machines | p50, ms | p99, ms |
+|---|--:|--:|
+| Empty, in new processes | 21.2, 21.0, 21.5 | 31.1, 30.4, 31.7 |
+| 91 million bookings; the validators restarted, and the gateways not | 21.7, 21.8 | 32.6, 35.5 |
+
+**The hosts had slowed, and the state costs about 0.5 ms at the median and 1 to 5 at p99.** The empty network was as slow as the hour's last minutes. I gave the machines
+up before the full one's third run had ended. No hour has been run on machines that nobody else uses.
 
 | 15 s, no reads, one attempt | Empty | 96 to 101 million bookings, 15 million pools |
 |---|--:|--:|
@@ -67,6 +88,7 @@ A restart is from `kill -9`, with the page cache dropped, until `/readyz` answer
 | through the page cache, under 25,000/s | 45.0, 45.0, 50.7, 45.3 | 5.42 GiB |
 | the same with no load, once | over 40 | |
 | directly (chosen), with no load | 25.1, 21.5, 22.3, 21.3 | 4.70 GiB |
+| the same after the second hour, at 91 million, all four at once | 24.3, 17.2, 17.0, 17.2 | 4.81 GiB |
 
 Through the page cache the pieces came at 340 MB/s, with a third of the CPU in the kernel. The first four restarts were started 38 s apart,
 so at times two validators were down and the network stood still for up to 15 s. No booking was missed. The chosen

@@ -7,6 +7,7 @@ mod forgeries;
 mod long_solo;
 mod partner;
 mod relays;
+mod reserves;
 
 use chimera_consensus::{Note, Record, Standing};
 use cluster::{A, B, Cluster, GATEWAY, set};
