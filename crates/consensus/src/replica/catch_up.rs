@@ -19,6 +19,7 @@ const FEED_PATIENCE: Duration = Duration::from_millis(150);
 const FEED_LAG_MAX: Height = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
 /// The pause after an answer that didn't help.
+const BLIND_ONE_IN: u8 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -122,7 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Lineage::Complete(_) | Lineage::Dead => None,
         };
         let hint = self.fetching.hint.take().filter(|peer| *peer != self.me && !self.fetching.unhelpful.contains(peer));
-        let peer = self.fetching.helper.or(hint).unwrap_or_else(|| self.next_peer());
+        let peer = self.fetching.helper.or(hint).or_else(|| self.recent_speaker()).unwrap_or_else(|| self.next_peer());
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
         let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
@@ -146,6 +147,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let direct = self.fetching.helper.is_none() && detour % 4 == 0;
         let target = self.shorten_the_way(kept.unwrap_or(if direct { drawn } else { self.waypoint_before(drawn) }));
         *self.fetching.target.insert(target)
+    }
+
+    /// A validator that has just been heard. When many are silent, each one asked blindly costs a timeout. Some turns are
+    /// blind all the same, since those who speak may all be faulty.
+    fn recent_speaker(&self) -> Option<Identity> {
+        let spoke =
+            |peer: &Identity| *peer != self.me && self.silence_of(peer).is_some_and(|s| s < 2 * self.patience());
+        let speakers: Vec<_> = self.everyone().members().filter(spoke).collect();
+        let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(self.me, self.fetching.turn)).0;
+        speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))
     }
 
     /// Ledgers take turns, so that one can't crowd out another with validators who never answer. Every other turn goes
