@@ -145,6 +145,7 @@ struct Peer {
     forgiven_at: Duration,
     /// When it was pinged as the next leader, if nothing has come since.
     hailed_at: Option<Duration>,
+    last_hailed_at: Duration,
     /// Since when a question for reads has had no useful answer.
     unanswered_since: Option<Duration>,
     /// When it last answered such a question as a voter of each ledger.

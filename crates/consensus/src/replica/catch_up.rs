@@ -18,8 +18,8 @@ const GRACE: Duration = Duration::from_millis(10);
 const FEED_PATIENCE: Duration = Duration::from_millis(150);
 const FEED_LAG_MAX: Height = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
-/// The pause after an answer that didn't help.
 const BLIND_ONE_IN: u8 = 4;
+/// The pause after an answer that didn't help.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]

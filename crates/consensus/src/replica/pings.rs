@@ -19,7 +19,7 @@ const AMBIENT_MAX: Duration = Duration::from_millis(1_500);
 const TRIPS_PER_TIMEOUT: u32 = 6;
 /// The round trips to a peer's first answer, with the connection to make.
 const COLD_TRIPS: u32 = 3;
-/// How long an unanswered hail counts against a peer that is hailed again.
+/// Unanswered hails keep counting against a peer while they are no further apart than this.
 const HAIL_MEMORY: Duration = Duration::from_secs(3);
 /// A leader that answers this much later than the round trip, several times in a row, is slow.
 const SLOW_BY: Duration = Duration::from_millis(120);
@@ -77,8 +77,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Pings a peer that may soon lead.
     pub(super) fn hail(&mut self, peer: Identity) {
         let now = self.now.monotonic;
-        let hailed_at = &mut self.peers.entry(peer).or_default().hailed_at;
-        *hailed_at = Some(hailed_at.filter(|&at| now < at + HAIL_MEMORY).unwrap_or(now));
+        let state = self.peers.entry(peer).or_default();
+        let unbroken = now < std::mem::replace(&mut state.last_hailed_at, now) + HAIL_MEMORY;
+        state.hailed_at = Some(state.hailed_at.filter(|_| unbroken).unwrap_or(now));
         self.ping([peer]);
     }
 
