@@ -61,4 +61,14 @@ I was sure that it was the hubs, and it was not. Printing who hadn't voted at ea
 rest. It had counted the missing voters, and woken reserves in their place that were paused too. So only its retries ever made a quorum. A
 resting validator pings the leader every second, which is how the leader now knows.
 
-What is left is the ticket: it needs a wish from every live validator, and each has to find its own reason.
+The tester's next seed (18, with `--wide`) still had a gap of 26 s, in a cut of 33.2% of every ledger. Its eight rounds gave:
+
+| Step | Longest gaps, s |
+|---|---|
+| As above (two runs) | 0.7 to 26.1; 0.8 to 12.6 |
+| Blocks are fetched from a peer that was just heard, since each silent one cost 750 ms | 0.8 to 2.8, and then a stall |
+| A peer that is hailed in vain stays gone | 0.5 to 2.6, and one of 8.9 |
+
+A silent leader used to get the benefit of the doubt every three seconds. So grievances lapsed, wishes started over, and the live validators were
+seldom all wishing for one ballot at once. Always fetching from those just heard made two scenarios slower, so it is done only after an
+unanswered request. What is left is the ticket: it needs a wish from every live validator, and each has to find its own reason.

@@ -112,6 +112,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return;
         }
+        let unanswered =
+            self.fetching.asked.is_some_and(|peer| self.silence_of(&peer).is_none_or(|s| s >= FETCH_TIMEOUT));
         if let Some(peer) = self.fetching.asked.take() {
             self.fetching.pass_over(peer);
             self.fetching.from_root = true;
@@ -123,7 +125,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Lineage::Complete(_) | Lineage::Dead => None,
         };
         let hint = self.fetching.hint.take().filter(|peer| *peer != self.me && !self.fetching.unhelpful.contains(peer));
-        let peer = self.fetching.helper.or(hint).or_else(|| self.recent_speaker()).unwrap_or_else(|| self.next_peer());
+        let speaker = unanswered.then(|| self.recent_speaker()).flatten();
+        let peer = self.fetching.helper.or(hint).or(speaker).unwrap_or_else(|| self.next_peer());
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
         let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
