@@ -87,6 +87,8 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | Anybody could replay an operator's pruned batches, which counted as vital and used up what a ledger keeps for going home (P6). | 1 of 100,000 | An operation on retired pools alone isn't vital. |
 | An import that a new leader still called early lay in an old block, to no effect. The leader took it for ordered, for ever. | 1 of 100,000 | Deciding a block frees an early carried entry too. |
 | Leaders whose own lock was unprovable built below it in every term that they got, and so couldn't vote for their own blocks. | 1 of 100,000 | A leader never builds below its own lock. |
+| The polka that proves a sealed lock's rank was lost in a restart, so no leader could build on that lock. | 1 of about 90,000 | It is logged with a ballot's first sealed lock. |
+| Whenever a laggard had asked all of a Byzantine partner's validators in vain, it gave them another chance. They were in its own ledger too, so the two who had the blocks never got theirs. | 1 of 100,000 | Everyone gets another chance. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

@@ -40,7 +40,7 @@ pub(super) struct Fetching {
     from_root: bool,
     turn: u64,
     peer_turn: usize,
-    /// Peers that were asked in vain. They aren't asked again until all the others have been.
+    /// Peers that were asked in vain. They aren't asked again until all of some ledger have been.
     unhelpful: BTreeSet<Identity>,
 }
 
@@ -178,7 +178,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             peers.retain(|peer| all[peer]);
         }
         if peers.is_empty() {
-            self.fetching.unhelpful.retain(|peer| !all.contains_key(peer));
+            // Not only this ledger's, or those that it shares with another would keep the rest from ever being asked.
+            self.fetching.unhelpful.clear();
             peers.extend(all.keys());
         }
         peers[(turn / 2 / sides + usize::from(self.me.0[0])) % peers.len()]
