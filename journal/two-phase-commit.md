@@ -15,48 +15,41 @@ to beat, so the work was to make it as fast as it can honestly be.
 3. *Isolation.* Holds are escrow as they stand. A lock is a one-unit pool in the same hold, and `replaces` keeps the units and
    frees the locks in one operation, so locks cost no extra commit.
 
-**Figures.** Chimera at 7c0f86d, 20 validators in five regions on a shared 32-core AMD EPYC (load average 40 to 480), under
-`nice -n -10`. Each cell has rounds 1, 2 and 3, with that seed, 6 s a run. The method is in
-[the experiment's README](../experiments/two-phase-commit/README.md).
+**Figures.** Chimera at bbeb643, 20 validators in five regions on a 32-core AMD EPYC that ran nothing else. Each cell has every round, of 6 s
+a run, with seeds from 11. [The experiment's README](../experiments/two-phase-commit/README.md) has the method and the commands.
 
-```sh
-cargo build --release -p chimera
-target/release/chimera localnet up --dir net --network experiments/two-phase-commit/network.csv --wan &
-# Once net/localnet.json exists. The arguments are the traffic, its rate, the seed and the relayer's region.
-experiments/two-phase-commit/compare net holiday 1000 1 us-east
-experiments/two-phase-commit/compare net hot-pool 4000 1 us-east
-```
-
-`holiday`:
+`holiday`, at 1,000 bookings/s:
 
 | | p50, ms | p99, ms | Decided, p50, ms | Committed/s | Aborted/s |
 |---|--:|--:|--:|--:|--:|
-| Chimera's bundle | 287 / 480 / 232 | 441 / 967 / 318 | 287 / 480 / 232 | 900 / 895 / 904 | 0 / 0 / 0 |
-| `direct`, escrow | 538 / 991 / 456 | 675 / 1,797 / 649 | 308 / 536 / 267 | 911 / 918 / 904 | 0 / 0 / 0 |
-| `direct`, locks | 567 / 778 / 430 | 760 / 1,107 / 588 | 322 / 441 / 251 | 553 / 483 / 586 | 342 / 410 / 297 |
-| `coordinated`, escrow | 939 / 1,303 / 896 | 1,120 / 1,715 / 1,128 | 719 / 983 / 682 | 889 / 900 / 869 | 0 / 0 / 0 |
-| `coordinated`, locks | 1,229 / 1,314 / 835 | 1,641 / 1,792 / 1,142 | 926 / 1,005 / 642 | 434 / 411 / 470 | 436 / 489 / 410 |
+| Chimera's bundle | 234 / 232 / 228 | 295 / 292 / 287 | 234 / 232 / 228 | 911 / 911 / 904 | 0 / 0 / 0 |
+| `direct`, escrow | 434 / 435 / 411 | 527 / 531 / 496 | 252 / 252 / 240 | 906 / 904 / 899 | 0 / 0 / 0 |
+| `direct`, locks | 443 / 437 / 411 | 554 / 534 / 496 | 257 / 254 / 240 | 598 / 604 / 602 | 303 / 295 / 286 |
+| `coordinated`, escrow | 793 / 751 / 749 | 926 / 843 / 837 | 611 / 579 / 578 | 897 / 906 / 898 | 0 / 0 / 0 |
+| `coordinated`, locks | 803 / 746 / 746 | 927 / 834 / 835 | 618 / 576 / 576 | 498 / 519 / 503 | 408 / 383 / 388 |
 
 One hot pool, at 4,000 trips/s:
 
 | | Committed/s | Aborted/s | Answered/s, aborts included | p50, ms |
 |---|--:|--:|--:|--:|
-| Chimera's bundle | 3,897 / 3,901 / 3,872 | 0 / 0 / 0 | 3,897 / 3,901 / 3,872 | 361 / 362 / 236 |
-| `direct`, escrow | 3,988 / 3,965 / 3,906 | 0 / 0 / 0 | 3,988 / 3,965 / 3,906 | 651 / 671 / 473 |
-| `direct`, locks | 3.9 / 3.3 / 4.7 | 3,906 / 3,938 / 3,894 | 3,910 / 3,941 / 3,898 | 612 / 664 / 473 |
-| `coordinated`, escrow | 3,975 / 4,000 / 3,954 | 0 / 0 / 0 | 3,975 / 4,000 / 3,954 | 1,055 / 1,292 / 852 |
-| `coordinated`, locks | 2.1 / 2.8 / 2.9 | 3,805 / 3,996 / 3,878 | 3,807 / 3,999 / 3,881 | 885 / 860 / 761 |
+| Chimera's bundle | 3,923 | 0 | 3,923 | 228 |
+| `direct`, escrow | 3,900 | 0 | 3,900 | 408 |
+| `direct`, locks | 5.9 | 3,899 | 3,905 | 410 |
+| `coordinated`, escrow | 3,895 | 0 | 3,895 | 748 |
+| `coordinated`, locks | 2.9 | 3,892 | 3,895 | 749 |
 
 **Result.**
 
-- *Half the latency* holds against the coordinator's form (0.31, 0.37 and 0.26 of its median, with escrow). Against `direct` it
-  is a draw with the target: 0.53, 0.48 and 0.51 with escrow, and 0.51, 0.62 and 0.54 with locks. One commit against two can't
-  do much better, and a well-placed relayer makes the second commit the cheaper one.
-- *100 times the rate* holds for trips that get a real answer, booked or sold out: 820 to 1,180 times against `direct`. It
+- *Half the latency* holds against the coordinator's form, at 0.29 to 0.31 of its median. **Against `direct` it is missed, at 0.53 to 0.55.**
+  One commit against two can't do much better, and a well-placed relayer makes the second commit the cheaper one: a bundle at the
+  network's floor of 211 ms would still take 0.49 to 0.51 of these times. Whatever makes a block faster helps `direct` twice. So an earlier
+  build (7c0f86d, on a busy machine), before the savings of [What a block costs](block-cost.md#twice-as-many-blocks), had 0.48 to 0.62.
+- *100 times the rate* holds for trips that get a real answer, booked or sold out: 660 times against `direct`, and 1,350 times against
+  `coordinated`. The earlier build had 820 to 1,180 against `direct`. The ratio grows with the offered rate, which was not the bundles' limit. It
   does not hold if aborts count as answers, because a fast chain aborts as quickly as it commits.
-- Locks hurt without any hot spot too: ordinary `holiday` traffic at this rate lost 34% to 54% of its trips to them.
-- Escrow removes the contention altogether. Against it, what bundles gain is half the wait, a quarter of the operations, no
+- Locks hurt without any hot spot too: ordinary `holiday` traffic at this rate lost 32% to 45% of its trips to them.
+- Escrow removes the contention altogether. Against it, what bundles gain is nearly half the wait, a quarter of the operations, no
   relayer whose crash strands units, and no moment at which a reader sees one leg without the other. What they pay is that
   both ledgers' validators execute every bundle, and that stock must be placed in the shared partition.
 
-Round 2 was disturbed by other work on the machine; it is reported as it ran. Nothing was measured on 145 validators.
+Nothing was measured on 145 validators.
