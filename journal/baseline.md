@@ -36,6 +36,19 @@ it was still growing.
 On this machine the baseline misses its own aim of 10,000/s with p99 under 600 ms. [What a block costs](block-cost.md) tells what
 changed since.
 
+## The last comparison
+
+The same method, on a Zen 3 machine whose host took back up to 7% of the CPU time in these runs.
+
+| Commit | Offered/s | Seconds | Committed/s | p50, ms | p99, ms | Missed |
+|---|--:|--:|--:|--:|--:|--:|
+| `baseline` | 10,000 | 15 | all | 831, 1,056, 1,048 | 1,646, 2,894, 3,858 | 0 |
+| a7a1356 | 10,000 | 15 | all | 259, 259, 257 | 332, 332, 328 | 0 |
+| `baseline` | 25,000 | 20 | 18,530, 19,492, 16,642 | 4,243, 3,901, 5,763 | infinite | 56,699, 39,137, 71,141 |
+
+[Performance](../docs/performance.md) has a7a1356's runs at 25,000/s, which took turns with these. They are slower than 688c757's above, but
+so are the baseline's, and the two newer commits were not run in turn.
+
 ## Between the two
 
 Each commit ran on another machine of the same kind, so the rows weren't measured in turn. Cells are p50 / p99 in ms, for every run

@@ -28,6 +28,18 @@ The aim was twice the highest rate at half the CPU. In turn with Mysticeti, Chim
 the CPU, but counting cancellations and while shedding load. Bookings alone were 1.94 times. At equal load it uses 0.57 of the CPU.
 So the aim is met only narrowly, and not by every measure.
 
+Later builds with link-time optimization ran for 20 s, again in turn with Mysticeti, while the other 16 cores were nearly idle. Only bookings are counted.
+
+| | System | Offered/s | Done/s | p50, ms | CPU for an operation, µs |
+|---|---|--:|--:|--:|--:|
+| Quiet host | Mysticeti | 35,000 / 45,000 / 60,000 | 33,400 / 41,800 / 37,900 | 607 / 488 / 1,644 | 9.2 / 7.3 / 8.1 |
+| | Chimera, a6badf5 | 70,000 / 90,000 / 105,000 | all / all / 82,900 | 453 / 579 / 1,402 | 2.8 / 2.5 / 2.8 |
+| Busy host, 75 minutes later | Mysticeti | 45,000 / 40,000 | 33,600 / 32,100 | 895 / 689 | 8.5 / 9.8 |
+| | Chimera, a7a1356 | 80,000 / 90,000 | 52,000 / 53,900 | 2,779 / 3,215 | 4.6 / 4.5 |
+
+That is 2.15 times the rate with nothing turned away, at 0.34 of the CPU; and then 1.6 times, at 0.53. Chimera was overloaded in both later runs, with clients
+retrying for 5 s, and no lower rate was tried. a6badf5 and 6dd2246, which is three small changes before a7a1356, were level on `tessera-flat` when run in turn.
+
 Two earlier versions gave 1.5 to 1.7 times, with blocks of any size, and 2.0 times with their size capped (1.65 with nothing turned away).
 
 Chimera's latency here is poor for the delay, because this network charges 50 ms even within a region, and a bundle makes seven
