@@ -6,7 +6,7 @@ set title "holiday on tessera: 145 validators on one 32-core machine"
 set xlabel "Bookings a second"
 set ylabel "Latency, ms"
 set xrange [0:58000]
-set yrange [0:1200]
+set yrange [0:1300]
 set grid
 set key top left reverse Left
 plot "benchmarks/latency.csv" skip 1 using 1:3 with linespoints lc "#d55e00" pt 6 lw 2 title "p99", \
