@@ -1,109 +1,141 @@
 # Fault runs
 
-Runs of release builds, by a tester who wrote none of the system. **The checker found no violation. One run failed, on a
-[stall](#a-stall-with-a-third-paused).** None was repeated on the same build, and no limit was changed. Times are in seconds. A *gap* is the longest time
-without a final answer to a booking in some partition.
+Runs of release builds, by a tester who wrote none of the system. **The checker found no violation, and no certified booking was lost.**
+One run failed on a [stall](#a-stall-with-a-third-silent), which was then fixed. No failed run was repeated on the same build, and no limit was changed.
+[Some targets are missed](#what-was-slow) when the machine is slow.
+
+Times are in seconds. A *gap* is the longest time without a final answer to a booking in some partition. The builds came in this order:
+a6badf5, 6dd2246, a7a1356 and bbeb643. The last two differ in one line, about whom a laggard asks for blocks.
 
 ## The targets
 
-On a6badf5, with 145 validators and WAN delay on one 32-core machine. Each run had it to itself, and its host took back none of its time.
+145 validators with WAN delay, on one 32-core machine. Its host took back at most 0.3% of the time, but grew slower during the runs.
 
 ```sh
-chimera faults --network NETWORK --wan --wide --faults dark --ledger air --fault-ms 5000 --rate 300 \
-    --drills dark-rush,kill-source,kill-destination,kill-mover,lose-overlap
+chimera faults --network NETWORK --wan --wide --faults dark --ledger air --fault-ms 5000 --rate 300 --seed 14 \
+    --drills dark-rush,kill-source,kill-destination,kill-mover,lose-overlap     # seed 12 on tessera-flat
 benchmarks/measure --network NETWORK --workload churn --seconds 24 --check
 benchmarks/measure --network NETWORK --workload moves --seconds 15 --check
 chimera faults --dir DIR --faults rollback,wipe --rollback-age 60 --fault-ms 1000 --rate 300    # at a million bookings
 ```
 
-| | Target | `tessera` | `tessera-flat` |
-|---|--:|--:|--:|
-| **Air dark**: gap in `hotel`, `rail` and `hotel+rail` | they go on | 0.5 | 0.3 |
-| From solo until every gateway says `partition_unavailable` | 1 | 0.75 | 0.07 |
-| From the cut until units are home and sold; in a rush | 5 | 3.6; 3.5 | 2.8; 2.9 |
-| Of 3,000 bundles in that rush: `overlap` answers; pending until air returned | | 186; 933 | 0; 222 |
-| From healing until bundles resume | 5 | 2.0 | 2.0 |
-| **`churn`** at 25,000/s: missed; gap | 0; 1 | 0; 0.45 | 0; 0.36 |
-| `require_overlap`: bundles refused; booked; gap in base chains | | 2,392; 0; 0.3 | 2,931; 0; 0.5 |
-| **`moves`** at 25,000/s: p99 in ms; that of `holiday` just before | no slower | 318; 315 | 344; 331 |
-| The source's leader; the destination's; the gateway dies amid 116 to 177 moves: gap | every unit arrives | 0.3; 0.4; 0.3 | 0.4; 0.5; 0.3 |
-| **At 1,025,000 bookings**, votes again after an empty disk; a copy from a minute before | 30 | 6.2; 6.1 | 6.1; 6.2 |
-| The same until a ledger commits on their votes: 29 and 44 wiped; 1 and 3 rolled back | 30 | 14.5; 7.0 | 15.0; 8.9 |
+| | Target | `tessera-flat`, a6badf5 | `tessera`, a6badf5 | `tessera`, bbeb643, slower host |
+|---|--:|--:|--:|--:|
+| **Air dark**: gap in `hotel`, `rail` and `hotel+rail` | they go on | 0.3 | 0.5 | 0.8 |
+| From solo until every gateway says `partition_unavailable` | 1 | 0.07 | 0.75 | 0.05 |
+| From the cut until units are home and sold; in a rush | 5 | 2.8; 2.9 | 3.6; 3.5 | **5.2**; 4.1 |
+| Of 3,000 bundles in that rush: `overlap` answers; pending until air returned | | 0; 222 | 186; 933 | 213; 1,399 |
+| From healing until bundles resume | 5 | 2.0 | 2.0 | 4.2 |
+| **`churn`** at 25,000/s: missed; gap | 0; 1 | 0; 0.36 | 0; 0.45 | |
+| `require_overlap`: bundles refused; booked; gap in base chains | | 2,931; 0; 0.5 | 2,392; 0; 0.3 | 2,883; 0; 0.6 |
+| **`moves`** at 25,000/s: p99 in ms; that of `holiday` just before | no slower | 344; 331 | 318; 315 | |
+| The source's leader; the destination's; the gateway dies amid 116 to 189 moves: gap | every unit arrives | 0.4; 0.5; 0.3 | 0.3; 0.4; 0.3 | 0.7; 0.5; 0.4 |
+| **At 1,025,000 bookings**, votes again after an empty disk; a copy from a minute before | 30 | 6.1; 6.2 | 6.2; 6.1 | |
+| The same until a ledger commits on their votes: 44 or 29 wiped; 3 or 1 rolled back | 30 | 15.0; 8.9 | 14.5; 7.0 | |
 
-On `tessera` every bundle with a margin that was sent over 100 ms before the cut got its answer without air. Later ones had no joint polka.
+Empty cells were not run again. The last column is slower because of the host. Run back to back just after it, a6badf5 sold at home in
+**5.1** and 4.2 s and resumed in 4.0, and bbeb643 took 4.0, 3.9 and 3.7.
 
-The million came from 41 s of `holiday`. Under 5,000/s, the two heaviest validators of all three ledgers that led nothing were then killed together. One lost
-its disk, and the other got a copy from 3 s into the million. Their times run from the kill until their logs said that they vote on all twelve
-sides. Neither's first read was old, and all 79,022 pools read the same at both as before.
+The million came from 41 s of `holiday`. Under 5,000/s, the two heaviest validators that are in all three ledgers and led nothing were then killed
+together. One lost its disk, and the other got a copy from 3 s into the million. Their times run from the kill until their logs said that they
+vote on all twelve sides. Neither's first read was old, and all 79,022 pools read the same at both as before.
 
-## A stall with a third paused
+## Every kind of fault
 
-`chimera faults --network tessera --wan --wide --rate 300 --seed 15` failed on a6badf5. It paused 57 validators, with 33.1% of rail, 32.1% of
-the hotel and 29% of air. Base chains went on after 1.7 to 4.2 s, two pairs after 15 and 17 s, and `air+hotel+rail` not within 30 s. Four terms
-went to paused leaders, and live ones were thrown out before they had decided anything.
+```sh
+chimera faults --network NETWORK --wan --wide --rate 300 --seed SEED                                                    # all
+chimera faults --network NETWORK --wan --wide --rate 300 --seed SEED --faults pause,cut --seconds 90 --fault-ms 5000    # silence
+```
+
+| Run | Build | Lines | | Longest gap with up to a third paused or cut off | Gap of `kill-all` | Votes after a wipe |
+|---|---|--:|---|--:|--:|--:|
+| All, `tessera`, 15 | a6badf5 | 300,844 | **failed** | **over 30** | 8.2 | |
+| | 6dd2246 | 351,933 | passed | 3.7 | 9.7 | 14.8 |
+| | a7a1356 | 400,262 | passed | 2.9 | 10.4 | 17.5 |
+| | bbeb643 | 447,053 | passed | 2.8 | 12.0 | 21.0 |
+| All, `tessera-flat`, 16 | a6badf5 | 463,382 | passed | 7.0 | 8.7 | 26.2 |
+| | a7a1356 | 509,166 | passed | 2.1 | 12.6 | **31.2** |
+| Silence, `tessera`, 18 | 6dd2246 | 167,310 | passed | **26.1** | | |
+| | a7a1356 | 158,057 | passed | 6.6 | | |
+| Silence, `tessera-flat`, 17 | 6dd2246 | 158,929 | passed | 5.8 | | |
+
+Seed 15 wipes 19 validators. Seed 16 wipes 47 and kills a leader as well.
+
+Two more runs were cut short to free the machine. On bbeb643, `tessera-flat` passed `dark` (sold at home in 3.5 s), `pause` and `cut-region`, and its
+61,363 lines passed the checker; nothing was read back. The other is under [What was slow](#what-was-slow).
+
+## A stall with a third silent
+
+On a6badf5 seed 15 paused 57 validators, with 33.1% of rail, 32.1% of the hotel and 29% of air. Base chains went on after 1.7 to 4.2 s, two pairs
+after 15 and 17 s, and `air+hotel+rail` not within 30 s. Killing 50 had cost 0.4 s, so it was the silence and not the weight. After the first fix a
+fresh seed still stopped for 26 s. [Changing leaders](changing-leaders.md#nearly-a-third-falls-silent) has the three causes.
 
 ## Separate machines
 
-This section and the next three are about 688c757.
+Five AMD EPYC virtual machines, one in each site, with the round trips of `reference/round-trips-ms.csv` and blocks 50 ms apart. Each had a gateway
+and 16.6% to 22.3% of every ledger. The two larger ones had eight validators, which turns the relay tree on, and the others four. A sixth ran
+`chimera faults --url ... --wide` beside `holiday` at 1,000 a second, as in [Separate machines](separate-machines.md). A power loss drops unsynced
+writes. Traffic went through tunnels that use the machines' own cores. Gaps are those of `holiday`'s five partitions.
 
-Five AMD EPYC virtual machines (two with four cores, three with two), one in each site, with the round trips of
-`reference/round-trips-ms.csv` and blocks 50 ms apart. Each had four validators and a gateway, and 16.6% to 22.3% of every ledger.
-In run 11 two had eight validators, which turns the relay tree on. A sixth ran `chimera faults --url ... --wide` beside `holiday`
-at 1,000 a second, as in [Separate machines](separate-machines.md). A power loss drops unsynced writes.
+| | bbeb643, with 8 and 4 cores | a7a1356, with 4 and 2 cores |
+|---|--:|--:|
+| CPU in use, sampled under load; taken back by hosts | up to 79%; about 1% | up to 100%; 2 to 7% |
+| Gap: power loss on the leaders' machine and its return, three and four times | under 1.2 | **up to 12.7** |
+| Gap: the leaders' site cut off for 10 s | under 1.2 | 4.5 |
+| A machine replaced by an empty one: until its four validators vote everywhere | 13.9 | not run |
+| Gap: 33.3% cut off, then without power, and back. On bbeb643 that came 2 s later, and needed the new machine's votes. | under 1.2 | 8.5 |
+| Gap: power loss on all, for 4 s; the longest replay of a log | 8.7; 3.7 | **33.2**; 27.7 |
+| `holiday`'s p50 over the whole run | 0.38 | **3.8** |
+| Lines of history | 1,203,819 | 1,778,574 |
+| Certified `holiday` bookings, all read back with their units; missed | 289,509; 0 | 223,159; 0 |
 
-| Longest gap, in seconds | Run 9 | Run 10 | Run 11 |
-|---|--:|--:|--:|
-| Power loss on the leaders' machine | 1.1 | | |
-| Validators paused; killed | | under 0.9 | 1.0; under 0.9 |
-| 33.3% of the weight cut off, and then without power | under 0.9 | | |
-| The leaders' site cut off for 10 s, and healed | 2.8 | 2.1 | 2.1 |
-| Power loss on all, for 4 s | 10.1 | 18.3 | 10.5 |
-| A machine replaced by an empty one | 1.3 | | |
-| Then 33.3% without power, 36 s after the new machine started | **18.2** | | |
-| Lines of history | 1,247,056 | 773,596 | 715,166 |
-| Certified `holiday` bookings, all read back; missed | 238,881; 0 | 124,170; 0 | 124,452; 0 |
+No process logged an error. After the run on the right, a search of every data directory found none of `holiday`'s travelers' ids.
 
 ## What was slow
 
-- **A replaced machine voted only after 30 to 77 s**, by partition; the target is 30. It had two cores for five processes that
-  all caught up at once. So the next outage found six partitions without a quorum, and only `rail` showed that its votes count.
-- **Selling at home took 7 to 11 s** on the shared machine; the target is 5. With the machine to itself it took 3.0 s in run 1, and
-  2.9 s on `tessera-flat` on an earlier commit.
-- **`churn` had a gap of 2.4 s** on the shared machine; the target is 1.
-- **One gateway alone answered nothing in two base chains for 10 s** in run 6, after a validator was cut off for 0.8 s. The cause is unknown.
-- Wiping just under a third of the weight stops partitions for seconds, though they keep their quorums.
+- **Too few cores.** On the smaller machines `hotel+rail` went through 49 terms in four minutes, against 13 in five on the larger. The same sizes
+  and load on 688c757 had gaps of at most 2.1 s for one machine's faults, and 10.5 for all. Whether the hosts or the code made the difference is unknown.
+- **Bundles once resumed only after about 30 s**, in `air+hotel+rail` after `dark-rush` on a7a1356, where selling at home took 5.1 and 6.2 s. The tester
+  had let go of the machine by mistake, so other work may have shared it, and deleted the logs and the history unchecked. The cause is unknown. The
+  three rushes after it resumed within 4.2 s.
+- **Selling at home took just over 5 s** on the slower host, in two runs of three.
+- **Not every bundle in flight gets an `overlap` answer.** On `tessera` those with a margin that were sent over 0.1 to 0.9 s before the cut did. Later
+  ones stayed pending, which in one rush of five was all of them. Every one was resolved after healing.
+- **A restarted validator is ready after 6 to 15 s**, and up to 29 when a third restart together. It sits out 64 blocks, which are further apart on a busy machine.
 
 ## What earlier runs found
 
-None had a wrong answer. Each of these was fixed in the system.
+None had a wrong answer. Each of these but the last was fixed in the system.
 
 | Finding | Cause | After the fix |
 |---|---|---|
 | With outages 10 s apart, going solo took 1.9, 9.1 and then 16.6 s. | The timeout kept its back-off after a merge. | 1.2 to 1.5 s, five times running |
 | One site of five cut off, with every quorum intact: 11.6 s without a bundle. | Four terms in a row went to that site, and new leaders fed other hubs through its hub. | 3.0 s on the same schedule |
 | Power loss on all: 29 s. | Replaying the log verified every signature again. | 10 to 18 s |
-| Power loss on one machine: a gap of 17 s, once. | Unknown, since a later power loss took the logs. It may be the second row's. | Not seen in five more |
+| A replaced two-core machine voted after 30 to 77 s, so the next outage stopped six partitions for 18 s. | [It verified every old signature](catching-up.md#replaying-a-long-log). | 11 s on two cores of one machine |
+| One gateway answered nothing in two base chains for 10 s. | [It was on a dead leader's fork](catching-up.md#a-stall-on-a-dead-leaders-fork). | A scenario holds it |
+| Power loss on one machine: a gap of 17 s, once. | Unknown, since a later power loss took the logs. It may be the second row's, or a lack of cores. | Not seen in twelve more |
+
+Beside CI, at load averages of 175 to 230, 688c757 sold at home in 7 to 11 s, and `churn` had a gap of 2.4 s. The drills `suspend` and `rotate` last
+ran on that build, and passed. On 83508c8, under load, `status --stop` refused until a wiped validator was ready, and a validator's key was rotated in
+three ledgers with no gap over 0.5 s.
 
 ## Checks
 
-In runs 1 and 3 to 8. [History checker](history-checker.md) shows that they can fail.
+In the four whole runs of `chimera faults` on bbeb643. [History checker](history-checker.md) shows that they can fail.
 
 | Promise | Checks | Promise | Checks |
 |---|--:|---|--:|
-| P1, P4: reads are true | 733,583 | A search's pages; no unit counted twice | 56,802; 139,500 |
-| P2: whole bundles | 187,305 | Feeds | 375,249 |
-| P3: no unit held twice | 137,491 | Holds expire on time | 18,208 |
-| P4: fresh; with tokens | 247,244; 103,570 | Retired pools | 7,342 |
-| P6: no fork; moves | 314,861; 30,943 | Suspensions and caps; rotated keys | 119,200; 6,717 |
-| One result for a key | 32,959 | `overlap` upheld | 353 |
-| Lowest units; no false refusal | 135,602; 48,698 | Certificates verify, by the system's own verifier | 131,341 |
+| P1, P4: reads are true | 1,127,996 | A search's pages; no unit counted twice | 103,476; 266,881 |
+| P2: whole bundles | 229,504 | Feeds | 2,560,487 |
+| P3: no unit held twice | 170,309 | Holds expire on time | 32,683 |
+| P4: fresh; with tokens | 320,552; 130,824 | Retired pools | 15,259 |
+| P6: no fork; moves | 406,554; 45,756 | Units conserved | 683,783 |
+| One result for a key | 45,195 | `overlap` upheld | 239 |
+| Lowest units; no false refusal | 166,999; 63,382 | Certificates verify, by the system's own verifier | 165,091 |
 
-On 83508c8, under load, `status --stop` refused until a wiped validator was ready, and a validator's key was rotated in three
-ledgers with no gap over 0.5 s.
-
-These runs don't judge Byzantine validators, a breached margin, forged certificates, who may move units, the traveler's privacy,
-hostile peers, the pruning of keys, or the README's performance figures. A wiped validator's contradicting its votes would show
-only if a peer caught it.
+These runs don't judge Byzantine validators, a breached margin, forged certificates, who may move units, hostile peers or the pruning of keys. A wiped
+validator's contradicting its votes would show only if a peer caught it.
 
 ## What judges each promise
 
@@ -134,24 +166,24 @@ Nothing judges these:
 - Speeds and sizes, which are measured and not asserted, and the 4 s in which the status notices silence.
 - The allowances at full size, and a replica's real memory beside its estimate.
 - The limits of 8,192 connections and of 128 followers for an account.
-- The systemd units, the Prometheus rules, and an upgrade in which two versions run together.
+- The systemd units and the Prometheus rules. An upgrade with two versions running together was tried once, and has no test.
 - A full disk, a flipped bit or a clock jump on a whole network of real processes.
 
 ## Changes to other fault tests
 
 The tester reviewed each change to the simulator, the model check, the scenarios and the fault runner.
 
-From 34761ad to 3e70c73 no assertion, limit, seed or workload was removed or eased, with one small exception.
+From 34761ad to bbeb643 no assertion, limit, seed or workload was removed or eased, with one exception that was then mended.
 
 | Change | Verdict |
 |---|---|
 | The simulator judges a key's first start like any restart | Stricter: it was exempt. |
 | It asks `has_started` in place of `is_ready` | The same. They differed only for a first start, and the gateway asks this one. |
-| Feasts, forged proofs and ten scenarios | New. A feast comes after all of a run's other phases. It has no disk faults, since a thrifty ledger lets nobody rejoin. |
+| Feasts, forged proofs and twelve scenarios | New. A feast comes after all of a run's other phases. It has no disk faults, since a thrifty ledger lets nobody rejoin. |
 | Saboteurs serve at most 512 blocks at once | The same: outside a feast they have at most 400. |
 | `modelcheck` tells a replica that its peers are starting too | As strict. The replica would not vote otherwise, and each scenario must still reach its decisions. |
 | The API tests listen on an address of their own | The same. |
-| The fault runner ignores errors of its last client tasks | **Looser** in a test build, where it hides their panics. A release build aborts on any. |
+| The fault runner ignored errors of its last client tasks | Looser in a test build, where it hid their panics. It now passes on every client's panic, which is stricter than before. |
 
 Before 34761ad, every assertion of the simulator was kept or made stricter. Four things became looser, and were accepted:
 
