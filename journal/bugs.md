@@ -89,6 +89,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | Leaders whose own lock was unprovable built below it in every term that they got, and so couldn't vote for their own blocks. | 1 of 100,000 | A leader never builds below its own lock. |
 | The polka that proves a sealed lock's rank was lost in a restart, so no leader could build on that lock. | 1 of about 90,000 | It is logged with a ballot's first sealed lock. |
 | Whenever a laggard had asked all of a Byzantine partner's validators in vain, it gave them another chance. They were in its own ledger too, so the two who had the blocks never got theirs. | 1 of 100,000 | Everyone gets another chance. |
+| A Byzantine partner voted for every merge and for nothing after it. Each merge counted as a term's success, so a ledger never went solo, and its move waited for ever (P6). | 1 of 100,000 | A merge alone doesn't reset the count of failed terms. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

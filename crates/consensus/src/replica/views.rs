@@ -198,7 +198,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if !std::mem::replace(&mut pace.fruitful, true) {
                     pace.unrest = (pace.unrest / 2).max(pace.unrest_min);
                 }
-                pace.failures *= u32::from(starving);
+                // A Byzantine partner can vote for every merge, and for nothing after it.
+                pace.failures *= u32::from(starving || block.header.draft.is_merge());
                 pace.solo_spells *= u32::from(solo || starving);
             }
         }
