@@ -155,8 +155,21 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 | `8abe388` | 116,000 to 175,999 | 6: one stall, and five rollbacks beyond the fault bound |
 | `0082a09` | 200,000 to 301,999 | 0 |
 | `688c757` | 400,000 to 500,199 | 0 |
+| `a6badf5`, with allowances and first starts as restarts | 7,000,000 to 7,008,999 | 1 |
+| With its fix | 8,000,000 to 8,099,999 | 4 |
+| With theirs | 8,100,000 to 8,199,999 | 4 |
+| With three of theirs | 8,200,000 to 8,299,999 | 0 |
+| `8195317` | most of 8,300,000 to 8,399,999 | 1 |
+| `6dd2246` | 8,400,000 to 8,499,999 | 0 |
+| `a7a1356` | 8,600,000 to 8,700,159 | 1 |
+| `bbeb643` | 8,800,000 to 8,900,199 | 1 |
+| `edbc702` | 9,000,000 to 9,100,079 | 1, not fixed |
+
+So a clean run of 100,000 doesn't show that no stall is left.
 
 ## Known and not fixed
 
+- Seed 9017181 at `edbc702`: a correct validator stayed two blocks behind its ledger for 12 s after healing, with a liar and a slow validator among
+  its peers. A replica gives a read up after 10 s, so its read was never answered. Why it didn't get the blocks is not known.
 - A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
   can't tell that from a restart. That is beyond the fault bound.
