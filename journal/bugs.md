@@ -169,7 +169,7 @@ So a clean run of 100,000 doesn't show that no stall is left.
 
 ## Known and not fixed
 
-- Seed 9017181 at `edbc702`: a correct validator stayed two blocks behind its ledger for 12 s after healing, with a liar and a slow validator among
-  its peers. A replica gives a read up after 10 s, so its read was never answered. Why it didn't get the blocks is not known.
+- Seed 9017181 at `edbc702`: with a liar and a slow validator about, a ledger locked on a handover and decided it only 14 s later. A linearizable
+  read must wait for such a lock, and a replica gives a read up after 10 s, so it was never answered. Why the ballots between failed is not known.
 - A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
   can't tell that from a restart. That is beyond the fault bound.
