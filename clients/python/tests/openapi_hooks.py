@@ -27,7 +27,8 @@ def localize(value: Json, field: str = "") -> Json:
         return {name: localize(inner, name) for name, inner in value.items()}
     if isinstance(value, list):
         return [localize(inner) for inner in value]
-    if isinstance(value, float) and value.is_integer():
+    # No field takes a larger integer, and the largest floats don't parse once written out in full.
+    if isinstance(value, float) and value.is_integer() and abs(value) <= 2**64:
         return int(value)
     return NAMES.get(field, value) if isinstance(value, str) else value
 
