@@ -64,6 +64,9 @@ Seed 15 wipes 19 validators. Seed 16 wipes 47 and kills a leader as well.
 Two more runs were cut short to free the machine. On bbeb643, `tessera-flat` passed `dark` (sold at home in 3.5 s), `pause` and `cut-region`, and its
 61,363 lines passed the checker; nothing was read back. The other is under [What was slow](#what-was-slow).
 
+A second tester ran edbc702, which is one line after bbeb643. Every kind of fault on `small` (seed 21, 183,565 lines) passed, and so did
+`dark`, `kill-leader`, `pause` and `kill-all` on `tessera` (seed 22, 185,151 lines). There it sold at home in **5.04** s, and `kill-all` had a gap of 17.7.
+
 ## A stall with a third silent
 
 On a6badf5 seed 15 paused 57 validators, with 33.1% of rail, 32.1% of the hotel and 29% of air. Base chains went on after 1.7 to 4.2 s, two pairs
