@@ -37,6 +37,25 @@ limits in execution. The price is in `docs/guarantees.md`.
   proposal also walked the whole chain: a test with 5,000 blocks went from 70 s to 14.
 - The first version looked at a block's first link before its shape was checked. The fuzzer's seeds panicked on it.
 
+**Two rules that the simulator overturned.** Only the chosen options were built, so the others have no figures.
+
+*Faulty leaders alone could reach the sum that stops joint votes* (2 seeds of 100,000).
+
+| Option | |
+|---|---|
+| Raise the sum to all that such leaders can waste, 3n + 2 | It raises the promised bound on memory too. |
+| Weigh only the proposed block's ancestors | A partner could then have several heavy forks certified. |
+| **Weigh all that lies under a quorum, with the proposed block** | It walks the tree, but only while the bills are over the sum. |
+
+*A replica that saw a partner's other fork never pruned again* (1 of 100,000).
+
+| Option | |
+|---|---|
+| Refund its bills without pruning | It would follow its own ledger again, but its memory would still grow. |
+| Restore the next certified snapshot | That takes decisions back, and may drop blocks that it is locked on. |
+| End the bundles for good, as with rival sets | Peers that have pruned below the fork can't check the evidence. |
+| **Move to the fork that a newer quorum of every ledger builds on** | That ledger's side, and bundles that only its fork had committed, can change at this replica. |
+
 **Left.**
 - A base chain has no limit, and a ledger can make any validator run its own by naming it. Closing that needs a validator's consent to each ledger.
 - A leader queues 64 MiB for each validator, for 5 s. A partner with 1,000 validators is bounded only by that and the network.
