@@ -116,7 +116,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn has_given_up(&self, ledger: LedgerId) -> bool {
         let pace = &self.sides[&ledger].pace;
-        pace.failures >= if pace.unrest >= LONG_WAIT_UNREST { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO }
+        let terms = if pace.unrest >= LONG_WAIT_UNREST { LONG_TERMS_BEFORE_SOLO } else { TERMS_BEFORE_SOLO };
+        pace.failures >= terms || self.has_solo_handover_open(ledger)
+    }
+
+    /// Whether the ledger's highest polka is on an undecided solo handover. No term can build on that.
+    fn has_solo_handover_open(&self, ledger: LedgerId) -> bool {
+        let best = self.best(ledger).filter(|best| best.height > self.sides[&ledger].decided.0);
+        best.and_then(|best| self.tree.get(&best.block))
+            .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.ledgers.len())
     }
 
     fn solo_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
