@@ -48,7 +48,7 @@ impl<'a> Opened<'a> {
                 (handover.header.draft.partition == network.base_chain(ledger)).then_some(Opened::Handover(handover))?
             }
             (Entry::Evidence(evidence), &[ledger]) => Opened::Evidence(ledger, evidence),
-            (Entry::Marker { .. }, _) => Opened::Marker,
+            (Entry::Marker { .. } | Entry::SnapshotRequest, _) => Opened::Marker,
             _ => return None,
         };
         opened.owner().is_none_or(|ledger| ledgers.contains(&ledger)).then_some(opened)

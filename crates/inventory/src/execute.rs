@@ -74,7 +74,7 @@ impl Inventory {
                 self.run_entry(&mut run, entry, checks)?;
                 run.leaves.end_entry();
             }
-            Ok(self.finish(run))
+            Ok(self.finish(run, entries.contains(&Entry::SnapshotRequest)))
         });
         if result.is_err() {
             self.sides.iter_mut().for_each(|side| side.abandon());
@@ -250,7 +250,7 @@ impl Inventory {
         standing
     }
 
-    fn finish(&mut self, run: Run) -> Execution {
+    fn finish(&mut self, run: Run, requests_snapshot: bool) -> Execution {
         let Run { draft, trades, mut parts, mut leaves, work, bytes, mut footprint, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut parts {
@@ -279,21 +279,19 @@ impl Inventory {
             }
         }
         footprint.other += work;
-        let log_work = BLOCK_WORK + work.max(bytes / BYTES_PER_WORK);
+        let mut log_work = BLOCK_WORK + work.max(bytes / BYTES_PER_WORK);
         for (part, link) in parts.iter().zip(&draft.links) {
             let side = &mut self.sides[part.slot];
             footprint.other += side.mark(&link.parent).map_or(0, |mark| side.state.summary.copied_from(&mark.summary));
             match trades {
-                true => {
-                    self.book.state.summary.work_since_snapshot += std::mem::take(&mut side.state.summary.solo_work)
-                }
+                true => log_work += std::mem::take(&mut side.state.summary.solo_work),
                 false => side.state.summary.solo_work += log_work,
             }
         }
         let mut frozen = None;
         if trades {
-            self.book.state.summary.work_since_snapshot += log_work;
-            frozen = (next_sets.is_empty() && self.is_snapshot_due()).then(|| self.freeze());
+            let due = self.count_toward_snapshot(log_work, requests_snapshot);
+            frozen = (due && next_sets.is_empty()).then(|| self.freeze());
             self.book.commit(block, draft.height);
         }
         parts.iter().for_each(|part| self.sides[part.slot].commit(block, draft.height));

@@ -17,6 +17,8 @@ use crate::side::{Authority, Side, Unsettled};
 use crate::storage::{Blob, BlobReader, Pieces};
 use crate::sweep::Sweep;
 
+/// About as many full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
+const REQUESTS_PER_SNAPSHOT: u64 = 80;
 const SNAPSHOT_FORMAT: u32 = 1;
 
 /// What the snapshot's thread calls to get some of the pieces.
@@ -55,11 +57,20 @@ struct SavedSide {
 
 impl Inventory {
     /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
-    pub(crate) fn is_snapshot_due(&self) -> bool {
+    fn work_between_snapshots(&self) -> u64 {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
         let book = &self.book.state;
         let size = 2 * pools + (book.records.len() - book.summary.sweep.pruned) / 64;
-        book.summary.work_since_snapshot >= self.config.snapshot_work.max(size)
+        self.config.snapshot_work.max(size)
+    }
+
+    /// Counts a joint block's work, and its request if it has one. Returns whether a snapshot is due.
+    pub(crate) fn count_toward_snapshot(&mut self, work: u64, requested: bool) -> bool {
+        let between = self.work_between_snapshots();
+        let work = work + u64::from(requested) * between.div_ceil(REQUESTS_PER_SNAPSHOT);
+        let done = &mut self.book.state.summary.work_since_snapshot;
+        *done = done.saturating_add(work);
+        *done >= between
     }
 
     pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {

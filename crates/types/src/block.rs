@@ -99,6 +99,8 @@ pub enum Entry {
         /// Set by a validator that waits for this block to vote again.
         rejoin: bool,
     },
+    /// Brings the next snapshot nearer. Only a leader adds it, when abandoned blocks have made its log long.
+    SnapshotRequest,
 }
 
 impl Entry {

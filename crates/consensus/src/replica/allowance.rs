@@ -5,6 +5,7 @@
 //! A correct ledger never does: it becomes *thrifty* halfway, and keeps the rest for bringing its items home.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Block, Disk, Entry, Footprint, Hash, Height, LedgerId, Quorum};
@@ -14,7 +15,7 @@ use super::waypoints::Vouched;
 use crate::bills::{Bills, Charge, Payer};
 use crate::orphans::Whole;
 use crate::tree::Node;
-use crate::{Note, Output, Record};
+use crate::{Manifest, Note, Output, Record};
 
 /// What a block and a quorum take besides their contents.
 const BLOCK_BYTES: u64 = 4_096;
@@ -27,6 +28,9 @@ const PROPOSALS_MAX: u64 = 8;
 const SOLO_QUORUMS_MAX: u64 = 16;
 const SETTLING_LEADER: u64 = 6;
 const SETTLING_VOTER: u64 = 8;
+const LOG_LONG: u64 = 64;
+const LOG_SPARING_LEADER: u64 = 104;
+const LOG_SPARING_VOTER: u64 = 112;
 const LOG_MAX: u64 = 128;
 const SNAPSHOT_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// Weighing walks the whole tree.
@@ -57,6 +61,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.spending.bills.of(payer) >= self.eighths(eighths)
     }
 
+    /// A faulty leader can fill a base chain's log too.
+    fn has_logged(&self, eighths: u64) -> bool {
+        self.spending.logged >= (self.config.timing.allowance / 8).saturating_mul(eighths)
+    }
+
+    /// Whether the log is this long, with no snapshot to prune it that the validators in office could still certify.
+    fn lacks_snapshot_after(&self, eighths: u64) -> bool {
+        let is_outdated = |written: &Arc<Manifest>| written.header.draft.sets() != self.sets.latest_ids();
+        self.has_logged(eighths) && self.snapshots.uncertified().is_none_or(is_outdated)
+    }
+
     /// Room for every ledger's solo chain, and for the joint blocks.
     fn total_max(&self) -> u64 {
         8 * (self.ledgers.len() as u64 + 1)
@@ -84,9 +99,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.sides[&ledger].view.1 > 0 && self.owes(Payer::Solo(ledger), THRIFTY_LEADER)
     }
 
-    /// Whether a leader should propose only empty blocks until more are settled.
+    /// Whether a leader should order nothing until more blocks are settled, or the log is pruned.
     pub(super) fn must_settle(&self, ballot: &Ballot) -> bool {
-        ballot.is_joint() && self.owes(Payer::Joint, SETTLING_LEADER)
+        ballot.is_joint() && (self.owes(Payer::Joint, SETTLING_LEADER) || self.lacks_snapshot_after(LOG_SPARING_LEADER))
+    }
+
+    /// Whether a leader should ask for a snapshot. Abandoned blocks lengthen the log, but bring none nearer.
+    pub(super) fn needs_snapshot(&self, ballot: &Ballot) -> bool {
+        ballot.is_joint() && self.lacks_snapshot_after(LOG_LONG)
     }
 
     /// How many times as long as usual a ledger stays solo. Each failed merge costs it a block.
@@ -157,7 +177,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ballot = &offers.find(|offer| offer.block == *wanted)?.ballot;
         let ledger = ballot.sets[0].ledger;
         let (payer, allowed) = if ballot.is_joint() {
-            let modest = !self.owes(Payer::Joint, SETTLING_VOTER) || (self.is_next(whole) && self.settles(whole));
+            let sparing = self.owes(Payer::Joint, SETTLING_VOTER) || self.lacks_snapshot_after(LOG_SPARING_VOTER);
+            let modest = !sparing || (self.is_next(whole) && self.settles(whole));
             (Payer::Joint, modest && !self.is_overdrawn())
         } else if usual == Payer::Solo(ledger) {
             let modest = !self.owes(usual, THRIFTY_VOTER) || (self.is_next(whole) && self.is_vital(ledger, whole));
@@ -180,7 +201,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn settles(&self, whole: &Whole) -> bool {
         let Block { header, entries } = &*whole.block;
         let unsettled = header.draft.height.saturating_sub(header.draft.settled);
-        entries.is_empty() && (header.draft.is_merge() || unsettled <= 2 * self.config.timing.window)
+        matches!(entries[..], [] | [Entry::SnapshotRequest])
+            && (header.draft.is_merge() || unsettled <= 2 * self.config.timing.window)
     }
 
     /// Whether a solo block has only vital entries, each for the first time, or is one that its round needs.
@@ -244,7 +266,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Starts the bills afresh once the log has been pruned, and acts on them.
     pub(super) fn review_spending(&mut self) {
-        let certified = self.snapshots.certified_manifest().map_or(0, |manifest| manifest.header.draft.height);
+        let certified = self.snapshots.certified_height();
         if std::mem::replace(&mut self.spending.certified, certified) != certified {
             (self.spending.bills, self.spending.logged) = Default::default();
             self.tree.nodes().for_each(|node| self.spending.bills.charge(node.charge.payer, node.charge.bytes));
@@ -269,9 +291,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.note(Note::Overdrawn);
             self.emit(Output::Changed);
         }
-        // No later snapshot will come to make up for lost votes on this one.
-        if let Some(written) = self.snapshots.written.as_ref().filter(|written| written.header.draft.height > certified)
-            && overdrawn
+        // No later snapshot may come to make up for lost votes on this one.
+        if let Some(written) = self.snapshots.uncertified()
+            && (overdrawn || self.has_logged(LOG_LONG))
             && !self.mine.is_empty()
             && self.now.monotonic >= self.spending.snapshot_vote_at
         {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Draft, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
+    Application, Ballot, Block, Disk, Draft, Entry, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
     body_digest,
 };
 
@@ -238,7 +238,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let timing = &self.config.timing;
         let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.ambient.delay);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
-        if lead.opening || merging || padding || self.pending.has_work_for(ballot) {
+        if lead.opening || merging || padding || self.needs_snapshot(ballot) || self.pending.has_work_for(ballot) {
             return Some(paced);
         }
         let expiry = self.app.due_ms().filter(|_| ballot.is_joint());
@@ -271,12 +271,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
-        let picked = match draft.is_merge() || after_merge || self.must_settle(ballot) {
+        let bare = draft.is_merge() || after_merge;
+        let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
             false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
         };
+        if !bare && self.needs_snapshot(ballot) {
+            picked.add_if_room(Entry::SnapshotRequest);
+        }
         let early = picked.has_own_business && now >= self.leads[ballot].settled_early_at + SETTLE_INTERVAL / 3;
-        let settled_early = early && !draft.is_merge() && !after_merge;
+        let settled_early = early && !bare;
         draft.settled = self.height_to_settle(ballot, &draft, parent, early);
         draft.body = body_digest(&picked.hashes);
         let execution = self.app.execute(&draft, &picked.entries);

@@ -117,6 +117,15 @@ pub(super) struct Picked {
     pub has_own_business: bool,
 }
 
+impl Picked {
+    pub fn add_if_room(&mut self, entry: Entry) {
+        if self.entries.iter().chain([&entry]).map(Entry::size).sum::<usize>() <= BLOCK_BYTES_MAX {
+            self.hashes.push(entry.hash());
+            self.entries.push(entry);
+        }
+    }
+}
+
 impl Pending {
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
@@ -251,6 +260,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let admission = match entry {
             Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), work: 1, vital: false },
+            Entry::SnapshotRequest => return Err(Rejection::Invalid),
             _ => self.app.admit(entry)?,
         };
         let fits =

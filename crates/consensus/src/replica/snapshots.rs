@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_types::{Application, Disk, Hash, Identity, Quorum, Statement};
+use chimera_types::{Application, Disk, Hash, Height, Identity, Quorum, Statement};
 
 use super::Replica;
 use super::leading::distinct;
@@ -58,6 +58,15 @@ impl Snapshots {
 
     pub fn certified_manifest(&self) -> Option<Arc<Manifest>> {
         self.certified.as_ref().map(|(manifest, _)| manifest.clone())
+    }
+
+    pub fn certified_height(&self) -> Height {
+        self.certified.as_ref().map_or(0, |(manifest, _)| manifest.header.draft.height)
+    }
+
+    /// The newest snapshot on this disk, if it still lacks its quorum.
+    pub fn uncertified(&self) -> Option<&Arc<Manifest>> {
+        self.written.as_ref().filter(|written| written.header.draft.height > self.certified_height())
     }
 
     pub fn set_certified(&mut self, manifest: Arc<Manifest>, quorum: Quorum) {

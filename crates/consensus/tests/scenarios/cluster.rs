@@ -36,6 +36,7 @@ pub struct Cluster {
     pub withholding: BTreeSet<usize>,
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
+    pub tape: Tape,
     timing: Timing,
     hubs: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
@@ -109,6 +110,7 @@ impl Cluster {
             fetches: 0,
             withholding: BTreeSet::new(),
             shy_of_snapshots: BTreeSet::new(),
+            tape: Tape::default(),
             timing: Timing::default(),
             hubs: Vec::new(),
             proven: BTreeMap::new(),
@@ -122,7 +124,7 @@ impl Cluster {
         cluster
     }
 
-    fn clock(&self) -> Now {
+    pub fn clock(&self) -> Now {
         Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 }
     }
 
@@ -149,7 +151,7 @@ impl Cluster {
             seeds: Vec::new(),
             timing: self.timing,
         };
-        self.replicas[index] = Some(Replica::open(config, Tape, self.disks[index].clone(), self.clock()));
+        self.replicas[index] = Some(Replica::open(config, self.tape, self.disks[index].clone(), self.clock()));
     }
 
     pub fn restart_with(&mut self, timing: Timing) {

@@ -78,9 +78,18 @@ impl Command {
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([200; 32]));
 
-pub struct Tape;
+const REQUESTS_PER_SNAPSHOT: Height = 80;
 
-const SNAPSHOT_EVERY: Height = 200;
+#[derive(Clone, Copy)]
+pub struct Tape {
+    pub snapshot_every: Height,
+}
+
+impl Default for Tape {
+    fn default() -> Tape {
+        Tape { snapshot_every: 200 }
+    }
+}
 
 impl Frozen for Tape {
     fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
@@ -105,10 +114,12 @@ impl Application for Tape {
             _ => None,
         });
         let handovers = next_set.iter().map(|set| set.hash()).collect();
-        let due = draft.height.is_multiple_of(SNAPSHOT_EVERY) && draft.links.len() == 2 && !draft.is_merge();
+        let joint = draft.links.len() == 2 && !draft.is_merge();
+        let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
+            || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         Ok(Execution {
             results: Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers },
-            frozen: (due && next_set.is_none()).then(|| Box::new(Tape) as Box<dyn Frozen>),
+            frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
             next_sets: next_set.into_iter().collect(),
             footprint: Footprint::default(),
         })

@@ -32,7 +32,7 @@ impl Scene {
         let links = sets.latest_ids().into_iter().map(|set| Link { set, parent }).collect();
         let below = gateway.block(&parent).unwrap().header.draft.clone();
         let draft = Draft { height: height + 1, links, body: body_digest(&[]), ..below };
-        let header = Header { results: Tape.execute(&draft, &[]).unwrap().results, draft };
+        let header = Header { results: Tape::default().execute(&draft, &[]).unwrap().results, draft };
         Scene { cluster, sets, leader, target: (leader + 1) % 8, block: Block { header, entries: Vec::new() } }
     }
 

@@ -8,6 +8,7 @@ mod long_solo;
 mod partner;
 mod relays;
 mod reserves;
+mod waste;
 
 use chimera_consensus::{Note, Record, Standing};
 use cluster::{A, B, Cluster, GATEWAY, set};

@@ -17,7 +17,7 @@ fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -
     let links = parents.iter().map(|&(ledger, parent)| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
     let draft = Draft { partition, height, links, time_ms, settled, body: body_digest(&[]) };
     Arc::new(Block {
-        header: Header { results: Tape.execute(&draft, &[]).unwrap().results, draft },
+        header: Header { results: Tape::default().execute(&draft, &[]).unwrap().results, draft },
         entries: Vec::new(),
     })
 }
@@ -74,6 +74,24 @@ fn a_merge_whose_other_side_forks_below_a_committed_block_is_still_followed() {
 }
 
 #[test]
+fn a_replica_leaves_a_partners_fork_only_for_a_newer_quorum_of_every_ledger() {
+    let mut cluster = disjoint();
+    let (_, start) = cluster.replica(GATEWAY).decided(A);
+    let shared = block(&mut cluster, &[(A, start), (B, start)], 0);
+    let mut fork = shared.clone();
+    Arc::make_mut(&mut fork).header.draft.time_ms += 1;
+    decide(&mut cluster, 0, 4..8, std::slice::from_ref(&fork));
+    decide(&mut cluster, 1, 4..8, std::slice::from_ref(&shared));
+    assert_eq!(cluster.replica(GATEWAY).decided(B).1, fork.header.hash());
+
+    let hash = shared.header.hash();
+    let next = block(&mut cluster, &[(A, hash), (B, hash)], 0);
+    decide(&mut cluster, 1, 0..8, std::slice::from_ref(&next));
+    assert_eq!(cluster.replica(GATEWAY).decided(B).1, next.header.hash());
+    assert_eq!(cluster.replica(GATEWAY).status().committed, next.header.draft.height);
+}
+
+#[test]
 fn the_root_moves_once_every_chain_has_settled_it() {
     let mut cluster = disjoint();
     let (_, start) = cluster.replica(GATEWAY).decided(A);
@@ -97,7 +115,7 @@ fn a_ledger_cannot_hand_over_without_end() {
         let set = Arc::new(ValidatorSet { id: SetId { ledger: B, epoch }, ..ValidatorSet::clone(&old) });
         let links = vec![Link { set: old.id, parent: Hash::ZERO }];
         let draft = Draft { partition, height: epoch.into(), links, time_ms: 0, settled: 0, body: Hash::ZERO };
-        let results = Results { handovers: vec![set.hash()], ..Tape.execute(&draft, &[]).unwrap().results };
+        let results = Results { handovers: vec![set.hash()], ..Tape::default().execute(&draft, &[]).unwrap().results };
         let (header, ballot) = (Header { draft, results }, Ballot { term: 0, round: 1, sets: vec![old.id] });
         let statement = Statement { kind: Kind::TwoA, ballot, height: epoch.into(), block: header.hash() };
         let digest = statement.digest(&network, partition);

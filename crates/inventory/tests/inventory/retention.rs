@@ -170,3 +170,12 @@ fn full_chunks_repeat_between_snapshots_and_survive_undo_and_restore() {
     assert!(new * 10 < old.iter().map(|piece| piece.len()).sum());
     assert!(old.iter().all(|piece| (1..=PIECE_BYTES_MAX).contains(&piece.len())));
 }
+
+#[test]
+fn eighty_requests_bring_a_snapshot_however_many_a_block_has() {
+    let mut world = World::new(chimera_inventory::SNAPSHOT_WORK_DEFAULT);
+    let chain = world.main();
+    let blocks: Vec<_> = (0..200).map(|_| chain.commit(vec![chimera_types::Entry::SnapshotRequest; 3])).collect();
+    let frozen = (1..).zip(&blocks).filter(|(_, block)| chain.snapshots.contains_key(block));
+    assert_eq!(frozen.map(|(count, _)| count).collect::<Vec<_>>(), [80, 160]);
+}
