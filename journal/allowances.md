@@ -56,10 +56,23 @@ limits in execution. The price is in `docs/guarantees.md`.
 | End the bundles for good, as with rival sets | Peers that have pruned below the fork can't check the evidence. |
 | **Move to the fork that a newer quorum of every ledger builds on** | That ledger's side, and bundles that only its fork had committed, can change at this replica. |
 
+**Abandoned blocks.** Snapshots follow the work on the chain, and abandoned blocks add none. So faulty leaders within the bound could log 8 GiB
+of them and end a partition's bundles, or fill a base chain's disk. `scenarios/waste.rs` shows both on the old rules. Only the last option was built.
+
+| Option | |
+|---|---|
+| Pad the chain with empty blocks | A snapshot takes 80,000 of them, which is over half an hour. |
+| A snapshot every hour, by block time | Bundles could still stop for an hour, and idle partitions would write their whole state. |
+| Rewrite the log without them | The archive and the tree hold positions, and a crash in between needs its own recovery. |
+| Let any validator order a snapshot | A faulty one could have one written all the time. |
+| **A leader's request, worth an eightieth of a snapshot** | A faulty leader gains nothing, since 80 full blocks did the same. If only some validators' logs are long, they refuse other blocks until one of them leads. |
+
+**Being named.** A validator used to run the base chain of any ledger that put it in a set, so one Byzantine ledger could fill every
+validator of another, against P6. I had listed that as a limit, with an option to avoid it. Now a validator serves only the ledgers of its genesis entry or its
+config. Taking the first ledger that names a new key would have spared a flag, but a rival who sees the card can be first.
+
 **Left.**
-- A base chain has no limit, and a ledger can make any validator run its own by naming it. Closing that needs a validator's consent to each ledger.
+- A base chain has no limit. A validator that agrees to serve a ledger can be filled by it, until its company withdraws that.
 - A leader queues 64 MiB for each validator, for 5 s. A partner with 1,000 validators is bounded only by that and the network.
 - If a partner has a merge settled over more than 512 blocks that no decision covers, a laggard can't fetch them from the log. It
   catches up at the second snapshot after.
-- Faulty leaders within the bound can end a partition's bundles too, if they get 8 GiB of abandoned blocks into the log between
-  two snapshots. Each term lets them waste one allowance.

@@ -118,7 +118,8 @@ fn a_validator_rotates_its_key() {
     let [peer, api] = free_ports().map(|port| format!("127.0.0.1:{port}"));
     chimera(&format!("keygen validator core-2 --region {} --address {peer} --out new", old.region)).ok();
     let files = "--genesis net/genesis.json --key new/core-2.key --data-dir new/data --tokens net/tokens.toml";
-    chimera(&format!("configure validator --out new.toml {files} --listen {peer} --api {api}")).ok();
+    let ledgers: String = old.weights.keys().map(|ledger| format!(" --ledger {ledger}")).collect();
+    chimera(&format!("configure validator --out new.toml {files} --listen {peer} --api {api}{ledgers}")).ok();
     chimera("validator init --config new.toml").ok();
     let mut start = command(net.home.path());
     let _new = Guard(start.args(["validator", "--config", "new.toml"]).stderr(Stdio::null()).spawn().unwrap());

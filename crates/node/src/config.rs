@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use chimera_types::{Identity, Network, PartitionId};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
 
 const PORT_DEFAULT: u16 = 7400;
@@ -26,6 +26,9 @@ pub struct Config {
     pub block_interval_ms: Option<u64>,
     /// A file of delays and cuts to inject, for a network on one machine.
     pub conditions: Option<PathBuf>,
+    /// The ledgers that a validator agrees to serve. By default they are those that have it in the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ledgers: Vec<String>,
     /// Restricts the process to these partitions.
     pub partitions: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -55,6 +58,7 @@ impl Config {
             region: None,
             block_interval_ms: None,
             conditions: None,
+            ledgers: Vec::new(),
             partitions: None,
             seeds: Vec::new(),
         }
@@ -67,6 +71,25 @@ impl Config {
             *path = directory.join(&path);
         }
         self
+    }
+
+    /// Being named in a set isn't enough, or any ledger could fill any validator's disk with its base chain.
+    pub(crate) fn served_ledgers(&self, network: &Network, validator: &Identity) -> Result<Vec<LedgerId>> {
+        if !self.ledgers.is_empty() {
+            let find = |name: &String| {
+                network.ledger_named(name).with_context(|| format!("the genesis has no ledger {name:?}"))
+            };
+            return self.ledgers.iter().map(find).collect();
+        }
+        let sets = network.genesis().ledgers.iter().map(|ledger| &ledger.set);
+        let founded: Vec<_> = sets.filter(|set| set.weight_of(validator) > 0).map(|set| set.id.ledger).collect();
+        ensure!(
+            !founded.is_empty(),
+            "the genesis doesn't have the key {}, so list the ledgers that it will serve: `ledgers` under [node], or \
+             `chimera configure validator --ledger NAME`",
+            self.key.display()
+        );
+        Ok(founded)
     }
 
     /// Checks the values, and returns the partitions that the process may run.

@@ -80,7 +80,11 @@ impl<H: Hook> Launcher<H> {
         for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
             if sets.handovers(ledger).iter().any(|handover| handover.set.weight_of(&self.shared.identity) > 0) {
                 ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
-                tracing::info!(ledger = self.shared.network.ledger(ledger).name, "this validator has joined a ledger");
+                let (network, name) = (&self.shared.network, &self.shared.network.ledger(ledger).name);
+                match self.allowed.contains(&network.base_chain(ledger)) {
+                    true => tracing::info!(ledger = name, "this validator has joined a ledger"),
+                    false => tracing::warn!(ledger = name, "a ledger has named this validator, whose config omits it"),
+                }
                 self.data.mark_joined(ledger)?;
                 self.start_wanted()?;
             }

@@ -47,6 +47,7 @@ pub struct Node<R> {
 pub fn initialize(config: &Config) -> Result<()> {
     let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
     let partitions = config.check(&network)?;
+    config.served_ledgers(&network, &secret.identity())?;
     let data = DataDir::lock(&config.data_dir, network, secret.identity())?;
     ensure!(data.is_empty()?, "{} is not empty, so this is not the key's first start", config.data_dir.display());
     // Those of other ledgers too, which the validator may join later.
@@ -66,10 +67,15 @@ impl<R: Send + 'static> Node<R> {
         make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
     ) -> Result<Node<R>> {
         let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
-        let (identity, allowed, mut config) = (secret.identity(), config.check(&network)?, config.clone());
+        let (identity, mut allowed, mut config) = (secret.identity(), config.check(&network)?, config.clone());
         let (validates, card) = (matches!(role, Role::Validator), genesis_card(&network, &identity));
         // A follower doesn't sync its log, and a replica votes wherever its key has weight.
         ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
+        ensure!(validates || config.ledgers.is_empty(), "`ledgers` is for validators; a gateway follows its keys");
+        if validates {
+            let served = config.served_ledgers(&network, &identity)?;
+            allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
+        }
         config.region = config.region.or(card.map(|card| card.region.clone()));
 
         let transport = Transport::new(Settings {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_consensus::Message;
 use chimera_net::{Settings, Transport};
-use chimera_node::Seed;
+use chimera_node::{Config, Seed, initialize};
 use chimera_types::{Ballot, Hash, Kind, Scheme, Statement, Vote, encode};
 use common::*;
 use prometheus_client::registry::Registry;
@@ -88,6 +88,36 @@ fn a_ledger_is_handed_to_new_validators_that_a_sleeper_finds_by_a_seed() {
     cluster.start_with(GATEWAY + 1, &config);
     assert_eq!(cluster.nodes[&(GATEWAY + 1)].handle().running(), [HOTEL]);
     cluster.wait(GATEWAY + 1, HOTEL, |replica| replica.sets().latest(0).id.epoch == 1 && replica.has_started(0));
+}
+
+#[test]
+fn a_ledger_that_names_a_validator_gets_its_base_chain_run_only_by_consent() {
+    let mut cluster = Cluster::running(FOUR, &[4]);
+    cluster.stop(4);
+    cluster.start_with(4, &Config { ledgers: Vec::new(), ..cluster.config(4) });
+    let changes = json!([{"name": "v4", "weight": 1, "card": cluster.card(4)}]);
+    cluster.submit(GATEWAY, [json!({"op": "set_validators", "key": "s", "ledger": "hotel", "validators": changes})]);
+    cluster.wait(4, BOTH, |replica| replica.sets().latest(0).id.epoch == 1);
+    cluster.stock("hotel", "unwanted");
+    cluster.book(GATEWAY, "one");
+    assert_eq!(cluster.nodes[&4].handle().running(), [RAIL, BOTH]);
+    let store = std::fs::read_dir(cluster.config(4).data_dir.join("hotel.store")).unwrap();
+    let mut logs = store.map(|entry| entry.unwrap().path()).filter_map(|path| std::fs::read(path).ok());
+    assert!(logs.all(|log| !log.windows(8).any(|bytes| bytes == b"unwanted")));
+
+    cluster.stop(4);
+    cluster.start(4);
+    cluster.wait_ready(4, HOTEL);
+    cluster.stop(0);
+    cluster.stock("hotel", "wanted");
+}
+
+#[test]
+fn a_key_that_the_genesis_lacks_must_name_its_ledgers() {
+    let cluster = Cluster::new(FOUR, FOUR);
+    let refusal = initialize(&Config { ledgers: Vec::new(), ..cluster.config(5) }).unwrap_err();
+    assert!(refusal.to_string().contains("list the ledgers that it will serve"), "{refusal}");
+    initialize(&cluster.config(5)).unwrap();
 }
 
 #[test]

@@ -247,7 +247,11 @@ impl Site {
             conditions: Some(layout.conditions()),
         };
         let role = match member.peer {
-            Some(listen) => Role::Validator { common, listen },
+            // One party runs them all, so any ledger may take on any validator.
+            Some(listen) => {
+                let ledgers = network.genesis().ledgers.iter().map(|ledger| ledger.name.clone()).collect();
+                Role::Validator { common, listen, ledgers }
+            }
             None => {
                 let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
                 let operator_key = network.genesis().ledgers.iter().map(|ledger| key(&ledger.name)).collect();

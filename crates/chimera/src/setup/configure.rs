@@ -25,6 +25,9 @@ pub enum Role {
         /// Where to listen for peers. Give 0.0.0.0:PORT to be reached from other machines
         #[arg(long, default_value = "127.0.0.1:7400", value_name = "IP:PORT")]
         listen: SocketAddr,
+        /// A ledger that it agrees to serve [default: those that have it in the genesis]
+        #[arg(long = "ledger", value_name = "NAME")]
+        ledgers: Vec<String>,
     },
     Gateway {
         #[command(flatten)]
@@ -92,9 +95,10 @@ pub fn run(args: Args) -> Result<()> {
 impl Role {
     pub fn config_text(self) -> Result<String> {
         Ok(match self {
-            Role::Validator { common, listen } => {
+            Role::Validator { common, listen, ledgers } => {
                 let (mut node, api) = common.split();
                 node.listen = listen;
+                node.ledgers = ledgers.iter().map(|name| name.to_lowercase()).collect();
                 toml::to_string(&ValidatorConfig { node, api })?
             }
             Role::Gateway { common, region, account_key, traveler_key, operator_key } => {

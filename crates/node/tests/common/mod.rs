@@ -119,6 +119,7 @@ impl Cluster {
     pub fn config(&self, number: u8) -> Config {
         let mut config = Config::new(format!("{number}.key"), "genesis.json", format!("{number}.data"));
         config.listen = self.addresses.get(&number).copied().unwrap_or(config.listen);
+        config.ledgers = ["hotel", "rail"].iter().filter(|_| number < GATEWAY).map(|&name| name.into()).collect();
         let config = config.relative_to(self.dir.path());
         if !config.key.exists() {
             write_key(&config.key, &secret(number)).unwrap();
