@@ -78,6 +78,8 @@ impl Pieces {
             let mut files = lock(&self.0.files);
             self.0.directory.rename(&temporary, &file_name(&hash))?;
             files.insert(hash, Status::Named);
+            // An open descriptor would go on reading the damaged file that this has replaced.
+            lock(&self.0.last_read).take_if(|(open, _)| *open == hash);
             Ok(())
         };
         write().map_err(|cause| self.failed("write a snapshot piece", cause))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
-use chimera_types::{Disk, Hash, Position};
+use chimera_types::{Disk, Hash, Position, Shelf};
 use proptest::prelude::*;
 
 const FIRST_SEGMENT: &str = "0000000001.log";
@@ -171,6 +171,18 @@ fn pieces_are_dropped_after_the_sync_unless_put_again_and_are_repaired() {
     let mut store = open(&directory);
     store.pieces().put(kept, b"a").unwrap();
     assert_eq!(store.piece(&kept).unwrap(), "a");
+}
+
+#[test]
+fn a_repaired_piece_is_read_from_its_new_file() {
+    let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"ab"));
+    let mut store = open(&directory);
+    store.pieces().put(hash, b"ab").unwrap();
+    directory.tamper(&format!("{hash}.piece"), |bytes| bytes[1] ^= 1).unwrap();
+    assert_eq!(store.pieces().read(&hash, 0, 1).unwrap(), b"a");
+    assert!(store.piece(&hash).is_none());
+    store.pieces().put(hash, b"ab").unwrap();
+    assert_eq!(store.pieces().read(&hash, 1, 1).unwrap(), b"b");
 }
 
 #[test]
