@@ -9,6 +9,7 @@ use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -23,7 +24,7 @@ use crate::config::Tls;
 /// Further connections wait in the kernel's queue.
 const CONNECTIONS_MAX: usize = 8_192;
 const HTTP2_STREAMS_MAX: u32 = 1_024;
-/// For a handshake, for a request's headers, and between the requests of a connection.
+/// For a handshake, for a request's headers, and between HTTP/1 requests. Any other silent client is then probed.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Accepting fails when the process has run out of descriptors, which takes a while to pass.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -79,7 +80,10 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Rout
 async fn greet(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> Result<(), axum::BoxError> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    timeout(SILENCE_MAX, socket.readable()).await??;
+    // An open stream has no time limit, so only the kernel can tell that its client's machine has gone.
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
+    sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 10)?;
     match tls {
         Some(tls) => converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, router).await,
         None => converse(socket, router).await,

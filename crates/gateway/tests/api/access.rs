@@ -88,6 +88,22 @@ fn bad_requests_get_clear_errors_and_every_v1_route_is_guarded() {
     }
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn the_kernel_watches_a_silent_client() {
+    const KEEPALIVE_TIMER: &str = "02:";
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let client = std::net::TcpStream::connect(cluster.address("gateway")).unwrap();
+    let [far, near] = [client.peer_addr(), client.local_addr()].map(|end| format!(":{:04X}", end.unwrap().port()));
+    eventually("the gateway's end has a keepalive timer", || {
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|socket| {
+            let fields: Vec<_> = socket.split_whitespace().collect();
+            fields[1].ends_with(&far) && fields[2].ends_with(&near) && fields[5].starts_with(KEEPALIVE_TIMER)
+        })
+    });
+}
+
 #[test]
 fn a_client_books_over_https() {
     let mut cluster = Cluster::start();
