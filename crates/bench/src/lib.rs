@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let outcome = load.run(&mut session).and_then(|(measurements, aftermath)| {
         let report = Report::new(measurements);
         publish(&report, report_file)?;
-        ensure!(report.unverified == 0, "{} answers had a certificate that did not verify", report.unverified);
+        ensure!(report.unverified == 0, "the certificate did not verify in {} of the answers", report.unverified);
         aftermath
     });
     session.history.take().map_or(Ok(()), History::finish)?;

@@ -154,6 +154,8 @@ impl fmt::Display for Report {
         for (why, count) in &self.not_judged {
             writeln!(f, "{count:>10} {why}")?;
         }
-        write!(f, "{} lines, {} violations", self.lines, self.violations())
+        let (lines, violations) = (self.lines, self.violations());
+        let ending = |one: bool| if one { "" } else { "s" };
+        write!(f, "{lines} line{}, {violations} violation{}", ending(lines == 1), ending(violations == 1))
     }
 }

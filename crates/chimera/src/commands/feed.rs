@@ -4,7 +4,7 @@ use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation, Request};
 
-use super::output::{hold_line, print_json, printable, succeeded, words};
+use super::output::{hold_line, pool_and_units, print_json, printable, succeeded, words};
 use super::target::Target;
 
 #[derive(clap::Args)]
@@ -56,8 +56,7 @@ fn describe_change(Change { height, account, booking, state, holds, .. }: &Chang
 }
 
 fn describe_move(Movement { height, key, to, moved }: &Movement) -> String {
-    let lots: String =
-        moved.iter().map(|Lot { pool, units }| format!("  {}, units {units}\n", printable(pool))).collect();
+    let lots: String = moved.iter().map(|Lot { pool, units }| format!("  {}\n", pool_and_units(pool, units))).collect();
     let deed = to.as_ref().map_or("withdrew these".into(), |to| format!("moved these to {}", printable(to)));
     format!("Height {height}: {} {deed}\n{lots}", printable(key))
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{print_json, show};
+use super::output::{counted, print_json, show};
 use super::target::{Connection, Key, Operator, Target};
 use crate::files::{self, PUBLIC};
 
@@ -170,7 +170,7 @@ pub async fn send_moves(connection: &Connection, moves: Vec<Move>, done: impl Fn
 fn report_moved(Move { ledger, from, to, .. }: &Move, pools: usize, units: usize, json: bool) -> Result<ExitCode> {
     match json {
         true => print_json(&json!({ "ledger": ledger, "from": from, "to": to, "pools": pools, "units": units }))?,
-        false => println!("Moved {units} units of {pools} pools from {from} to {to}."),
+        false => println!("Moved {} of {} from {from} to {to}.", counted(units, "unit"), counted(pools, "pool")),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -82,9 +82,21 @@ pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
 }
 
+/// As in "1 pool" and "2 pools".
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", plural_ending(count))
+}
+
+fn plural_ending(count: usize) -> &'static str {
+    if count == 1 { "" } else { "s" }
+}
+
+pub fn pool_and_units(pool: &str, units: &Units) -> String {
+    format!("{}, unit{} {units}", printable(pool), plural_ending(units.len()))
+}
+
 pub fn hold_line(Hold { ledger, pool, units, .. }: &Hold) -> String {
-    let noun = if units.len() == 1 { "unit" } else { "units" };
-    format!("  {ledger}: {}, {noun} {}", printable(pool), units.iter().copied().collect::<Units>())
+    format!("  {ledger}: {}", pool_and_units(pool, &units.iter().copied().collect()))
 }
 
 /// Prints rows under headings, in aligned columns.

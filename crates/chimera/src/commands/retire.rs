@@ -10,7 +10,7 @@ use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{headline, print_json, printable, show, succeeded};
+use super::output::{counted, headline, print_json, printable, show, succeeded};
 use super::target::{Connection, Operator};
 
 #[derive(clap::Args)]
@@ -42,10 +42,10 @@ pub async fn run(Args { pools, prefix, containing, dry_run, by }: Args) -> Resul
     }
     match (by.target.json, dry_run) {
         (true, _) => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": dry_run }))?,
-        (false, false) => println!("Retired {} pools.", pools.len()),
+        (false, false) => println!("Retired {}.", counted(pools.len(), "pool")),
         (false, true) => {
             pools.iter().for_each(|pool| println!("{}", printable(pool)));
-            eprintln!("{} pools match. Nothing was retired.", pools.len());
+            eprintln!("Found {}. Nothing was retired.", counted(pools.len(), "pool"));
         }
     }
     Ok(ExitCode::SUCCESS)

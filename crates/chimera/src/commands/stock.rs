@@ -13,7 +13,7 @@ use chimera_types::{Hash, LedgerId, Network};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{headline, print_json, succeeded};
+use super::output::{counted, headline, print_json, succeeded};
 use super::pools::units_in;
 use super::target::{Connection, Target};
 use crate::progress::{self, Progress};
@@ -48,11 +48,12 @@ pub struct Summary {
 pub async fn run(Command::Import { file, dry_run, target }: Command) -> Result<()> {
     let rows = parse_inventory(&Source::read(&file)?, &*target.network()?)?;
     let summary = if dry_run { Summary::of(&rows) } else { load(&target.connect()?, &rows).await };
-    let Summary { rows, units, loaded, already_loaded, .. } = &summary;
+    let Summary { loaded, already_loaded, .. } = summary;
+    let (rows, units) = (counted(summary.rows, "row"), counted(summary.units, "unit"));
     match (target.json, dry_run) {
         (true, _) => print_json(&summary)?,
-        (false, true) => println!("The file is sound: {rows} rows, with {units} units. Nothing was loaded."),
-        (false, false) => println!("Of {rows} rows, {loaded} were loaded and {already_loaded} were there already."),
+        (false, true) => println!("The file is sound: {rows}, with {units}. Nothing was loaded."),
+        (false, false) => println!("{rows}: {loaded} loaded, {already_loaded} already there."),
     }
     summary.ensure_complete()
 }
@@ -67,7 +68,8 @@ impl Summary {
             return Ok(());
         }
         let shown = self.failed.iter().take(FAILURES_SHOWN_MAX).map(|(row, why)| format!("\n  row {row}: {why}"));
-        bail!("{} rows failed. It is safe to run the import again{}", self.failed.len(), shown.collect::<String>())
+        let rows = counted(self.failed.len(), "row");
+        bail!("{rows} failed. It is safe to run the import again{}", shown.collect::<String>())
     }
 }
 

@@ -15,6 +15,7 @@ use chimera_localnet::{Localnet, MANIFEST_FILE};
 use self::plan::{Layout, Site, Tuning};
 pub use self::process::die_with_supervisor;
 pub use self::supervisor::Supervisor;
+use crate::commands::output::counted;
 use crate::commands::stock;
 use crate::commands::target::Connection;
 use crate::files;
@@ -93,7 +94,7 @@ async fn up(args: Up) -> Result<()> {
     let Running { mut supervisor, _lock } = args.start(inventory.as_ref()).await?;
     supervisor.publish()?;
     let manifest = supervisor.manifest();
-    println!("Ready: {} validators, and these gateways:", manifest.validators.len());
+    println!("Ready: {}, and a gateway in each region:", counted(manifest.validators.len(), "validator"));
     for gateway in &manifest.gateways {
         println!("  {:<14} {}", gateway.region, gateway.url);
     }

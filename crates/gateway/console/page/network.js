@@ -17,7 +17,8 @@ const has = (ledger, name) => ledger.validators.some((validator) => validator.na
 
 /** @type {(ledger: Ledger, ledgers: Ledger[]) => HTMLElement} */
 function ledgerSummary(ledger, ledgers) {
-  const facts = muted(`${ledger.validators.length} validators · set ${ledger.epoch}`);
+  const count = ledger.validators.length;
+  const facts = muted(`${count} ${count === 1 ? "validator" : "validators"} · set ${ledger.epoch}`);
   const heading = element("div", "spread", element("h3", "", ledger.name), facts, reach(ledger));
   return element("div", "ledger-summary", heading, weights(ledger, ledgers));
 }
