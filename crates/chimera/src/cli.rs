@@ -1,18 +1,16 @@
 //! The command line: every command, and where it leads.
 
 use std::io::IsTerminal;
-use std::path::{Path, PathBuf};
 use std::process::{ExitCode, Termination};
 
-use anyhow::{Context, Result};
-use chimera_gateway::{GatewayConfig, ValidatorConfig};
+use anyhow::Result;
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{accounts, bookings, feed, items, pools, rebalance, retire, status, stock, validators, verify};
-use crate::setup::{configure, first_start, genesis, keygen, tokens};
-use crate::{demo, localnet};
+use crate::setup::{configure, genesis, keygen, tokens};
+use crate::{demo, localnet, serve};
 
 /// What a shell reports of a program that SIGPIPE ended.
 const EXIT_CLOSED_PIPE: i32 = 141;
@@ -95,9 +93,9 @@ enum Command {
     /// Writes a config file
     Configure(configure::Args),
     /// Runs a validator
-    Validator(ValidatorArgs),
+    Validator(serve::ValidatorArgs),
     /// Runs a gateway
-    Gateway(ConfigFile),
+    Gateway(serve::ConfigFile),
 
     /// Offers open-loop load through the HTTP API
     Bench(chimera_bench::Args),
@@ -105,27 +103,6 @@ enum Command {
     Faults(chimera_faults::Args),
     /// Checks a history against the promises
     Check(chimera_check::Args),
-}
-
-#[derive(clap::Args)]
-struct ConfigFile {
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-}
-
-#[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-struct ValidatorArgs {
-    #[command(subcommand)]
-    step: Option<ValidatorStep>,
-    #[arg(long, required = true, value_name = "FILE")]
-    config: Option<PathBuf>,
-}
-
-#[derive(clap::Subcommand)]
-enum ValidatorStep {
-    /// Prepares the disk of a key that has never run. Do this once, and never after a lost disk
-    Init(ConfigFile),
 }
 
 impl Cli {
@@ -159,31 +136,13 @@ impl Cli {
             Command::Genesis(args) => genesis::run(args).map(Termination::report),
             Command::Token(command) => tokens::run(command).map(Termination::report),
             Command::Configure(args) => configure::run(args).map(Termination::report),
-            Command::Validator(args) => args.run().map(Termination::report),
+            Command::Validator(args) => serve::validator(args).map(Termination::report),
+            Command::Gateway(file) => serve::gateway(file).map(Termination::report),
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),
             Command::Check(args) => chimera_check::run(args),
-            Command::Gateway(file) => run_gateway(&file.config).map(Termination::report),
         }
     }
-}
-
-impl ValidatorArgs {
-    fn run(self) -> Result<()> {
-        let Some(ValidatorStep::Init(file)) = self.step else {
-            return chimera_gateway::run_validator(&self.config.context("give --config")?);
-        };
-        // Once is enough, since the disk is then tied to this genesis.
-        genesis::read_checked(&ValidatorConfig::read(&file.config)?.node.genesis)?;
-        first_start::run(&file.config)?;
-        println!("The disk is ready. From now on, start with `chimera validator --config {}`.", file.config.display());
-        Ok(())
-    }
-}
-
-fn run_gateway(config: &Path) -> Result<()> {
-    genesis::read_checked(&GatewayConfig::read(config)?.node.genesis)?;
-    chimera_gateway::run_gateway(config)
 }
 
 /// Runs on the main thread, which a localnet's processes must not outlive.

@@ -1,11 +1,11 @@
 //! Reading and writing small files, with the path in every error.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use chimera_node::{Existing, sync_name, write_file};
+use chimera_node::{Existing, create_durably, sync_name, write_file};
 pub use chimera_node::{PRIVATE, PUBLIC};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +20,18 @@ pub fn replace(path: &Path, contents: &str, mode: u32) -> Result<()> {
     write_file(path, contents.as_bytes(), mode, Existing::Replace)
 }
 
+/// Waits for the lock on a file that others lock and then [`replace`].
+pub fn lock(path: &Path) -> Result<File> {
+    let lock = || loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return std::io::Result::Ok(file);
+        }
+    };
+    lock().with_context(|| format!("cannot lock {}", path.display()))
+}
+
 /// Removes a file, so that a power loss doesn't bring it back.
 pub fn remove(path: &Path) -> std::io::Result<()> {
     std::fs::remove_file(path)?;
@@ -28,10 +40,7 @@ pub fn remove(path: &Path) -> std::io::Result<()> {
 
 /// Makes the directory and its parents, so that a power loss doesn't take them with a key inside.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    let missing: Vec<_> = path.ancestors().take_while(|dir| !dir.exists() && *dir != "").collect();
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.and_then(|()| missing.into_iter().try_for_each(sync_name))
-        .with_context(|| format!("cannot make {}", path.display()))
+    create_durably(path).with_context(|| format!("cannot make {}", path.display()))
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
@@ -40,7 +49,11 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_text(path)?).with_context(|| format!("cannot understand {}", path.display()))
+    parse_json(&read_text(path)?, path)
+}
+
+pub fn parse_json<T: DeserializeOwned>(text: &str, from: &Path) -> Result<T> {
+    serde_json::from_str(text).with_context(|| format!("cannot understand {}", from.display()))
 }
 
 pub fn json_text(value: &impl Serialize) -> Result<String> {

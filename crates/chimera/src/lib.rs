@@ -8,5 +8,6 @@ mod interrupt;
 mod localnet;
 mod margins;
 mod progress;
+mod serve;
 mod setup;
 pub mod tables;

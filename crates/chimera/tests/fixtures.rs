@@ -38,6 +38,12 @@ fn old_certificates_verify_and_altered_ones_do_not() {
 }
 
 #[test]
+fn a_certificate_is_verified_from_a_pipe() {
+    let script = r#"cat certificates/booked.json | "$0" verify --genesis genesis.json /dev/stdin"#;
+    finish(Command::new("sh").current_dir(&releases()[0]).args(["-c", script, PROGRAM])).ok();
+}
+
+#[test]
 fn an_old_data_directory_opens_with_its_snapshot_and_log() {
     for release in releases() {
         let home = tempfile::tempdir().unwrap();

@@ -2,13 +2,16 @@
 
 mod common;
 
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use chimera_types::{Ballot, Evidence, Hash, Kind, Scheme, Secret, Statement, Vote};
 use common::*;
+use rustix::process::Signal;
 
 fn mode(path: &Path) -> u32 {
     std::fs::metadata(path).unwrap().permissions().mode() & 0o777
@@ -72,7 +75,7 @@ fn a_genesis_with_an_unproven_vote_key_is_refused() {
 
 #[test]
 fn a_localnets_command_never_goes_to_the_url_in_the_environment() {
-    let (dir, elsewhere) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (dir, elsewhere) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut retire = command(dir.path());
     retire.env("CHIMERA_URL", format!("http://{}", elsewhere.local_addr().unwrap()));
     finish(retire.args("retire --dir net --ledger hotel p".split(' '))).fails_with("both a localnet and CHIMERA_URL");
@@ -88,6 +91,72 @@ fn a_tokens_file_keeps_its_owner() {
     std::os::unix::fs::chown(&path, Some(owner), None).unwrap();
     add().ok();
     assert_eq!((std::fs::metadata(&path).unwrap().uid(), mode(&path)), (owner, 0o600));
+}
+
+#[test]
+fn a_token_is_not_called_revoked_while_a_links_target_has_it() {
+    let home = tempfile::tempdir().unwrap();
+    let path = |name: &str| home.path().join(name);
+    std::fs::write(path("token"), run(home.path(), "token add --file real.toml".split(' ')).ok().out).unwrap();
+    std::os::unix::fs::symlink("real.toml", path("link.toml")).unwrap();
+    let revoke = |file| {
+        let token = std::fs::File::open(path("token")).unwrap();
+        finish(command(home.path()).args(["token", "revoke", "--file", file]).stdin(token))
+    };
+    revoke("link.toml").fails_with("symbolic link");
+    assert!(path("link.toml").is_symlink());
+    revoke("real.toml").ok();
+}
+
+#[test]
+fn tokens_that_are_added_at_once_are_all_kept() {
+    let home = tempfile::tempdir().unwrap();
+    let add = || run(home.path(), "token add --file tokens.toml".split(' ')).ok().out;
+    let tokens = std::thread::scope(|scope| [(); 20].map(|()| scope.spawn(add)).map(|adder| adder.join().unwrap()));
+    let kept = std::fs::read_to_string(home.path().join("tokens.toml")).unwrap();
+    assert!(tokens.iter().all(|token| kept.contains(token.trim())));
+}
+
+/// A network of the one validator `a`, up to its `init`.
+fn lone_validator(api: SocketAddr) -> tempfile::TempDir {
+    let home = tempfile::tempdir().unwrap();
+    let chimera = |words: &str| run(home.path(), words.split(' ')).ok();
+    std::fs::write(home.path().join("network.csv"), "name,region,hotel\na,eu,1\n").unwrap();
+    chimera("keygen validator a --region eu --address localhost:7400");
+    chimera("keygen operator hotel");
+    chimera("genesis --network network.csv --cards .");
+    chimera("token add --file tokens.toml");
+    let files = "--genesis genesis.json --key a.key --data-dir data --tokens tokens.toml";
+    chimera(&format!("configure validator --out a.toml {files} --listen 127.0.0.1:0 --api {api}"));
+    home
+}
+
+#[test]
+fn a_key_cannot_run_while_init_would_still_accept_it() {
+    // A start that got as far as its API would fail for another reason, and not hang.
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let home = lone_validator(taken.local_addr().unwrap());
+    let chimera = |words: &str| run(home.path(), words.split(' '));
+    chimera("validator --config a.toml").fails_with("run `chimera validator init` first");
+    chimera("validator init --config a.toml").ok();
+    std::fs::remove_dir_all(home.path().join("data")).unwrap();
+    chimera("validator init --config a.toml").fails_with("may have run before");
+    chimera("validator --config a.toml").fails_with("the API cannot listen");
+}
+
+#[test]
+fn a_crash_leaves_no_core_dump() {
+    let api = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let home = lone_validator(api);
+    run(home.path(), "validator init --config a.toml".split(' ')).ok();
+    let script = r#"ulimit -c "$(ulimit -H -c)" && exec "$0" validator --config a.toml"#;
+    let mut shell = Command::new("sh");
+    shell.current_dir(home.path()).args(["-c", script, PROGRAM]).stderr(Stdio::null());
+    let mut validator = Guard(shell.spawn().unwrap());
+    eventually("the API", || TcpStream::connect(api).ok());
+    signal(validator.0.id(), Signal::ABORT);
+    let status = validator.0.wait().unwrap();
+    assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }
 
 #[test]

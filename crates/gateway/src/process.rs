@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -22,16 +21,6 @@ use crate::{ApiConfig, GatewayConfig, ValidatorConfig};
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
 const BACKLOG: u32 = 4_096;
-
-/// Runs a gateway until the process is interrupted or terminated, or fails.
-pub fn run_gateway(config: &Path) -> Result<()> {
-    Server::gateway(&GatewayConfig::read(config)?)?.run()
-}
-
-/// Runs a validator until the process is interrupted or terminated, or fails.
-pub fn run_validator(config: &Path) -> Result<()> {
-    Server::validator(&ValidatorConfig::read(config)?)?.run()
-}
 
 /// A running node and its API. Dropping it stops both, and must not happen inside an async runtime.
 pub struct Server {

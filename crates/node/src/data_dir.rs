@@ -44,7 +44,7 @@ impl DataDir {
     /// Locks the directory, which is created if need be.
     pub fn lock(path: &Path, network: Arc<Network>, identity: Identity) -> Result<DataDir> {
         let lock = || {
-            chimera_store::create_durably(&std::path::absolute(path)?)?;
+            chimera_store::create_durably(path)?;
             // An operator may have made it just now.
             files::sync_name(path)?;
             let directory = File::open(path)?;

@@ -2,7 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -51,6 +51,7 @@ pub fn random() -> Result<[u8; 32]> {
 /// What to do about a file that is there already.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Existing {
+    /// The new file keeps the old one's owner, so that a service can read what root has changed.
     Replace,
     Refuse,
 }
@@ -59,13 +60,18 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> R
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        if let (Existing::Replace, Ok(old)) = (existing, path.symlink_metadata()) {
+            // A rename would replace the link, and whoever reads its target would never see the change.
+            ensure!(!old.is_symlink(), "it is a symbolic link; give the file that it points to");
+            fchown(file.as_file(), Some(old.uid()), None)?;
+        }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         match existing {
             Existing::Replace => file.persist(path)?,
             Existing::Refuse => file.persist_noclobber(path)?,
         };
-        sync_name(path)
+        Ok(sync_name(path)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

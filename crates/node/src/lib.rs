@@ -21,6 +21,7 @@ mod report;
 mod storage;
 
 pub use chimera_consensus::{Now, Output};
+pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
 pub use files::{

@@ -55,11 +55,12 @@ impl OsDirectory {
     }
 }
 
-/// A new directory is durable only once its parent is synced.
+/// Makes a private directory and its parents. Each is durable only once its own parent is synced.
 pub fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     fs::File::open(parent)?.sync_all()
 }
 

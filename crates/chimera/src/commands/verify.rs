@@ -63,13 +63,14 @@ impl Args {
 }
 
 fn check(file: &Path, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
-    let fields: Map<String, Value> = files::read_json(file)?;
+    let text = files::read_text(file)?;
+    let fields: Map<String, Value> = files::parse_json(&text, file)?;
     if fields.contains_key("offender") {
         ensure!(op.is_none(), "the file is evidence, which answers no operation");
-        return check_evidence(&files::read_json(file)?, verifier);
+        return check_evidence(&files::parse_json(&text, file)?, verifier);
     }
     // Parsed from the text again, since a map would hide a repeated field.
-    let outcome: Outcome = files::read_json(file)?;
+    let outcome: Outcome = files::parse_json(&text, file)?;
     let known = serde_json::to_value(&outcome)?;
     let unread = |(name, value): &(&String, &Value)| known.get(name).is_none() && **value != json!([]);
     if let Some((name, _)) = fields.iter().find(unread) {

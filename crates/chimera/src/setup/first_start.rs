@@ -21,6 +21,18 @@ pub fn issue_pass(key: &Path) -> Result<()> {
     files::replace(&pass_of(key), PASS_TEXT, PRIVATE)
 }
 
+/// A key that voted with its pass still there could be given `init` after a lost disk.
+pub fn ensure_done(key: &Path) -> Result<()> {
+    let pass = pass_of(key);
+    ensure!(
+        !pass.exists(),
+        "{} says that this key has never run. If so, run `chimera validator init` first. If it may have run, here or \
+         anywhere, remove that file and start without `init`",
+        pass.display()
+    );
+    Ok(())
+}
+
 pub fn run(config: &Path) -> Result<()> {
     let node = ValidatorConfig::read(config)?.node;
     let pass = pass_of(&node.key);

@@ -1,9 +1,8 @@
 //! `chimera token`: the bearer tokens that one process accepts.
 
-use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use chimera_gateway::Tokens;
 
 use crate::files::{self, PRIVATE};
@@ -39,22 +38,28 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 pub fn add(path: &Path, operator: Option<&str>) -> Result<String> {
-    let mut tokens = if path.exists() { read(path)? } else { Tokens::default() };
-    let token = hex::encode(chimera_node::random()?);
-    match operator {
-        Some(ledger) => tokens.operators.entry(ledger.to_lowercase()).or_default().push(token.clone()),
-        None => tokens.account.push(token.clone()),
+    if !path.exists() {
+        // Another command may make it first.
+        files::create(path, "", PRIVATE).or_else(|error| if path.exists() { Ok(()) } else { Err(error) })?;
     }
-    write(path, &tokens)?;
+    let token = hex::encode(chimera_node::random()?);
+    edit(path, |tokens| {
+        match operator {
+            Some(ledger) => tokens.operators.entry(ledger.to_lowercase()).or_default().push(token.clone()),
+            None => tokens.account.push(token.clone()),
+        }
+        Ok(())
+    })?;
     Ok(token)
 }
 
 fn revoke(path: &Path, token: &str) -> Result<()> {
-    let mut tokens = read(path)?;
-    let lists = tokens.operators.values_mut().chain([&mut tokens.account]);
-    let removed: usize = lists.map(|list| list.extract_if(.., |known| known == token).count()).sum();
-    ensure!(removed > 0, "{} has no such token", path.display());
-    write(path, &tokens)
+    edit(path, |tokens| {
+        let lists = tokens.operators.values_mut().chain([&mut tokens.account]);
+        let removed: usize = lists.map(|list| list.extract_if(.., |known| known == token).count()).sum();
+        ensure!(removed > 0, "{} has no such token", path.display());
+        Ok(())
+    })
 }
 
 pub fn read(path: &Path) -> Result<Tokens> {
@@ -62,9 +67,10 @@ pub fn read(path: &Path) -> Result<Tokens> {
     toml::from_str(&files::read_text(path)?).map_err(|_| anyhow!("{} is not a tokens file", path.display()))
 }
 
-/// Keeps the file's owner. A service that couldn't read what root had written would go on accepting a revoked token.
-fn write(path: &Path, tokens: &Tokens) -> Result<()> {
-    let owner = std::fs::metadata(path).ok().map(|old| old.uid());
-    files::replace(path, &toml::to_string(tokens)?, PRIVATE)?;
-    chown(path, owner, None).with_context(|| format!("cannot give {} back to its owner", path.display()))
+/// Commands take turns, or one could write back a token that another has just revoked.
+fn edit(path: &Path, change: impl FnOnce(&mut Tokens) -> Result<()>) -> Result<()> {
+    let _lock = files::lock(path)?;
+    let mut tokens = read(path)?;
+    change(&mut tokens)?;
+    files::replace(path, &toml::to_string(&tokens)?, PRIVATE)
 }

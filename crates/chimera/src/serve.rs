@@ -1,0 +1,61 @@
+//! `chimera validator` and `chimera gateway`: the processes that hold keys and run until they are stopped.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use chimera_gateway::{GatewayConfig, Server, ValidatorConfig};
+
+use crate::setup::{first_start, genesis};
+
+#[derive(clap::Args)]
+pub struct ConfigFile {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct ValidatorArgs {
+    #[command(subcommand)]
+    step: Option<ValidatorStep>,
+    #[arg(long, required = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum ValidatorStep {
+    /// Prepares the disk of a key that has never run. Do this once, and never after a lost disk
+    Init(ConfigFile),
+}
+
+pub fn validator(args: ValidatorArgs) -> Result<()> {
+    forbid_core_dumps()?;
+    if let Some(ValidatorStep::Init(file)) = args.step {
+        return init(file);
+    }
+    let config = ValidatorConfig::read(&args.config.context("give --config")?)?;
+    first_start::ensure_done(&config.node.key)?;
+    Server::validator(&config)?.run()
+}
+
+fn init(ConfigFile { config }: ConfigFile) -> Result<()> {
+    // Once is enough, since the disk is then tied to this genesis.
+    genesis::read_checked(&ValidatorConfig::read(&config)?.node.genesis)?;
+    first_start::run(&config)?;
+    println!("The disk is ready. From now on, start with `chimera validator --config {}`.", config.display());
+    Ok(())
+}
+
+pub fn gateway(ConfigFile { config }: ConfigFile) -> Result<()> {
+    forbid_core_dumps()?;
+    let config = GatewayConfig::read(&config)?;
+    genesis::read_checked(&config.node.genesis)?;
+    Server::gateway(&config)?.run()
+}
+
+/// A dump would hold the keys. A limit on its size is not enough: the kernel ignores that when it pipes the dump.
+fn forbid_core_dumps() -> Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    Ok(())
+}
