@@ -155,8 +155,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A validator that has just been heard. When many are silent, each one asked blindly costs a timeout. Some turns are
     /// blind all the same, since those who speak may all be faulty.
     fn recent_speaker(&self) -> Option<Identity> {
-        let spoke =
-            |peer: &Identity| *peer != self.me && self.silence_of(peer).is_some_and(|s| s < 2 * self.patience());
+        let spoke = |peer: &Identity| *peer != self.me && self.heard_within(peer, 2 * self.patience());
         let speakers: Vec<_> = self.everyone().members().filter(spoke).collect();
         let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(self.me, self.fetching.turn)).0;
         speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))

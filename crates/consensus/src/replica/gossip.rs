@@ -310,9 +310,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if self.leads.keys().any(|ballot| !ballot.is_joint()) {
-            let is_quiet =
-                |member: &Identity| self.silence_of(member).is_none_or(|silence| silence > 2 * STATUS_INTERVAL);
-            peers.extend(self.everyone().members().filter(is_quiet));
+            peers.extend(self.everyone().members().filter(|member| !self.heard_within(member, 2 * STATUS_INTERVAL)));
         }
         self.send_status(peers, true);
         self.sound_out();

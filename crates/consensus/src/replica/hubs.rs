@@ -126,7 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The first of a region's members that was heard about as lately as any.
     fn first_heard_lately<'a>(&self, mut members: impl Iterator<Item = &'a Identity> + Clone) -> Option<&'a Identity> {
         let least = members.clone().filter_map(|member| self.silence_of(member)).min()?;
-        members.find(|member| self.silence_of(member).is_some_and(|silence| silence <= least + self.patience()))
+        members.find(|member| self.heard_within(member, least + self.patience()))
     }
 
     pub(super) fn hubs_fed_directly(&self, proposal: &Proposal) -> Vec<Identity> {

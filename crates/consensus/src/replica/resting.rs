@@ -40,18 +40,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
         let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
         let mut room = placement.room.clone();
-        let absent = |member: &Identity| {
-            *member != self.me && self.silence_of(member).is_none_or(|s| s > ABSENT_AFTER_TIMEOUTS * self.patience())
-        };
+        let heard = |member: &Identity, time| *member == self.me || self.heard_within(member, time);
+        let absent = |member: &Identity| !heard(member, ABSENT_AFTER_TIMEOUTS * self.patience());
         for region in placement.regions.iter().filter(|_| !placement.reserves.is_empty()) {
             let due = self.due_from(ballot, &region.name);
             // Before any vote is due, only the last leader's neighbors are in doubt: they may have gone with it.
             let in_doubt = lead.hubs.predecessor.is_some_and(|last| region.members.contains(&last));
-            let heard = |member: &Identity| {
-                *member == self.me || self.silence_of(member).is_some_and(|s| s < self.patience() / 2)
+            let prompt = |member| match due {
+                Some(due) => lead.hubs.has_voted(member, due),
+                None => !in_doubt || heard(member, self.patience() / 2),
             };
-            let prompt =
-                |member| due.map_or_else(|| !in_doubt || heard(member), |due| lead.hubs.has_voted(member, due));
             let late = |member| self.is_down(member) || absent(member) || !prompt(member);
             let voters =
                 region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.rests(member, u16::MAX));
@@ -60,13 +58,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         // Waking a reserve that is gone brings no vote.
-        let is_gone = |seat: usize| absent(&placement.committee.members()[seat].card.identity);
-        if !placement.reserves.iter().filter(|&&seat| is_gone(seat)).all(|&seat| room.lose(&placement.committee, seat))
-        {
+        let reserves: Vec<_> = placement.reserves.iter().map(|&seat| (seat, absent(&placement.member(seat)))).collect();
+        if !reserves.iter().all(|&(seat, gone)| !gone || room.lose(&placement.committee, seat)) {
             return 0;
         }
-        placement.reserves.iter().take_while(|&&seat| is_gone(seat) || room.take(&placement.committee, seat)).count()
-            as u16
+        reserves.iter().take_while(|&&(seat, gone)| gone || room.take(&placement.committee, seat)).count() as u16
     }
 
     /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.

@@ -63,8 +63,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             // The provable polka below this lock must outlast a restart too.
             let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
-            if let Some(best) = self.sides[&ledger].best.clone().filter(|_| first && self.mine.contains(&ledger)) {
-                self.log(Record::Quorum(best));
+            if let Some(best) = self.sides[&ledger].best.as_ref().filter(|_| first && self.mine.contains(&ledger)) {
+                self.log(Record::Quorum(best.clone()));
             }
         }
         self.lock_on(&polka.statement.clone(), Record::Sealed(polka));

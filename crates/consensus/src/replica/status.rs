@@ -76,4 +76,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let peer = self.peers.get(peer).filter(|peer| peer.broke_at.is_none())?;
         peer.heard_at.map(|at| self.now.monotonic.saturating_sub(at))
     }
+
+    pub(super) fn heard_within(&self, peer: &Identity, time: Duration) -> bool {
+        self.silence_of(peer).is_some_and(|silence| silence <= time)
+    }
 }

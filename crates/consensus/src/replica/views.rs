@@ -168,7 +168,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
         let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
         for &leader in &leaders {
-            if self.silence_of(&leader).is_none_or(|silence| silence > HEARD_LATELY) {
+            if !self.heard_within(&leader, HEARD_LATELY) {
                 self.hail(leader);
             }
         }
