@@ -117,17 +117,18 @@ fn tokens_that_are_added_at_once_are_all_kept() {
     assert!(tokens.iter().all(|token| kept.contains(token.trim())));
 }
 
-/// A network of the one validator `a`, up to its `init`.
+/// A network of the one validator `a`, up to its `init`. It has agreed to serve only one of its ledgers.
 fn lone_validator(api: SocketAddr) -> tempfile::TempDir {
     let home = tempfile::tempdir().unwrap();
     let chimera = |words: &str| run(home.path(), words.split(' ')).ok();
-    std::fs::write(home.path().join("network.csv"), "name,region,hotel\na,eu,1\n").unwrap();
+    std::fs::write(home.path().join("network.csv"), "name,region,hotel,rail\na,eu,1,1\n").unwrap();
     chimera("keygen validator a --region eu --address localhost:7400");
     chimera("keygen operator hotel");
+    chimera("keygen operator rail");
     chimera("genesis --network network.csv --cards .");
     chimera("token add --file tokens.toml");
     let files = "--genesis genesis.json --key a.key --data-dir data --tokens tokens.toml";
-    chimera(&format!("configure validator --out a.toml {files} --listen 127.0.0.1:0 --api {api}"));
+    chimera(&format!("configure validator --out a.toml {files} --listen 127.0.0.1:0 --api {api} --ledger hotel"));
     home
 }
 
@@ -142,6 +143,17 @@ fn a_key_cannot_run_while_init_would_still_accept_it() {
     std::fs::remove_dir_all(home.path().join("data")).unwrap();
     chimera("validator init --config a.toml").fails_with("may have run before");
     chimera("validator --config a.toml").fails_with("the API cannot listen");
+}
+
+#[test]
+fn a_validator_warns_of_a_ledger_that_its_config_omits() {
+    let home = lone_validator(([127, 0, 0, 1], 0).into());
+    run(home.path(), "validator init --config a.toml".split(' ')).ok();
+    let (mut start, log) = (command(home.path()), home.path().join("log"));
+    start.args(["validator", "--config", "a.toml"]).env("CHIMERA_LOG", "warn");
+    let _validator = Guard(start.stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap());
+    let is_warning = |line: &str| line.contains("the config omits a ledger") && line.contains("rail");
+    eventually("a warning", || std::fs::read_to_string(&log).unwrap().lines().any(is_warning).then_some(()));
 }
 
 #[test]

@@ -80,16 +80,23 @@ impl<H: Hook> Launcher<H> {
         for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
             if sets.handovers(ledger).iter().any(|handover| handover.set.weight_of(&self.shared.identity) > 0) {
                 ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
-                let (network, name) = (&self.shared.network, &self.shared.network.ledger(ledger).name);
-                match self.allowed.contains(&network.base_chain(ledger)) {
-                    true => tracing::info!(ledger = name, "this validator has joined a ledger"),
-                    false => tracing::warn!(ledger = name, "a ledger has named this validator, whose config omits it"),
-                }
+                tracing::info!(ledger = self.shared.network.ledger(ledger).name, "a ledger has named this validator");
                 self.data.mark_joined(ledger)?;
+                self.warn_of_unserved_ledgers();
                 self.start_wanted()?;
             }
         }
         Ok(())
+    }
+
+    /// Such a ledger counts this validator as down, though the process is ready.
+    pub fn warn_of_unserved_ledgers(&self) {
+        let network = &self.shared.network;
+        for (ledger, id) in network.genesis().ledgers.iter().zip(0..) {
+            if self.data.has_joined(id) && !self.allowed.contains(&network.base_chain(id)) {
+                tracing::warn!(ledger = ledger.name, "the config omits a ledger that has or had this validator");
+            }
+        }
     }
 
     fn start(self: &Arc<Self>, partition: PartitionId) -> Result<()> {

@@ -103,6 +103,7 @@ impl<R: Send + 'static> Node<R> {
         });
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
+        launcher.warn_of_unserved_ledgers();
         launcher.start_wanted()?;
         let listen = |listener| launcher.transport.listen(listener, move |partition| woken.wake(partition));
         node.acceptor = listener.map(listen).transpose()?;

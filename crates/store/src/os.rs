@@ -74,6 +74,7 @@ impl Directory for OsDirectory {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
+        // On Linux, rustix turns `DSYNC` into `O_SYNC`, which syncs the file's times as well.
         let direct = if access == Access::Direct { self.open_direct(name, WRITING | OFlags::DSYNC)? } else { None };
         let syncs_itself = direct.is_some();
         let flags = if access == Access::Read { OFlags::RDONLY } else { WRITING };
