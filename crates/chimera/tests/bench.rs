@@ -137,6 +137,7 @@ fn generators_with_urls_run_side_by_side_and_merge() {
     generators.into_iter().for_each(|mut generator| assert!(generator.0.wait().unwrap().success()));
 
     run(net.home.path(), "bench --merge report-1 report-2 --report report".split(' ')).ok();
+    run(net.home.path(), "bench --merge report-1 report-2 report".split(' ')).fails_with("repeats a generator");
     let merged = report(&net, "report");
     assert_eq!((&merged["offered_per_s"], &merged["by_region"]["site-2"]["offered"]), (&json!(100.0), &json!(50)));
     net.write(

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 pub use gaps::Timeline;
 pub use tally::*;
@@ -179,6 +180,8 @@ impl Report {
             let run = run?;
             let together = run.start_unix_ms.abs_diff(merged.start_unix_ms) as f64 <= 1e3 * SUSTAINED_WAIT_MAX_S;
             ensure!(together, "{} did not start with the first report's run: use --start-at", path.as_ref().display());
+            let is_counted = |effort| merged.generators.iter().any(|known| json!(known) == json!(effort));
+            ensure!(!run.generators.iter().any(is_counted), "{} repeats a generator", path.as_ref().display());
             merged.add(&run);
         }
         Ok(Report::new(merged))
