@@ -137,9 +137,10 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ending = |one: bool| if one { "" } else { "s" };
         for (promise, verdict) in &self.promises {
             let mark = if verdict.violations == 0 { "ok" } else { "BROKEN" };
-            writeln!(f, "{mark:<7}{:<50}{:>10} checks", promise.text(), verdict.checks)?;
+            writeln!(f, "{mark:<7}{:<50}{:>10} check{}", promise.text(), verdict.checks, ending(verdict.checks == 1))?;
             for Violation { line, message } in &verdict.examples {
                 writeln!(f, "         line {line}: {message}")?;
             }
@@ -155,7 +156,6 @@ impl fmt::Display for Report {
             writeln!(f, "{count:>10} {why}")?;
         }
         let (lines, violations) = (self.lines, self.violations());
-        let ending = |one: bool| if one { "" } else { "s" };
         write!(f, "{lines} line{}, {violations} violation{}", ending(lines == 1), ending(violations == 1))
     }
 }

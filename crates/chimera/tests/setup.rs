@@ -24,6 +24,7 @@ fn a_genesis_needs_only_sound_cards() {
     let chimera = |words: &str| run(home.path(), words.split(' '));
     std::fs::write(path("network.csv"), "name,region,hotel,rail\na,eu,1,2\n").unwrap();
     chimera("keygen validator a --region eu --address a.example").fails_with("HOST:PORT");
+    chimera("keygen validator a --region eu --address 0.0.0.0:7400").fails_with("peers cannot dial");
     chimera("keygen validator a --region eu --address a.example:7400").ok();
     let key = std::fs::read_to_string(path("a.key")).unwrap();
     chimera("keygen validator a --region eu --address a.example:7400").fails_with("exists already");

@@ -1,5 +1,6 @@
 //! `chimera keygen`: a private key, which stays with its owner, and a public card for everyone else.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -69,7 +70,7 @@ pub fn generate(holder: &Holder, dir: &Path) -> Result<PublicCard> {
     let identity = secret.identity();
     let card = match holder {
         Holder::Validator { name, region, address } => {
-            port_of(address)?;
+            check_address(address)?;
             let (name, region) = (plain_name(name)?, plain_name(&region.to_lowercase())?);
             PublicCard::Validator(Box::new(Card::new(name, region, address.clone(), &secret)))
         }
@@ -95,10 +96,13 @@ pub fn paths(dir: &Path, file_stem: &str) -> KeyFiles {
     KeyFiles { key: dir.join(format!("{file_stem}.key")), card: dir.join(format!("{file_stem}{CARD_SUFFIX}")) }
 }
 
-fn port_of(address: &str) -> Result<u16> {
+fn check_address(address: &str) -> Result<()> {
     let plain = |host: &str| !host.is_empty() && !host.contains(['/', ' ']);
     let port = address.rsplit_once(':').filter(|(host, _)| plain(host)).and_then(|(_, port)| port.parse().ok());
-    port.filter(|&port| port > 0).with_context(|| format!("the address {address:?} must be HOST:PORT"))
+    ensure!(port.is_some_and(|port: u16| port > 0), "the address {address:?} must be HOST:PORT");
+    let is_wildcard = address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified());
+    ensure!(!is_wildcard, "peers cannot dial {address}; give this machine's own name or address");
+    Ok(())
 }
 
 impl PublicCard {
