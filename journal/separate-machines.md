@@ -39,6 +39,31 @@ and all bookings were read back once more through a validator on it. The second 
 After the first run's full power loss, replaying a log took 2 to 4.4 s in the two processes examined, with five processes
 on two cores. `air+hotel` then went solo before its hotel side was ready, and was joint 13 s after the restart.
 
+### Saturated machines, with two builds
+
+On [small machines](fault-runs.md#separate-machines) a7a1356 had a p50 of 3.8 s and a gap of 33 s, where 688c757 had had a gap of 10.5. **The hosts made the
+difference, and not the code**: on the same machines 688c757 was no better, and recovered 6 to 10 s later from a full power loss.
+
+The same 28 validators and five gateways ran on two four-core and three two-core Zen 5 machines. The two-core ones were 83 to 94% busy, counting
+the 5 to 13% that hosts took back. Each run had a new network and the two loads above for 150 s, with `--wide`. The four-core machines lost
+power after 30 and 60 s, and all five after 100, each time for 4 s. Times are in seconds, and the runs are in order.
+
+| Build, seed | p50 | p99 | Longest gap before the full power loss | Gap of that loss | Longest replay | Terms of `hotel+rail` | Taken back from the four-core machines |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 688c757, 1 | 3.7 | 38.9 | 8.2 | 26.2 | 15.4 | 43 | 2%, 5% |
+| edbc702, 1 | 3.8 | 44.3 | 16.8 | 16.8 | 14.1 | 48 | **39%**, 5% |
+| edbc702, 2 | 1.6 | 16.4 | 4.2 | 16.1 | 11.1 | 36 | 11%, 3% |
+| 688c757, 3 | 1.6 | 26.6 | 4.5 | 24.5 | 9.6 | 42 | 9%, 4% |
+| edbc702, 3 | 1.3 | 19.3 | 2.5 | 18.2 | 10.5 | 28 | 7%, 1% |
+| 688c757, 4 | 2.0 | 25.0 | 19.2 | 25.6 | 11.2 | 46 | 8%, 1% |
+
+No booking was missed, and neither load's history had a violation. `holiday`'s bookings were not read back. Both builds change leaders often on such
+machines, also with no fault, and one machine's power loss can then stop a partition for 17 to 19 s.
+
+Two runs of 688c757 went wrong. Seed 1's `chimera faults` reported a stall, because the schedule replaced the network while it was still reading
+back; its check then overlapped the next run's start. With seed 2, stocking took over the 15 s allowed, so `holiday` never started and the run has no
+row. `chimera faults` passed there, and seed 4 took its place.
+
 ## 145 validators
 
 **250,000/s was sustained in three runs of five**, on 50 eight-core machines. The other two turned away 0.1% of the bookings, so it is the edge.
