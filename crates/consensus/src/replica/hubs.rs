@@ -1,13 +1,14 @@
 //! A leader's choice of one hub in each region, and their replacement when they fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Disk, Height, Identity};
 
 use super::Replica;
-use crate::Proposal;
 use crate::placement::HUBS_MAX;
+use crate::{Message, Proposal};
 
 /// How much longer than the round trip a region's votes may take.
 const LATE_BY: Duration = Duration::from_millis(120);
@@ -19,6 +20,7 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(5);
 const WARMING_DOUBLINGS_MAX: u32 = 3;
 /// How long the leader itself feeds a hub that was late while another hub fed it.
 const DIRECT_FOR: Duration = Duration::from_secs(60);
+const RECENT_MAX: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Hub {
@@ -39,6 +41,8 @@ pub(super) struct Hubs {
     indirect: Vec<Identity>,
     /// The highest block that each member has voted on.
     voted: BTreeMap<Identity, Height>,
+    /// The latest proposals, which a hub that dies may not have passed on.
+    recent: VecDeque<Arc<Proposal>>,
 }
 
 impl Hubs {
@@ -123,15 +127,33 @@ impl<A: Application, D: Disk> Replica<A, D> {
         hubs
     }
 
+    /// Sends a proposal to the hubs that no other hub feeds. One that replaces a dead hub first gets the blocks that
+    /// died with it, so that its region can fetch them nearby.
+    pub(super) fn send_to_hubs(&mut self, proposal: &Arc<Proposal>) {
+        let Some(lead) = self.leads.get_mut(&proposal.ballot) else { return };
+        let mut recent = std::mem::take(&mut lead.hubs.recent);
+        let (state, placement) = (&self.leads[&proposal.ballot].hubs, self.placement(&proposal.ballot));
+        let direct: Vec<_> = proposal.hubs[1..].iter().copied().filter(|hub| !state.indirect.contains(hub)).collect();
+        let dead = recent.back().into_iter().flat_map(|last| &last.hubs).filter(|hub| self.is_down(hub));
+        let bereft: Vec<_> = dead.map(|hub| placement.region_of(hub)).collect();
+        let heirs = direct.iter().filter(|hub| bereft.contains(&placement.region_of(hub)) && !self.is_down(hub));
+        let lacking = |hub: Identity| {
+            let unvoted = move |earlier: &&Arc<Proposal>| !state.has_voted(&hub, earlier.block.header.draft.height);
+            recent.iter().filter(unvoted).map(move |earlier| (hub, earlier.clone()))
+        };
+        for (hub, earlier) in heirs.copied().flat_map(lacking).collect::<Vec<_>>() {
+            self.send([hub], Message::Proposal(earlier));
+        }
+        self.send(direct, Message::Proposal(proposal.clone()));
+        recent.push_back(proposal.clone());
+        recent.drain(..recent.len().saturating_sub(RECENT_MAX));
+        self.leads.entry(proposal.ballot.clone()).and_modify(|lead| lead.hubs.recent = recent);
+    }
+
     /// The first of a region's members that was heard about as lately as any.
     fn first_heard_lately<'a>(&self, mut members: impl Iterator<Item = &'a Identity> + Clone) -> Option<&'a Identity> {
         let least = members.clone().filter_map(|member| self.silence_of(member)).min()?;
         members.find(|member| self.heard_within(member, least + self.patience()))
-    }
-
-    pub(super) fn hubs_fed_directly(&self, proposal: &Proposal) -> Vec<Identity> {
-        let indirect = self.leads.get(&proposal.ballot).map_or(&[][..], |lead| &lead.hubs.indirect);
-        proposal.hubs[1..].iter().copied().filter(|hub| !indirect.contains(hub)).collect()
     }
 
     /// The highest block that a region should have voted on by now.

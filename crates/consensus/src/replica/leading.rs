@@ -367,7 +367,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
         }
-        self.send(self.hubs_fed_directly(&proposal), Message::Proposal(proposal.clone()));
+        self.send_to_hubs(&proposal);
         self.relay(&proposal);
         self.accept_proposal(&proposal, Self::statement_of(&proposal));
         if let Some(node) = self.tree.get_mut(&hash) {
