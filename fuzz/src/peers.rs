@@ -115,7 +115,7 @@ fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
         (3, Message::Proposal(proposal)) => {
             let Proposal { hubs, resting, .. } = Arc::make_mut(proposal);
             hubs.push(secret(tape.pick(&SENDERS)).identity());
-            *resting = tape.number(0) as u16;
+            resting.0 = vec![tape.number(0) as u8];
         }
         (4.., Message::Proposal(proposal)) => bend_block(&mut Arc::make_mut(proposal).block, tape),
         (1, Message::Vote(_, seals)) => bend::list(seals, tape),

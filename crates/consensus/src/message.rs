@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId, Signature,
-    Statement, Vote,
+    Signers, Statement, Vote,
 };
 
 use crate::Manifest;
@@ -108,8 +108,8 @@ pub struct Proposal {
     pub hubs: Vec<Identity>,
     /// The leader promises another block soon, so that its silence is noticed at once.
     pub more: bool,
-    /// How many of the reserves need not vote.
-    pub resting: u16,
+    /// Who need not vote. It counts only for the reserves.
+    pub resting: Signers,
     /// By the leader, over all of the above.
     pub signature: Signature,
     /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
@@ -128,7 +128,7 @@ impl Proposal {
     fn digest(&self, network: &Network) -> Hash {
         Hash::of(
             "chimera/1/proposal",
-            &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more, self.resting),
+            &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more, &self.resting),
         )
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chimera_types::{Committee, Hash, Identity, Member, Network, PartitionId, SealKeys};
+use chimera_types::{Committee, Hash, Identity, Member, Network, PartitionId, SealKeys, Signers};
 
 use crate::reserve::Room;
 
@@ -39,9 +39,9 @@ pub(crate) struct Placement {
     pub on_one_host: bool,
     /// The weight that may go without voting.
     pub room: Room,
-    /// The seats of those who may rest, in the order in which they do, and each one's place in that order.
+    /// The seats of those who may rest, beginning with those who take the least room; and the same by identity.
     pub reserves: Vec<usize>,
-    turns_to_rest: BTreeMap<Identity, usize>,
+    reserve_seats: BTreeMap<Identity, usize>,
     /// This replica's keys with each member, made when it first votes.
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
@@ -85,10 +85,10 @@ impl Placement {
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
         let room = Room::new(network, &committee, &regions);
         let reserves = room.reserves(&committee);
-        let turns_to_rest = reserves.iter().map(|&seat| committee.members()[seat].card.identity).zip(0..).collect();
+        let reserve_seats = reserves.iter().map(|&seat| (committee.members()[seat].card.identity, seat)).collect();
         let hosts = committee.members().iter().map(|member| member.card.address.rsplit_once(':').map(|(host, _)| host));
         let on_one_host = hosts.collect::<BTreeSet<_>>().len() == 1;
-        Placement { on_one_host, room, reserves, turns_to_rest, committee, regions, seal_keys: OnceLock::new() }
+        Placement { on_one_host, room, reserves, reserve_seats, committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -116,9 +116,12 @@ impl Placement {
         *candidates[nth % candidates.len()]
     }
 
-    /// Whether a member is among the first `count` reserves.
-    pub fn rests(&self, member: &Identity, count: u16) -> bool {
-        self.turns_to_rest.get(member).is_some_and(|&turn| turn < count.into())
+    pub fn is_reserve(&self, member: &Identity) -> bool {
+        self.reserve_seats.contains_key(member)
+    }
+
+    pub fn rests(&self, member: &Identity, resting: &Signers) -> bool {
+        self.reserve_seats.get(member).is_some_and(|&seat| resting.contains(seat))
     }
 
     /// Among seats at the given round trips: the round trip within which there is a quorum of the set in `slot`, and the

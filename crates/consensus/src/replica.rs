@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Handover, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, SetId, Sets,
-    Statement, Vote,
+    Signers, Statement, Vote,
 };
 
 pub use self::pending::Refusal;
@@ -83,8 +83,8 @@ struct Side {
     /// Proposals that await this replica's 1b, oldest first.
     offers: VecDeque<Statement>,
     hubs: Vec<Identity>,
-    /// How many of the reserves the newest proposal lets rest.
-    resting: u16,
+    /// Whom the newest proposal lets rest.
+    resting: Signers,
     pace: views::Pace,
 }
 
@@ -105,7 +105,7 @@ impl Side {
             bequest: None,
             offers: VecDeque::new(),
             hubs: Vec::new(),
-            resting: 0,
+            resting: Signers::default(),
             pace: views::Pace::default(),
         }
     }

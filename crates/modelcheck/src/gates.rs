@@ -84,7 +84,7 @@ fn proposals(world: &World, one_b: &Statement, blocks: &[Hash]) -> Vec<Message> 
                 block: node.block.clone(),
                 hubs: vec![identity],
                 more: false,
-                resting: 0,
+                resting: Default::default(),
                 signature: Signature([0; 64]),
                 quorums: Vec::new(),
             };

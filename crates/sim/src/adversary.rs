@@ -212,10 +212,12 @@ impl World {
     }
 
     fn with_all_resting(&mut self, seat: Seat, original: &Proposal) -> Message {
-        if original.resting > 0 {
+        if !original.resting.is_empty() {
             self.coverage.reach(Path::AllResting);
         }
-        let idle = Proposal { resting: u16::MAX, more: true, ..original.clone() };
+        let members = self.replica(seat).and_then(|replica| replica.sets().voters(&original.ballot).ok());
+        let resting = Signers(vec![u8::MAX; members.map_or(0, |voters| voters.members().len().div_ceil(8))]);
+        let idle = Proposal { resting, more: true, ..original.clone() };
         Message::Proposal(Arc::new(self.signed(seat, &idle, Block::clone(&original.block))))
     }
 

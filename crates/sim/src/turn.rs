@@ -188,7 +188,7 @@ impl World {
             }
             (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
             (None, Message::Proposal(p))
-                if p.resting > 0 && p.hubs[0] == self.processes[seat.process].secret.identity() =>
+                if !p.resting.is_empty() && p.hubs[0] == self.processes[seat.process].secret.identity() =>
             {
                 self.coverage.reach(Path::Resting);
             }

@@ -77,7 +77,7 @@ pub struct Vote {
 }
 
 /// A bitmap over the members of a [`crate::Committee`], lowest bit first.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Signers {
@@ -91,6 +91,10 @@ impl Signers {
 
     pub fn contains(&self, member: usize) -> bool {
         self.0.get(member / 8).is_some_and(|byte| byte >> (member % 8) & 1 == 1)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&byte| byte == 0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {

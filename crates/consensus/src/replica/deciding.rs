@@ -196,7 +196,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if self.leads.get(&statement.ballot).is_some_and(|lead| lead.retried_height == statement.height) {
                     to = placement.members().filter(|member| *member != self.me).collect();
                 }
-                to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, side.resting));
+                to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, &side.resting));
             }
         }
         if statement.kind == Kind::OneB {

@@ -82,7 +82,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let members = &region.members;
 
             let due = self.due_from(ballot, &region.name);
-            let voters: Vec<_> = members.iter().copied().filter(|member| !placement.rests(member, u16::MAX)).collect();
+            let voters: Vec<_> = members.iter().copied().filter(|member| !placement.is_reserve(member)).collect();
             let old = members.iter().position(|member| state.chosen.contains_key(member));
             let late = old
                 .map(|old| members[old])

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Draft, Entry, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
-    body_digest,
+    Signers, body_digest,
 };
 
 use super::Replica;
@@ -358,7 +358,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
         let hubs = self.choose_hubs(ballot, block.header.draft.height, first && !self.leads[ballot].inherits);
         // A block that nothing follows has no second chance.
-        let resting = if more && (!first || self.leads[ballot].inherits) { self.count_resting(ballot) } else { 0 };
+        let may_rest = more && (!first || self.leads[ballot].inherits);
+        let resting = may_rest.then(|| self.choose_resting(ballot)).flatten().unwrap_or_default();
         let mut proposal =
             Proposal { ballot: ballot.clone(), block, hubs, more, resting, signature: Signature([0; 64]), quorums };
         proposal.sign(&self.config.network, &self.config.secret);
@@ -417,8 +418,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Some(last)
                 if ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < last.block.header.draft.height) =>
             {
-                let mut proposal =
-                    Proposal { quorums: self.justification(ballot), resting: 0, ..Proposal::clone(&last) };
+                let mut proposal = Proposal {
+                    quorums: self.justification(ballot),
+                    resting: Signers::default(),
+                    ..Proposal::clone(&last)
+                };
                 proposal.sign(&self.config.network, &self.config.secret);
                 self.send(others, Message::Proposal(Arc::new(proposal)));
                 self.leads

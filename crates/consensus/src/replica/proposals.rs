@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_types::{Application, Disk, Identity, Kind, Statement};
+use chimera_types::{Application, Disk, Identity, Kind, Signers, Statement};
 
 use super::Replica;
 use crate::acceptor::Mark;
@@ -24,6 +24,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 return self.prompt(from);
             }
         }
+        if proposal.resting.0.len() > self.placement(ballot).committee.members().len().div_ceil(8) {
+            return;
+        }
         self.on_copy(from, &proposal);
         let leader = self.leader(ballot);
         let statement = Self::statement_of(&proposal);
@@ -37,7 +40,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The leader repeats itself when it lacks votes.
             if from == leader {
                 self.on_quorums(from, &proposal.quorums);
-                ballot.ledgers().for_each(|ledger| self.side_mut(ledger).resting = 0);
+                ballot.ledgers().for_each(|ledger| self.side_mut(ledger).resting = Signers::default());
                 self.repeat_votes(ballot);
             }
             return;
@@ -87,14 +90,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
         let now = self.now.monotonic;
         let mut moved = false;
-        let rests = self.rests(&proposal.ballot, &self.me, proposal.resting, &proposal.hubs);
+        let rests = self.rests(&proposal.ballot, &self.me, &proposal.resting, &proposal.hubs);
         for ledger in proposal.ballot.ledgers() {
             let side = self.side_mut(ledger);
             side.proposed = Mark::of(&statement, ledger);
             side.pace.on_proposal(proposal.more, now);
             moved |= side.hubs != proposal.hubs;
             side.hubs.clone_from(&proposal.hubs);
-            side.resting = proposal.resting;
+            side.resting.clone_from(&proposal.resting);
             side.pace.rested |= rests;
         }
         let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;

@@ -57,7 +57,7 @@ impl RelayTree {
         // Another hub brings other relays. Those who vote get the block first.
         let after_hub = members.iter().cycle().skip_while(|member| **member != hubs[place]).take(members.len());
         let mut others: Vec<_> = after_hub.filter(|member| !hubs.contains(member)).copied().collect();
-        others.sort_by_cached_key(|member| placement.rests(member, u16::MAX));
+        others.sort_by_cached_key(|member| placement.is_reserve(member));
         // The leader has the other hubs to feed as well.
         let trunks = if place == 0 && hubs.len() > FANOUT { 1 } else { FANOUT };
         Some(RelayTree { members: [hubs[place]].into_iter().chain(others).collect(), trunks })

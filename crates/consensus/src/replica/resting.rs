@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Disk, Identity, LedgerId};
+use chimera_types::{Application, Ballot, Disk, Identity, LedgerId, Signers};
 
 use super::Replica;
 use crate::{Message, Proposal};
@@ -26,18 +26,20 @@ pub(super) struct Backlog {
 pub(super) type Backlogs = BTreeMap<Identity, Backlog>;
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    pub(super) fn rests(&self, ballot: &Ballot, member: &Identity, count: u16, hubs: &[Identity]) -> bool {
-        self.placement(ballot).rests(member, count) && !hubs.contains(member)
+    pub(super) fn rests(&self, ballot: &Ballot, member: &Identity, resting: &Signers, hubs: &[Identity]) -> bool {
+        self.placement(ballot).rests(member, resting) && !hubs.contains(member)
     }
 
     /// How late this validator may be sent a ledger's blocks. It is zero unless it rests.
     pub(super) fn lag(&self, ledger: LedgerId) -> Duration {
         let side = &self.sides[&ledger];
-        HOLD * u32::from(side.resting > 0 && self.rests(&self.ballot_of(ledger), &self.me, side.resting, &side.hubs))
+        let rests =
+            !side.resting.is_empty() && self.rests(&self.ballot_of(ledger), &self.me, &side.resting, &side.hubs);
+        HOLD * u32::from(rests)
     }
 
-    /// How many of the reserves may rest, given the weight that is down or late.
-    pub(super) fn count_resting(&self, ballot: &Ballot) -> u16 {
+    /// The reserves that may rest, given the weight that is down or late, unless all are needed.
+    pub(super) fn choose_resting(&self, ballot: &Ballot) -> Option<Signers> {
         let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
         let mut room = placement.room.clone();
         let heard = |member: &Identity, time| *member == self.me || self.heard_within(member, time);
@@ -51,18 +53,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 None => !in_doubt || heard(member, self.patience() / 2),
             };
             let late = |member| self.is_down(member) || absent(member) || !prompt(member);
-            let voters =
-                region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.rests(member, u16::MAX));
+            let voters = region.seats.iter().zip(&region.members).filter(|(_, member)| !placement.is_reserve(member));
             if !voters.filter(|(_, member)| late(member)).all(|(&seat, _)| room.lose(&placement.committee, seat)) {
-                return 0;
+                return None;
             }
         }
         // Waking a reserve that is gone brings no vote.
         let reserves: Vec<_> = placement.reserves.iter().map(|&seat| (seat, absent(&placement.member(seat)))).collect();
         if !reserves.iter().all(|&(seat, gone)| !gone || room.lose(&placement.committee, seat)) {
-            return 0;
+            return None;
         }
-        reserves.iter().take_while(|&&(seat, gone)| gone || room.take(&placement.committee, seat)).count() as u16
+        let mut resting = Signers::none(placement.committee.members().len());
+        let spared = reserves.into_iter().filter(|&(seat, gone)| gone || room.take(&placement.committee, seat));
+        spared.for_each(|(seat, _)| resting.insert(seat));
+        Some(resting)
     }
 
     /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.
@@ -71,7 +75,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let bytes = proposal.block.size();
         let heir = self.successor(&proposal.ballot);
         let can_wait = |member: &mut Identity| {
-            placement.rests(member, proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)
+            placement.rests(member, &proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)
         };
         for member in to.extract_if(.., can_wait) {
             // Each member has its own phase, so that they don't all work at once.

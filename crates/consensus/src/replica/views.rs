@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, LedgerId, Quorum};
+use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, LedgerId, Quorum, Signers};
 
 use super::leading::SETTLE_INTERVAL;
 use super::pings::SLOW_PONGS;
@@ -118,7 +118,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             };
             (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
             side.offers.clear();
-            side.resting = 0;
+            side.resting = Signers::default();
         }
         if !entering.is_empty() {
             self.log(Record::Quorum(quorum.clone()));

@@ -36,7 +36,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 }
                 let mine = self.voting_for(&offer.ballot);
                 let side = &self.sides[&ledger];
-                if !self.rests(&offer.ballot, &self.me, side.resting, &side.hubs)
+                if !self.rests(&offer.ballot, &self.me, &side.resting, &side.hubs)
                     && self.may_endorse(node, &offer.ballot)
                     && self.acceptor.one_b(&offer, &mine, &Knowledge(&self.tree, &self.sides))
                 {

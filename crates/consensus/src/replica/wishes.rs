@@ -184,7 +184,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Those who rest hear of blocks too late to judge the leader in time.
         let side = &self.sides[&ballot.sets[0].ledger];
         let region = self.everyone().audience(&side.hubs, &self.me);
-        to.extend(region.into_iter().filter(|member| self.everyone().rests(member, side.resting)));
+        to.extend(region.into_iter().filter(|member| self.everyone().rests(member, &side.resting)));
         if attempt > 0 {
             // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
             let turn = (self.now.wall_ms / 2_000) as usize;

@@ -64,7 +64,7 @@ impl Scene {
             block: Arc::new(self.block.clone()),
             hubs: [self.leader, self.target].map(|hub| secret(hub).identity()).into(),
             more: false,
-            resting: 0,
+            resting: Default::default(),
             signature: Signature([0; 64]),
             quorums: Vec::new(),
         };

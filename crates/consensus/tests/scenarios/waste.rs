@@ -28,8 +28,15 @@ fn waste(cluster: &mut Cluster, victims: &[usize]) {
     };
     let header = Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft };
     let (block, hubs) = (Arc::new(Block { header, entries }), vec![leader.identity()]);
-    let mut proposal =
-        Proposal { ballot, block, hubs, more: false, resting: 0, signature: Signature([0; 64]), quorums: Vec::new() };
+    let mut proposal = Proposal {
+        ballot,
+        block,
+        hubs,
+        more: false,
+        resting: Default::default(),
+        signature: Signature([0; 64]),
+        quorums: Vec::new(),
+    };
     proposal.sign(sets.network(), &leader);
     let (message, now) = (Message::Proposal(Arc::new(proposal)), cluster.clock());
     victims.iter().for_each(|&victim| cluster.replica(victim).receive(leader.identity(), message.clone(), now));
