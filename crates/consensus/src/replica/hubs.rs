@@ -67,7 +67,8 @@ impl Hubs {
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_voter_heard(&mut self, voter: Identity, height: Height) {
-        for lead in self.leads.values_mut() {
+        // A vote that the leader had to ask for itself doesn't show that a hub works.
+        for lead in self.leads.values_mut().filter(|lead| height > lead.retried_height) {
             let highest = lead.hubs.voted.entry(voter).or_default();
             *highest = height.max(*highest);
         }

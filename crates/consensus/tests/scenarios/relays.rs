@@ -51,4 +51,5 @@ fn a_hub_feeds_the_one_beyond_it_until_it_fails_to() {
     assert_eq!(cluster.withholding.len(), 1);
     assert!(cluster.load(2_000, |_, _| {}) < 600);
     assert_eq!(cluster.leader(), leader);
+    assert!(cluster.withholding.iter().all(|&index| !cluster.is_hub(index)));
 }
