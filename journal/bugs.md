@@ -12,6 +12,9 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | A copy of a disk from before the key's first start voted at once when restored. | A first start is a restart: see `rejoining.md`. |
 | A partner could fill every replica's memory and log with solo blocks, rounds, stock or handovers (P6). | Allowances: see `allowances.md`. |
 | A solo chain of over 4,096 blocks could never be fetched, so a ledger that had long been solo could not merge. Blocks come from the top, and the oldest arrival was dropped first. | Waypoints. |
+| Faulty leaders could fill the log with abandoned blocks, and so end a partition's bundles or fill a base chain's disk. | A leader's requests for a snapshot: see `allowances.md`. |
+| A Byzantine ledger could name any validator in its set, and so make it store that ledger's base chain without limit (P6). | A validator serves only the ledgers that it has agreed to. |
+| A hub that passed nothing on was never replaced if its region was needed for a quorum. The leader's retries brought the region's votes, and they counted for the hub. The scenario for this passed by 9 ms, until another change moved its timing. | Votes on a retried block don't count for a hub. The scenario now also checks that the hub is gone. |
 
 ## By fault runs on real processes
 
@@ -103,6 +106,10 @@ Each new check was shown to fail, by breaking the inventory in one place and run
 | `require_overlap` is inverted | 23 |
 | Keys are pruned after half a week | 2 |
 
+One more took a second look. A ledger was locked on a solo handover that it hadn't decided, and no term can build on that. Each term still had its full
+timeout, and its validators then wished for a solo round and the next term together. So each solo round was cut short by the term's ticket, for 14 s, and a read that
+waited for the lock was given up. Such a ledger now asks only for a solo round.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,
@@ -163,13 +170,12 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 | `6dd2246` | 8,400,000 to 8,499,999 | 0 |
 | `a7a1356` | 8,600,000 to 8,700,159 | 1 |
 | `bbeb643` | 8,800,000 to 8,900,199 | 1 |
-| `edbc702` | 9,000,000 to 9,100,079 | 1, not fixed |
+| `edbc702` | 9,000,000 to 9,100,079 | 1 |
+| With its fix, and requests for snapshots | 10,000,000 to 10,007,999, and 10,100,000 to 10,200,799 | 0 |
 
 So a clean run of 100,000 doesn't show that no stall is left.
 
 ## Known and not fixed
 
-- Seed 9017181 at `edbc702`: with a liar and a slow validator about, a ledger locked on a handover and decided it only 14 s later. A linearizable
-  read must wait for such a lock, and a replica gives a read up after 10 s, so it was never answered. Why the ballots between failed is not known.
 - A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
   can't tell that from a restart. That is beyond the fault bound.

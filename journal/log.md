@@ -8,7 +8,7 @@ one virtual ext4 disk, and would like 20,000 syncs and 250 MB a second in all. A
 ## Options
 
 A throwaway C program ran 400 threads, each with its own file, each writing and syncing 150 times at a fixed pace. The
-machine had 32 cores and was compiling at the same time, so the runs are noisy. "Direct" is `O_DIRECT | O_DSYNC`, with
+machine had 32 cores and was compiling at the same time, so the runs are noisy. "Direct" is `O_DIRECT | O_SYNC` (rustix 1.1.7's `DSYNC` is the stronger `O_SYNC`), with
 the last partial page written again. The others use `pwrite` and `fdatasync`. Times are for one write and its sync.
 
 12,500 bytes every 20 ms, which asks for 20,000 syncs/s; two runs:
