@@ -81,7 +81,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (mut chosen, mut doubted) = (BTreeMap::new(), Vec::new());
         for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
             let members = &region.members;
-
             let due = self.due_from(ballot, &region.name);
             let voters: Vec<_> = members.iter().copied().filter(|member| !placement.is_reserve(member)).collect();
             let old = members.iter().position(|member| state.chosen.contains_key(member));
@@ -91,11 +90,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The fault may be that of the hub which fed it.
             let failed = late.is_some_and(|hub| !state.indirect.contains(&hub));
             let start = old.map_or(0, |old| old + usize::from(failed));
-            let mut turns =
-                members.iter().cycle().skip(start).take(members.len()).filter(|member| !self.is_down(member));
-            let mut alive = turns.clone().filter(|member| self.seems_alive(ballot.sets[0].ledger, member));
-            let speaker = (failed || after_reports).then(|| self.first_heard_lately(alive.clone())).flatten();
-            let hub = speaker.or_else(|| alive.next()).or_else(|| turns.next());
+            let turns = members.iter().copied().cycle().skip(start).take(members.len());
+            let hub = self.likeliest_alive(ballot, turns, failed || after_reports);
             // A hub seldom fails alone.
             doubted.extend(members.iter().filter(|_| failed));
             let relapsed = late.map(|hub| state.chosen[&hub]).filter(|hub| now < hub.warm_at + RELAPSE_WITHIN);
@@ -107,7 +103,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Some(&old) if now < old.warm_at => Hub { first: height, ..old },
                 Some(&old) => old,
             };
-            chosen.extend(hub.map(|&hub| (hub, record(hub))));
+            chosen.extend(hub.map(|hub| (hub, record(hub))));
         }
         let hubs: Vec<_> = [self.me].into_iter().chain(chosen.keys().copied()).collect();
         // A hub that was inherited, or just chosen, may be in a region that is cut off.
@@ -151,10 +147,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.leads.entry(proposal.ballot.clone()).and_modify(|lead| lead.hubs.recent = recent);
     }
 
-    /// The first of a region's members that was heard about as lately as any.
-    fn first_heard_lately<'a>(&self, mut members: impl Iterator<Item = &'a Identity> + Clone) -> Option<&'a Identity> {
-        let least = members.clone().filter_map(|member| self.silence_of(member)).min()?;
-        members.find(|member| self.heard_within(member, least + self.patience()))
+    /// The first of `turns` that isn't in doubt, or else that isn't down. If they have just had cause to speak, it is
+    /// the first that was heard about as lately as any.
+    fn likeliest_alive(
+        &self,
+        ballot: &Ballot,
+        turns: impl Iterator<Item = Identity> + Clone,
+        have_spoken: bool,
+    ) -> Option<Identity> {
+        let mut up = turns.filter(|member| !self.is_down(member));
+        let mut alive = up.clone().filter(|member| self.seems_alive(ballot.sets[0].ledger, member));
+        let least = have_spoken.then(|| alive.clone().filter_map(|member| self.silence_of(&member)).min()).flatten();
+        let speaks = |member: &Identity| least.is_none_or(|least| self.heard_within(member, least + self.patience()));
+        alive.find(speaks).or_else(|| up.next())
     }
 
     /// The highest block that a region should have voted on by now.

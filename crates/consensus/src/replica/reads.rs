@@ -91,6 +91,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.reads.needed
     }
 
+    /// Keeps asking for reads that were begun long ago, which would otherwise be given up.
+    pub fn renew_reads(&mut self) {
+        if !self.reads.is_active(self.now.monotonic) {
+            self.begin_read();
+        }
+    }
+
     /// Begins a read that asks every validator, so that [`Replica::last_answer_of`] tells who could vote.
     pub fn call_roll(&mut self) -> u64 {
         self.reads.roll_call = true;
