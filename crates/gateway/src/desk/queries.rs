@@ -74,6 +74,9 @@ impl Queries {
                 self.runnable.extend(group);
             }
         }
+        if self.barriers.values().any(|groups| !groups.is_empty()) {
+            context.replica.renew_reads();
+        }
     }
 
     fn run_some(&mut self, next: fn(&mut Queries) -> Option<Waiting>, context: &mut Context) {

@@ -50,6 +50,24 @@ fn a_write_is_pending_without_quorums_and_takes_effect_once() {
 }
 
 #[test]
+fn a_lone_read_outlasts_a_long_outage() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-2");
+    let stopped = ["s0", "s1"];
+    stopped.iter().for_each(|name| cluster.stop(name));
+    let url = format!("http://{}/v1/ops", cluster.address("gateway"));
+    let read = with(read_rooms(SHARED), json!({"wait_ms": PATIENCE.as_millis() as u64})).to_string();
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let reader =
+        std::thread::spawn(move || agent.post(url).header("authorization", format!("Bearer {ACCOUNT}")).send(read));
+    // Longer than a replica asks on behalf of one read.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    stopped.iter().for_each(|name| cluster.start_validator(name));
+    let answer: Value = serde_json::from_reader(reader.join().unwrap().unwrap().body_mut().as_reader()).unwrap();
+    assert_eq!(answer["free"], json!([0, 1, 2]));
+}
+
+#[test]
 fn the_hotel_goes_on_while_rail_is_dark() {
     let mut cluster = Cluster::start();
     cluster.stock("0-9");
