@@ -26,7 +26,12 @@ static ENTRIES: LazyLock<Vec<Vec<Entry>>> = LazyLock::new(|| {
         let mut blocks: Vec<_> = chain.blocks.values().collect();
         blocks.sort_by_key(|block| block.header.draft.height);
         let markers = [false, true].map(|rejoin| Entry::Marker { ledger: HOTEL, nonce: Hash::ZERO, rejoin });
-        blocks.into_iter().flat_map(|block| block.entries.clone()).chain(markers).collect()
+        blocks
+            .into_iter()
+            .flat_map(|block| block.entries.clone())
+            .chain(markers)
+            .chain([Entry::SnapshotRequest])
+            .collect()
     };
     world.chains.iter().map(entries).collect()
 });
@@ -115,7 +120,8 @@ fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
         (3, Message::Proposal(proposal)) => {
             let Proposal { hubs, resting, .. } = Arc::make_mut(proposal);
             hubs.push(secret(tape.pick(&SENDERS)).identity());
-            resting.0 = vec![tape.number(0) as u8];
+            let bits = tape.number(0);
+            resting.0 = vec![bits as u8; bits.count_ones() as usize % 4];
         }
         (4.., Message::Proposal(proposal)) => bend_block(&mut Arc::make_mut(proposal).block, tape),
         (1, Message::Vote(_, seals)) => bend::list(seals, tape),

@@ -95,7 +95,7 @@ impl World {
         };
         let replay = self.dice.any(old.filter(of_victim)).cloned();
         let marker = Entry::Marker { ledger: victim, nonce: Hash::of("needless", &self.now), rejoin: true };
-        for entry in replay.into_iter().chain([marker]) {
+        for entry in replay.into_iter().chain([marker, Entry::SnapshotRequest]) {
             self.send_to_group(seat, EVERYONE, &Message::Complain(entry));
         }
         self.feast.as_mut()?.markers += self.timing.window;
@@ -146,7 +146,7 @@ impl World {
     fn cook(&mut self, seat: Seat, sets: &[SetId], parent: Hash, below: &Draft) -> Option<Vec<Arc<Block>>> {
         let ledger = sets[0].ledger;
         let marker = Entry::Marker { ledger, nonce: Hash::of("course", &self.now), rejoin: false };
-        let entries = vec![marker, self.ballast(seat, ledger)?];
+        let entries = vec![marker, self.ballast(seat, ledger)?, Entry::SnapshotRequest];
         let draft = Draft {
             height: below.height + 1,
             links: sets.iter().map(|&set| Link { set, parent }).collect(),
