@@ -26,6 +26,7 @@ const TAIL_DELAY: Duration = Duration::from_millis(100);
 /// A faulty hub can make every block need a retry, so that wait must not grow with the timeout for long.
 const RETRY_TIMEOUTS_MAX: u32 = 4;
 const VERDICT_ATTEMPTS_MAX: usize = 2;
+const ROUNDS_BEFORE_FRUGAL: u32 = 2;
 
 pub(super) struct Lead {
     started_at: Duration,
@@ -238,13 +239,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let timing = &self.config.timing;
         let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.ambient.delay);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
-        if lead.opening || merging || padding || self.needs_snapshot(ballot) || self.pending.has_work_for(ballot) {
+        if lead.opening
+            || merging
+            || padding
+            || self.needs_snapshot(ballot)
+            || self.pending.has_work_for(ballot, self.is_frugal(ballot))
+        {
             return Some(paced);
         }
         let expiry = self.app.due_ms().filter(|_| ballot.is_joint());
         let expiry = expiry.map(|due| self.now.monotonic + Duration::from_millis(due.saturating_sub(self.now.wall_ms)));
         let tail = last.more.then_some(lead.proposed_at + TAIL_DELAY);
         expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
+    }
+
+    /// A faulty leader can make some voters thrifty and not the rest, and those refuse all blocks after one that isn't
+    /// vital. So once solo rounds keep failing, each begins with only vital entries.
+    fn is_frugal(&self, ballot: &Ballot) -> bool {
+        !ballot.is_joint()
+            && self.sides[&ballot.sets[0].ledger].pace.failures > ROUNDS_BEFORE_FRUGAL
+            && self.now.monotonic < self.leads[ballot].started_at + self.patience() / 2
     }
 
     fn sixteenths(&self, count: Height) -> Height {
@@ -274,7 +288,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let bare = draft.is_merge() || after_merge;
         let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
-            false => self.pending.pick(ballot, self.tree.chain(ledger, &parent.hash)),
+            false => self.pending.pick(ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
         };
         if !bare && self.needs_snapshot(ballot) {
             picked.add_if_room(Entry::SnapshotRequest);

@@ -95,8 +95,9 @@ impl Item {
         self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
     }
 
-    fn fits(&self, ballot: &Ballot) -> bool {
+    fn fits(&self, ballot: &Ballot, vital_only: bool) -> bool {
         ballot.ledgers().any(|ledger| self.waits_for(ledger, ballot.is_joint()))
+            && (!vital_only || self.admission.is_some_and(|admission| admission.vital))
     }
 }
 
@@ -197,12 +198,12 @@ impl Pending {
         self.items.values().find(|item| item.role == Role::Own).map(|item| item.born_at)
     }
 
-    pub fn has_work_for(&self, ballot: &Ballot) -> bool {
-        self.items.values().any(|item| item.fits(ballot))
+    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool) -> bool {
+        self.items.values().any(|item| item.fits(ballot, vital_only))
     }
 
     /// The entries for the next block, oldest first, leaving out those that its undecided ancestors hold.
-    pub fn pick<'a>(&mut self, ballot: &Ballot, ancestors: impl Iterator<Item = &'a Node>) -> Picked {
+    pub fn pick<'a>(&mut self, ballot: &Ballot, vital_only: bool, ancestors: impl Iterator<Item = &'a Node>) -> Picked {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
@@ -210,7 +211,7 @@ impl Pending {
         // A sender whose entry doesn't fit is passed over from there on, which keeps its order and lets others by.
         let mut full = BTreeSet::new();
         for (item, admission) in
-            self.items.values().filter(|item| item.fits(ballot)).filter_map(|i| Some((i, i.admission?)))
+            self.items.values().filter(|item| item.fits(ballot, vital_only)).filter_map(|i| Some((i, i.admission?)))
         {
             if work >= BLOCK_WORK_AIM {
                 break;
