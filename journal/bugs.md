@@ -108,7 +108,11 @@ Each new check was shown to fail, by breaking the inventory in one place and run
 
 One more took a second look. A ledger was locked on a solo handover that it hadn't decided, and no term can build on that. Each term still had its full
 timeout, and its validators then wished for a solo round and the next term together. So each solo round was cut short by the term's ticket, for 14 s, and a read that
-waited for the lock was given up. Such a ledger now asks only for a solo round.
+waited for the lock was given up. Such a ledger now asks only for a solo round. Following that read showed a second bug, in the gateway: a lone read with a
+long `wait_ms` was never asked for again after 10 s, and failed although its ledger was back.
+
+In the next 100,000, a faulty solo leader fed large blocks to one heavy voter, which became thrifty alone. Correct leaders put a marker in their first block, so it
+refused all that followed, and a move home waited for its own turn to lead. After two failed rounds, vital entries now go first.
 
 ### Reaching the rare paths
 
@@ -172,6 +176,7 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 | `bbeb643` | 8,800,000 to 8,900,199 | 1 |
 | `edbc702` | 9,000,000 to 9,100,079 | 1 |
 | With its fix, and requests for snapshots | 10,000,000 to 10,007,999, and 10,100,000 to 10,200,799 | 0 |
+| `3bfdcb5` | 10,300,000 to 10,302,499, and 10,400,000 to 10,500,799 | 1 |
 
 So a clean run of 100,000 doesn't show that no stall is left.
 
