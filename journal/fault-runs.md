@@ -7,6 +7,30 @@ One run failed on a [stall](#a-stall-with-a-third-silent), which was then fixed.
 Times are in seconds. A *gap* is the longest time without a final answer to a booking in some partition. The builds came in this order:
 a6badf5, 6dd2246, a7a1356 and bbeb643. The last two differ in one line, about whom a laggard asks for blocks.
 
+## After the changes to hubs and reserves
+
+3bfdcb5 replaces a hub whose region votes only after a retry, and wakes reserves one by one. `tessera` ran on one 32-core machine, with
+`--wan --wide --rate 300`. The host took back under 1% of the time, and 2.9% with seed 32. Every run passed.
+
+| Run | Lines | |
+|---|--:|---|
+| All faults, seed 15 | 496,208 | Gap with up to a third silent 3.1, of `kill-all` 12.9, and of a wipe 7.2. Wiped validators voted after **29.0**. Builds shared the machine by mistake. |
+| `--faults pause,cut --seconds 70 --fault-ms 5000`, seed 18; seed 32 | 133,084; 121,789 | Gaps of 1.0 to 4.2 in eight rounds; 0.9 to 4.9 in seven |
+| `--drills`, seed 31 | 213,172 | All seven, `suspend` and `rotate` among them |
+| Six of `dark-rush`, `--ledger air --fault-ms 5000`, seed 14 | 266,286 | Below |
+
+The first run changed leaders 182 times, against 87 to 110 on earlier builds, so edbc702 ran in turn with it. **The two builds did alike.**
+
+| | edbc702 | 3bfdcb5 |
+|---|---|---|
+| `--faults kill-all,churn,cut-region`, twice: changes of leader; gap of `kill-all` | 29, 39; 13.6, 13.0 | 33, 48; 9.0, 14.8 |
+| Six rushes: changes of leader | 76 | 79 |
+| Sold at home (target 5) | 4.0, **6.7**, 4.4, 3.8, **5.6**, 4.6 | 3.6, **5.2**, 3.0, 3.7, **7.7**, **5.5** |
+| Bundles resumed (target 5) | 3.1, **5.2**, 4.2, **5.9**, **5.1**, 4.8 | 3.6, 4.5, **5.9**, **5.5**, **6.1**, 3.8 |
+
+In three of 3bfdcb5's six merges of `air+rail`, the leader had been dark, and rail's validators gave up on it as they entered its term. The likely
+cause is a ping that it had left unanswered during the outage.
+
 ## The targets
 
 145 validators with WAN delay, on one 32-core machine. Its host took back at most 0.3% of the time, but grew slower during the runs.
@@ -97,7 +121,7 @@ No process logged an error. After the run on the right, a search of every data d
 ## What was slow
 
 - **Too few cores.** On the smaller machines `hotel+rail` went through 49 terms in four minutes, against 13 in five on the larger. The same sizes
-  and load on 688c757 had gaps of at most 2.1 s for one machine's faults, and 10.5 for all. Whether the hosts or the code made the difference is unknown.
+  and load on 688c757 had gaps of at most 2.1 s for one machine's faults, and 10.5 for all. [The hosts made the difference](separate-machines.md#saturated-machines-with-two-builds), and not the code.
 - **Bundles once resumed only after about 30 s**, in `air+hotel+rail` after `dark-rush` on a7a1356, where selling at home took 5.1 and 6.2 s. The tester
   had let go of the machine by mistake, so other work may have shared it, and deleted the logs and the history unchecked. The cause is unknown. The
   three rushes after it resumed within 4.2 s.
@@ -119,8 +143,8 @@ None had a wrong answer. Each of these but the last was fixed in the system.
 | One gateway answered nothing in two base chains for 10 s. | [It was on a dead leader's fork](catching-up.md#a-stall-on-a-dead-leaders-fork). | A scenario holds it |
 | Power loss on one machine: a gap of 17 s, once. | Unknown, since a later power loss took the logs. It may be the second row's, or a lack of cores. | Not seen in twelve more |
 
-Beside CI, at load averages of 175 to 230, 688c757 sold at home in 7 to 11 s, and `churn` had a gap of 2.4 s. The drills `suspend` and `rotate` last
-ran on that build, and passed. On 83508c8, under load, `status --stop` refused until a wiped validator was ready, and a validator's key was rotated in
+Beside CI, at load averages of 175 to 230, 688c757 sold at home in 7 to 11 s, and `churn` had a gap of 2.4 s. The drills `suspend` and `rotate`
+passed on that build. On 83508c8, under load, `status --stop` refused until a wiped validator was ready, and a validator's key was rotated in
 three ledgers with no gap over 0.5 s.
 
 ## Checks
@@ -142,26 +166,9 @@ validator's contradicting its votes would show only if a peer caught it.
 
 ## What judges each promise
 
-[Guarantees](../docs/guarantees.md#promises) names the checker's verdict and the tests for P1 to P6 and for each promise of the API.
-The README and the other pages promise these too. Tests are under `crates/`.
-
-| Promise | Page | Judged by |
-|---|---|---|
-| Safety needs no clock, and survives Byzantine validators and a breached margin | Guarantees | Only the simulator and `modelcheck` |
-| A vote is synced before it is sent; a power loss takes no certified booking | Protocol | `node/tests/guards.rs`, the simulator, and the runs on separate machines |
-| A restart of everything comes up by itself; losing a gateway loses nothing | Protocol, Architecture | `kill-all`, `kill-gateway`, `kill-mover` |
-| A key's first start waits for a quorum | Protocol | `consensus/tests/scenarios`, `churn` |
-| Whoever signs twice is removed, on evidence that verifies offline | Operations | `node/tests/cluster.rs`, `chimera/tests/setup.rs`, the simulator |
-| A full, damaged or foreign disk gives an error and corrupts nothing | Operations | `store/tests/log.rs`, `node/tests/guards.rs`, `inventory/tests/inventory/cold.rs` |
-| A sleeper verifies through a whole change of validators | Clients | `node/tests/cluster.rs`, the clients' vectors |
-| `status --stop` and `--retired`; a validator's new key; `move --all` and `--back` | Operations | `chimera/tests/failures.rs` |
-| A partner's holdings are bounded, and a long solo chain merges | Guarantees | The simulator and `long_solo.rs`, with allowances of 1 to 4 MiB |
-| Floods and overload harm nobody else, and an accepted write is never dropped | API | `chimera/tests/floods.rs`, `net/tests/hostile.rs`, `gateway/tests/api/streams.rs` |
-| Tokens have roles and rotate; travelers are hidden | API | `gateway/tests/api`, `ops/tests/formats.rs` |
-| Clients retry, and accept no false certificate | Clients | `client/tests/client`, `clients/check` |
-| An old data directory opens, and old certificates verify | Operations | `chimera/tests/fixtures.rs` |
-| An import can be repeated; `rebalance` follows demand | Commands | `chimera/tests/commands.rs`, `demand.rs` |
-| The console's security | Console | `gateway/console/check` |
+[Guarantees](../docs/guarantees.md#promises) names the checker's verdict and the tests for each promise of the design, the README and the other pages.
+Only the simulator and `modelcheck` judge Byzantine validators, a breached margin and skewed clocks. The bounds on a partner's holdings are tested with
+allowances of 1 to 4 MiB.
 
 Nothing judges these:
 
@@ -175,6 +182,18 @@ Nothing judges these:
 ## Changes to other fault tests
 
 The tester reviewed each change to the simulator, the model check, the scenarios and the fault runner.
+
+From f2b5a1d on, no assertion, limit, seed or workload was removed or eased, with one exception that was then mended.
+
+| Change | Verdict |
+|---|---|
+| Resting is a bitmap, in the simulator, the scenarios and `modelcheck` | The same. The adversary's bitmap names everyone, and is short enough to be accepted. |
+| The fuzzer's bitmap always had one byte | Looser, since the old count could be out of range. It now has up to three bytes, or none. |
+| The fuzzer and the gluttons send snapshot requests | Stricter. At first neither did. |
+| The scenarios' application also takes a snapshot on request | The same for the old scenarios, whose interval is still 200 blocks. |
+| Test validators name their ledgers | The same: a key outside the genesis now must. Two new tests cover a validator that doesn't. |
+| A hub that withholds blocks must have been replaced | Stricter. |
+| Abandoned blocks, a partner's fork, and a read that outlasts an outage | New. |
 
 From 34761ad to bbeb643 no assertion, limit, seed or workload was removed or eased, with one exception that was then mended.
 
