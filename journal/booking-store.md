@@ -5,8 +5,8 @@
 With 100 million bookings and 15 million pools, a validator should need at most 6 GiB, restart within 30 s, and keep 80% of
 its empty-state rate. With every record in memory, at 107 bytes each, the records alone would take 11 GB.
 
-**On a network of four validators all three are met**: 5.3 GiB, 17 to 25 s, and 96%. Over an hour p99 rose from 24 to 31 ms, but so had that of
-an empty network on the same machines. With traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps only 50 to 60%.
+**On a network of four validators all three are met**: 5.3 GiB, 17 to 25 s, and 96%. [Over an hour](#an-hour-beside-a-young-twin) p99 followed
+that of a young network on the same machines, and didn't drift with the state. With traffic that is spread over all the pools and cancels bookings of any age, execution alone keeps only 50 to 60%.
 
 ## Options
 
@@ -93,6 +93,51 @@ A restart is from `kill -9`, with the page cache dropped, until `/readyz` answer
 Through the page cache the pieces came at 340 MB/s, with a third of the CPU in the kernel. The first four restarts were started 38 s apart,
 so at times two validators were down and the network stood still for up to 15 s. No booking was missed. The chosen
 form was not timed under load, where catching up added 3 to 5 s before. A disk that reads under 1 GB/s will take longer.
+
+## An hour beside a young twin
+
+The two hours above couldn't tell the hosts from the state while they ran, so the third had a control. **p99 moved with the hosts, and not with the state.**
+
+Six eight-core Zen 5 machines ran two networks of edbc702, each held to four cores of every machine, and each laid out as above. One had the 15 million pools
+and ran the hour. Its twin started empty every five minutes, and got the same 25,000/s for the first four of them. Latencies are the median of those
+four minutes' figures. Memory and disk are a validator's, at the end of the five; they began at 2.46 and 0.87 GiB.
+
+| Minutes | p50, ms: the hour; the twin | p99, ms: the hour; the twin | Ratio of p99 | p99 in the fifth minute, without the twin's load | Memory, GiB | Disk, GiB | Most that a host took back |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 to 5 | 30.1; 31.5 | 58; 62 | 0.94 | 49 | 2.73 | 1.8 | 6% |
+| 6 to 10 | 33.2; 35.6 | 72; 77 | 0.94 | 49 | 2.99 | 2.6 | 3% |
+| 11 to 15 | 31.7; 33.9 | 57; 68 | 0.83 | 44 | 3.45 | 3.4 | 9% |
+| 16 to 20 | 32.9; 34.0 | 60; 59 | 1.01 | 42 | 3.58 | 4.1 | 5% |
+| 21 to 25 | 30.4; 32.8 | 53; 59 | 0.90 | 35 | 3.78 | 4.9 | 4% |
+| 26 to 30 | 27.0; 28.4 | 46; 49 | 0.94 | 38 | 3.94 | 5.7 | 2% |
+| 31 to 35 | 31.6; 34.1 | 80; 98 | 0.81 | 40 | 4.02 | 6.4 | 2% |
+| 36 to 40 | 31.1; 33.5 | 61; 71 | 0.86 | 58 | 4.12 | 7.1 | 1% |
+| 41 to 45 | 38.3; 44.0 | 91; 105 | 0.86 | 52 | 4.27 | 7.9 | 11% |
+| 46 to 50 | 34.7; 37.0 | 73; 92 | 0.79 | 50 | 4.27 | 8.6 | 7% |
+| 51 to 55 | 32.7; 34.0 | 62; 69 | 0.90 | 46 | 4.32 | 9.4 | 11% |
+| 56 to 60 | 32.2; 33.3 | 62; 60 | 1.05 | 43 | 4.54 | 10.2 | 6% |
+
+None of 90 million bookings was missed, and no leader changed. Over the hour p50 was 31 ms, p99 69 and the longest gap 136; the worst minute's p99 was 94.
+In every window each validator used 1 to 5% less CPU than its twin, which is a measure that the hosts' noise hardly touches. The gateways used 5 to 8% more
+than theirs, from first to last. The disk grew by 112 bytes a booking. Memory grew by 17 after the first 20 minutes, and its highest sample was 4.75 GiB. Both
+count the 12% of bookings that were cancelled.
+
+Before and after the hour the two networks took turns at 25,000/s, the large one first. The twin was not restarted between turns, so it reached 4.5 million
+bookings. Nothing was missed.
+
+| | p50, ms | p99, ms |
+|---|--:|--:|
+| Before, 25 s each: 15 million pools | 28.3, 28.6, 28.0 | 97, 79, 56 |
+| The twin | 29.9, 29.5, 27.2 | 79, 56, 53 |
+| After, 45 s each: 92 to 96 million bookings, with no process restarted | 24.9, 32.5, 29.9, 29.3 | 37, 65, 55, 50 |
+| The twin | 28.3, 38.1, 30.2, 31.1 | 46, 77, 51, 58 |
+
+These machines were slower and noisier than the second hour's, and with both loads the gateways' machines were about 85% busy. The ratio ranges from
+0.79 to 1.05, so **a drift of under about 10 ms at p99 could hide in it**; the ratio of p50 stayed within 0.87 to 0.97. The networks shared disks and
+tunnels, so whatever the large one did to those would slow both. The turns after the hour don't have that weakness. Certificates were verified, but no history was kept.
+
+The validators' machines were the second set. On the first, hosts took back up to 61% of one, and turns had a p99 of 88 to 135 ms on either network. So
+before the hour I kept four of six new machines, by a short test of their speed and of the time taken back.
 
 ## Execution alone
 
