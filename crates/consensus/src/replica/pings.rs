@@ -85,11 +85,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether a validator has left a hail unanswered. A whole region or ledger often fails together.
     pub(super) fn ignores_hail(&self, ledger: LedgerId, member: &Identity) -> bool {
+        self.ignores_hail_since(ledger, member, Duration::ZERO)
+    }
+
+    /// The same, if it could not have answered before `since`.
+    pub(super) fn ignores_hail_since(&self, ledger: LedgerId, member: &Identity, since: Duration) -> bool {
         let placement = self.everyone();
         let Some((peer, region)) = self.peers.get(member).zip(placement.region_of(member)) else { return false };
         let trips = if peer.connected_at.is_some() { 1 } else { COLD_TRIPS };
         let patience = trips * self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) / 4;
-        peer.hailed_at.is_some_and(|at| self.now.monotonic >= at + patience)
+        peer.hailed_at.is_some_and(|at| self.now.monotonic >= at.max(since) + patience)
     }
 
     /// Whether a validator is fit to be chosen as a leader or a hub, as far as this replica knows.

@@ -257,13 +257,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let fifths = if pace.fruitful && side.proposed.is_some() { SILENT_FIFTHS } else { 5 };
         let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) * fifths / 5 + lag;
         let leader = self.leader(&ballot);
+        // The leader of a term that ends an outage may have been in it, and so has missed earlier hails.
+        let reachable_at = if ballot.is_joint() && pace.solo_spells > 0 { pace.entered_at } else { Duration::ZERO };
         let mourned = |peer: &Peer| peer.heard_at.is_some() && self.now.monotonic >= peer.down_since + IDLE_MOURNING;
         let missed =
             pace.owed_since.or(pace.busy_since).or(ignored).is_some() || self.peers.get(&leader).is_some_and(mourned);
         [
             (missed && self.is_down(&leader), "the leader is down"),
             (
-                side.proposed.is_none() && pace.opening && self.ignores_hail(ledger, &leader),
+                side.proposed.is_none() && pace.opening && self.ignores_hail_since(ledger, &leader, reachable_at),
                 "the new leader is gone too",
             ),
             (self.has_owed_for(ledger, silence), "the leader is silent"),
