@@ -177,6 +177,8 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 | `edbc702` | 9,000,000 to 9,100,079 | 1 |
 | With its fix, and requests for snapshots | 10,000,000 to 10,007,999, and 10,100,000 to 10,200,799 | 0 |
 | `3bfdcb5` | 10,300,000 to 10,302,499, and 10,400,000 to 10,500,799 | 1 |
+| `23aaf55` | 10,600,000 to 10,700,799 | 0 |
+| `8ee2f18` | 10,800,000 to 10,900,799 | 0 |
 
 So a clean run of 100,000 doesn't show that no stall is left.
 

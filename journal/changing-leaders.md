@@ -72,3 +72,18 @@ The tester's next seed (18, with `--wide`) still had a gap of 26 s, in a cut of 
 A silent leader used to get the benefit of the doubt every three seconds. So grievances lapsed, wishes started over, and the live validators were
 seldom all wishing for one ballot at once. Always fetching from those just heard made two scenarios slower, so it is done only after an
 unanswered request. What is left is the ticket: it needs a wish from every live validator, and each has to find its own reason.
+
+## After an outage
+
+**Problem.** The tester's logs of `dark-rush` showed the leader of the merge thrown out within a second, in half of the merges, as "gone too". It had been dark itself, and
+the hails that it had missed still counted against it. Now they count from the start of such a term.
+
+Three runs of three rushes for each build, in turn, without link-time optimization and on a slow host:
+
+| | Back to normal after healing, s |
+|---|---|
+| Before | 5.0, 7.9, 6.1; 6.5, 9.7, 17.7; 11.0, 8.2, 6.5 |
+| After | 6.4, 6.6, 7.0; 2.5, 3.9, 3.4; 4.3, 6.7, 4.7 |
+
+The logs of the 17.7 s are probably what the lost ones of an earlier 31 s would have shown. Validators were seeing tickets up to 0.7 s after each other, and four leaders in a row
+were thrown out after 2 to 6 s, mostly for an ignored entry. I take it that each was working through the rush's backlog on a saturated machine. That isn't fixed.
