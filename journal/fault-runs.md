@@ -1,11 +1,39 @@
 # Fault runs
 
 Runs of release builds, by a tester who wrote none of the system. **The checker found no violation, and no certified booking was lost.**
-One run failed on a [stall](#a-stall-with-a-third-silent), which was then fixed. No failed run was repeated on the same build, and no limit was changed.
-[Some targets are missed](#what-was-slow) when the machine is slow.
+Two runs failed: one on a [stall](#a-stall-with-a-third-silent), which was then fixed, and one on a [slow recovery](#a-wipe-on-a-saturated-machine), **which is not fixed**.
+No failed run was repeated on the same build, and no limit was changed. [Some targets are missed](#what-was-slow) when the machine is slow.
 
 Times are in seconds. A *gap* is the longest time without a final answer to a booking in some partition. The builds came in this order:
-a6badf5, 6dd2246, a7a1356 and bbeb643. The last two differ in one line, about whom a laggard asks for blocks.
+a6badf5, 6dd2246, a7a1356, bbeb643, edbc702, 3bfdcb5 and 8ee2f18. The next two sections are about the last two.
+
+## The last build
+
+8ee2f18, with `--wan --wide --rate 300` on one 32-core machine, and on [separate machines](#separate-machines).
+
+| Run | Lines | |
+|---|--:|---|
+| All faults on `tessera`, seed 15 | 496,774 | **Failed** in round 9 of 12, with no violation |
+| All seven drills on `small`, seed 34 | 122,360 | Passed. Sold at home in 2.0, and recovered in 1.8. |
+| Power losses, a cut and a new machine | 1,214,725 | Passed. All 284,450 certified bookings were read back. |
+
+`tessera-flat` was not run on this build or the one before: its time went to the comparison below.
+
+### A wipe on a saturated machine
+
+After the wipe of 19, a validator voted everywhere after 31 s and was ready after **32**, where the limit is 30. Nothing was stuck. It sat out its 64 blocks, which came at about three a second,
+while live leaders were thrown out as silent every 2 to 6 s. The rounds after that, with the rollback, didn't run. The same command on edbc702 minutes later
+was as slow, so the changes to hubs are not the cause.
+
+| Seed 15 | bbeb643, a faster host | 8ee2f18 | edbc702, just after it |
+|---|--:|--:|--:|
+| Ready after 50 were killed; after the wipe | 20.0; 18.6 | 24.5; **32.0** | 23.7; 29.5 |
+| The hotel dark: sold at home; bundles resumed | 4.6; 2.8 | **10.5**; **8.5** | **8.5**; **7.7** |
+| Gap of `kill-all` | 12.0 | 18.9 | 17.3 |
+| Changes of leader, in all partitions | 110 | 278, in 9 rounds | 360 |
+
+The host took back 1.4% and 1.7% of the last two. A build on two cores ran beside the failed run, and beside the start of the other. Two things in the system
+make a slow machine this costly: a leader counts as silent after three fifths of a timeout, and the 64 blocks take as long as they take.
 
 ## After the changes to hubs and reserves
 
@@ -29,7 +57,7 @@ The first run changed leaders 182 times, against 87 to 110 on earlier builds, so
 | Bundles resumed (target 5) | 3.1, **5.2**, 4.2, **5.9**, **5.1**, 4.8 | 3.6, 4.5, **5.9**, **5.5**, **6.1**, 3.8 |
 
 In three of 3bfdcb5's six merges of `air+rail`, the leader had been dark, and rail's validators gave up on it as they entered its term. The likely
-cause is a ping that it had left unanswered during the outage.
+cause is a ping that it had left unanswered during the outage. [8ee2f18 discounts such pings](changing-leaders.md#after-an-outage).
 
 ## The targets
 
@@ -104,19 +132,20 @@ and 16.6% to 22.3% of every ledger. The two larger ones had eight validators, wh
 `chimera faults --url ... --wide` beside `holiday` at 1,000 a second, as in [Separate machines](separate-machines.md). A power loss drops unsynced
 writes. Traffic went through tunnels that use the machines' own cores. Gaps are those of `holiday`'s five partitions.
 
-| | bbeb643, with 8 and 4 cores | a7a1356, with 4 and 2 cores |
-|---|--:|--:|
-| CPU in use, sampled under load; taken back by hosts | up to 79%; about 1% | up to 100%; 2 to 7% |
-| Gap: power loss on the leaders' machine and its return, three and four times | under 1.2 | **up to 12.7** |
-| Gap: the leaders' site cut off for 10 s | under 1.2 | 4.5 |
-| A machine replaced by an empty one: until its four validators vote everywhere | 13.9 | not run |
-| Gap: 33.3% cut off, then without power, and back. On bbeb643 that came 2 s later, and needed the new machine's votes. | under 1.2 | 8.5 |
-| Gap: power loss on all, for 4 s; the longest replay of a log | 8.7; 3.7 | **33.2**; 27.7 |
-| `holiday`'s p50 over the whole run | 0.38 | **3.8** |
-| Lines of history | 1,203,819 | 1,778,574 |
-| Certified `holiday` bookings, all read back with their units; missed | 289,509; 0 | 223,159; 0 |
+| | 8ee2f18, with 8 and 4 cores | bbeb643, with 8 and 4 cores | a7a1356, with 4 and 2 cores |
+|---|--:|--:|--:|
+| CPU in use, sampled under load; taken back by hosts | up to 84%; 1 to 8% | up to 79%; about 1% | up to 100%; 2 to 7% |
+| Gap: power loss on the leaders' machine and its return, two, three and four times | 1.2 | under 1.2 | **up to 12.7** |
+| Gap: the leaders' site cut off for 10 s | 1.0 | under 1.2 | 4.5 |
+| A machine replaced by an empty one: until its four validators vote everywhere | 14.8 | 13.9 | not run |
+| Gap: 33.3% cut off, then without power, and back. That needed the new machine's votes, on bbeb643 only 2 s after it was ready. | under 1.2 | under 1.2 | 8.5 |
+| Gap: power loss on all, for 4 s; the longest replay of a log | 10.8; 5.5 | 8.7; 3.7 | **33.2**; 27.7 |
+| `holiday`'s p50 over the whole run | 0.42 | 0.38 | **3.8** |
+| Lines of history | 1,214,725 | 1,203,819 | 1,778,574 |
+| Certified `holiday` bookings, all read back with their units; missed | 284,450; 0 | 289,509; 0 | 223,159; 0 |
 
-No process logged an error. After the run on the right, a search of every data directory found none of `holiday`'s travelers' ids.
+On 8ee2f18 the leaders' machine lost power once more after the load, before the bookings were read back. Its p99 was 10.3, which the full power loss sets.
+No process logged an error, though the logs of the replaced machines went with them. After the run on the right, a search of every data directory found none of `holiday`'s travelers' ids.
 
 ## What was slow
 
@@ -124,11 +153,11 @@ No process logged an error. After the run on the right, a search of every data d
   and load on 688c757 had gaps of at most 2.1 s for one machine's faults, and 10.5 for all. [The hosts made the difference](separate-machines.md#saturated-machines-with-two-builds), and not the code.
 - **Bundles once resumed only after about 30 s**, in `air+hotel+rail` after `dark-rush` on a7a1356, where selling at home took 5.1 and 6.2 s. The tester
   had let go of the machine by mistake, so other work may have shared it, and deleted the logs and the history unchecked. The cause is unknown. The
-  three rushes after it resumed within 4.2 s.
-- **Selling at home took just over 5 s** on the slower host, in two runs of three.
+  three rushes after it resumed within 4.2 s, and twelve on later builds within 6.1. [One of 17.7 s](changing-leaders.md#after-an-outage) has logs.
+- **Selling at home, and resuming, take over 5 s** on slower hosts in about half of the runs, and at worst 10.5 and 8.5.
 - **Not every bundle in flight gets an `overlap` answer.** On `tessera` those with a margin that were sent over 0.1 to 0.9 s before the cut did. Later
   ones stayed pending, which in one rush of five was all of them. Every one was resolved after healing.
-- **A restarted validator is ready after 6 to 15 s**, and up to 29 when a third restart together. It sits out 64 blocks, which are further apart on a busy machine.
+- **A restarted validator is ready after 6 to 22 s**, and up to 32 when many restart together. It sits out 64 blocks, which are further apart on a busy machine.
 
 ## What earlier runs found
 
@@ -149,17 +178,18 @@ three ledgers with no gap over 0.5 s.
 
 ## Checks
 
-In the four whole runs of `chimera faults` on bbeb643. [History checker](history-checker.md) shows that they can fail.
+In the three runs of `chimera faults` on 8ee2f18. [History checker](history-checker.md) shows that they can fail.
 
 | Promise | Checks | Promise | Checks |
 |---|--:|---|--:|
-| P1, P4: reads are true | 1,127,996 | A search's pages; no unit counted twice | 103,476; 266,881 |
-| P2: whole bundles | 229,504 | Feeds | 2,560,487 |
-| P3: no unit held twice | 170,309 | Holds expire on time | 32,683 |
-| P4: fresh; with tokens | 320,552; 130,824 | Retired pools | 15,259 |
-| P6: no fork; moves | 406,554; 45,756 | Units conserved | 683,783 |
-| One result for a key | 45,195 | `overlap` upheld | 239 |
-| Lowest units; no false refusal | 166,999; 63,382 | Certificates verify, by the system's own verifier | 165,091 |
+| P1, P4: reads are true | 1,052,725 | A search's pages; no unit counted twice | 98,090; 252,877 |
+| P2: whole bundles | 203,806 | Feeds | 2,420,793 |
+| P3: no unit held twice | 142,132 | Holds expire on time | 27,375 |
+| P4: fresh; with tokens | 292,904; 121,368 | Retired pools | 14,158 |
+| P6: no fork; moves | 365,449; 41,844 | Units conserved | 624,281 |
+| One result for a key | 40,752 | `overlap` upheld | 210 |
+| Lowest units; no false refusal | 139,290; 60,290 | Certificates verify, by the system's own verifier | 153,593 |
+| Suspensions and caps; rotated keys | 121,100; 2,371 | An error changed nothing | 524 |
 
 These runs don't judge Byzantine validators, a breached margin, forged certificates, who may move units, hostile peers or the pruning of keys. A wiped
 validator's contradicting its votes would show only if a peer caught it.
