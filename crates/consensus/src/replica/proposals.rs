@@ -92,6 +92,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut moved = false;
         let rests = self.rests(&proposal.ballot, &self.me, &proposal.resting, &proposal.hubs);
         for ledger in proposal.ballot.ledgers() {
+            self.note_false_alarm(ledger);
             let side = self.side_mut(ledger);
             side.proposed = Mark::of(&statement, ledger);
             side.pace.on_proposal(proposal.more, now);

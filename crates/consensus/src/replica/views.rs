@@ -18,6 +18,9 @@ const OUSTED_UNREST_MAX: u32 = 3;
 const SILENT_TIMEOUTS_MAX: u32 = 16;
 /// A leader that is under way may leave this much of a timeout between blocks. Its slowest pace takes half.
 const SILENT_FIFTHS: u32 = 3;
+/// That time doubles whenever a leader that seemed silent carries on, until this long after the last time.
+const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(10);
+const FALSE_ALARMS_MAX: u32 = 3;
 /// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
 const CALM_TIMEOUTS: u32 = 6;
 /// How long a new view may take over its first block before the entries that it leaves out count against it.
@@ -56,6 +59,8 @@ pub(super) struct Pace {
     pub solo_spells: u32,
     /// It has rested in this view, and so may have seen no polka for a while.
     pub rested: bool,
+    /// How often leaders have carried on after seeming silent, and when that is forgotten.
+    false_alarms: (u32, Duration),
     pub slow_pongs: u32,
     pub wishes: Wishes,
 }
@@ -63,6 +68,10 @@ pub(super) struct Pace {
 impl Pace {
     pub fn on_proposal(&mut self, more: bool, now: Duration) {
         self.owed_since = more.then_some(now);
+    }
+
+    fn false_alarms(&self, now: Duration) -> u32 {
+        Some(self.false_alarms).filter(|&(_, until)| now < until).map_or(0, |(count, _)| count)
     }
 }
 
@@ -114,6 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 calm_since: now,
                 opening: true,
                 solo_spells,
+                false_alarms: side.pace.false_alarms,
                 ..Pace::default()
             };
             (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
@@ -137,6 +147,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the leader has owed a proposal for this long.
     pub(super) fn has_owed_for(&self, ledger: LedgerId, time: Duration) -> bool {
         self.sides[&ledger].pace.owed_since.is_some_and(|since| self.now.monotonic >= since + time)
+    }
+
+    fn is_leader_silent(&self, ledger: LedgerId) -> bool {
+        let side = &self.sides[&ledger];
+        let timeout = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience());
+        let allowed = match side.pace.fruitful && side.proposed.is_some() {
+            true => (timeout * SILENT_FIFTHS / 5)
+                .max(self.patience() * (SILENT_FIFTHS << side.pace.false_alarms(self.now.monotonic)) / 5),
+            false => timeout,
+        };
+        self.has_owed_for(ledger, allowed + self.lag(ledger))
+    }
+
+    /// A proposal has come. On starved machines every validator's blocks are late now and then, and their wishes would
+    /// add up to a ticket against each leader in turn.
+    pub(super) fn note_false_alarm(&mut self, ledger: LedgerId) {
+        let now = self.now.monotonic;
+        if self.is_leader_silent(ledger) && self.sides[&ledger].pace.fruitful {
+            let pace = &mut self.side_mut(ledger).pace;
+            pace.false_alarms = (FALSE_ALARMS_MAX.min(pace.false_alarms(now) + 1), now + FALSE_ALARM_MEMORY);
+        }
     }
 
     /// When a leader that is under way will be half way to counting as silent.
@@ -254,8 +285,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let fifths = if pace.fruitful && side.proposed.is_some() { SILENT_FIFTHS } else { 5 };
-        let silence = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience()) * fifths / 5 + lag;
         let leader = self.leader(&ballot);
         // The leader of a term that ends an outage may have been in it, and so has missed earlier hails.
         let reachable_at = if ballot.is_joint() && pace.solo_spells > 0 { pace.entered_at } else { Duration::ZERO };
@@ -268,7 +297,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 side.proposed.is_none() && pace.opening && self.ignores_hail_since(ledger, &leader, reachable_at),
                 "the new leader is gone too",
             ),
-            (self.has_owed_for(ledger, silence), "the leader is silent"),
+            (self.is_leader_silent(ledger), "the leader is silent"),
             (
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
                 "nothing is decided",
