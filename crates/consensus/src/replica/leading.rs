@@ -27,6 +27,13 @@ const TAIL_DELAY: Duration = Duration::from_millis(100);
 const RETRY_TIMEOUTS_MAX: u32 = 4;
 const VERDICT_ATTEMPTS_MAX: usize = 2;
 const ROUNDS_BEFORE_FRUGAL: u32 = 2;
+const FILLERS_MAX: usize = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    Entries,
+    Nothing,
+}
 
 pub(super) struct Lead {
     started_at: Duration,
@@ -117,7 +124,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.open_ballot(&ballot);
             }
             if self.proposal_due(&ballot).is_some_and(|due| due <= self.now.monotonic) {
-                self.extend(&ballot);
+                self.fill(&ballot);
+                self.extend(&ballot, Content::Entries);
             }
             self.retry(&ballot);
         }
@@ -170,7 +178,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let links: Option<Vec<Link>> =
             ballot.ledgers().zip(&parents).map(|(ledger, parent)| parent.child_link(ledger)).collect();
         if let Some(links) = links.filter(|links| links.iter().map(|link| link.set).eq(ballot.sets.iter().copied())) {
-            self.build(ballot, links);
+            self.build(ballot, links, Content::Entries);
         }
     }
 
@@ -227,13 +235,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
         let lead = self.leads.get(ballot)?;
         let (last, tip) = (lead.last.as_ref()?, self.tree.get(&lead.tip)?);
-        let decided = ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min()?;
         let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
         let merging = ballot.is_joint() && tip.draft().is_merge();
-        if !handed_over
-            || (merging && !tip.committed)
-            || tip.height() >= decided + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
-        {
+        if !handed_over || (merging && !tip.committed) || tip.height() >= self.height_limit(ballot) {
             return None;
         }
         let timing = &self.config.timing;
@@ -261,17 +265,38 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.now.monotonic < self.leads[ballot].started_at + self.patience() / 2
     }
 
+    /// How high a leader may propose before more is decided.
+    fn height_limit(&self, ballot: &Ballot) -> Height {
+        let decided = ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min();
+        decided.unwrap_or(0) + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
+    }
+
     fn sixteenths(&self, count: Height) -> Height {
         self.config.timing.window * count / 16
     }
 
-    fn extend(&mut self, ballot: &Ballot) {
-        let parent = self.leads[ballot].tip;
-        self.build(ballot, ballot.sets.iter().map(|&set| Link { set, parent }).collect());
+    /// While a validator waits for the chain to grow, sends empty blocks just ahead of the next. One vote covers them all.
+    fn fill(&mut self, ballot: &Ballot) {
+        for _ in 0..FILLERS_MAX {
+            let Some(tip) = self.leads.get(ballot).and_then(|lead| self.tree.get(&lead.tip)) else { return };
+            let padding = ballot.ledgers().any(|ledger| tip.height() + 1 < self.sides[&ledger].pad_to);
+            // Fillers must leave room for the block with entries.
+            if !padding || tip.height() + 1 >= self.height_limit(ballot) {
+                return;
+            }
+            self.extend(ballot, Content::Nothing);
+        }
+    }
+
+    fn extend(&mut self, ballot: &Ballot, content: Content) {
+        if self.proposal_due(ballot).is_some() {
+            let parent = self.leads[ballot].tip;
+            self.build(ballot, ballot.sets.iter().map(|&set| Link { set, parent }).collect(), content);
+        }
     }
 
     /// Executes and proposes a new block on these parents.
-    fn build(&mut self, ballot: &Ballot, links: Vec<Link>) {
+    fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
         let now = self.now.monotonic;
         let parents: Vec<&Node> = links.iter().filter_map(|link| self.tree.get(&link.parent)).collect();
         let mut draft = Draft {
@@ -285,7 +310,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
-        let bare = draft.is_merge() || after_merge;
+        let bare = content == Content::Nothing || draft.is_merge() || after_merge;
         let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
             false => self.pending.pick(ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),

@@ -26,12 +26,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn vote_on_offers(&mut self) {
         for ledger in self.ledgers.clone() {
             let mut waiting = std::collections::VecDeque::new();
-            for offer in std::mem::take(&mut self.side_mut(ledger).offers) {
+            let mut offers = std::mem::take(&mut self.side_mut(ledger).offers);
+            while let Some(offer) = offers.pop_front() {
                 let Some(node) = self.tree.get(&offer.block) else {
                     waiting.extend(Some(offer).filter(|offer| offer.height > self.tree.root().height()));
                     continue;
                 };
                 if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.mine.contains(&l)) {
+                    continue;
+                }
+                // A vote on an empty block's child covers it too.
+                let is_child = |next: &Statement| self.tree.extends(ledger, &next.block, &offer.block);
+                if node.block.entries.is_empty()
+                    && offers.front().is_some_and(is_child)
+                    && offer.height <= self.sides[&ledger].pad_to
+                {
                     continue;
                 }
                 let mine = self.voting_for(&offer.ballot);
