@@ -86,4 +86,5 @@ Three runs of three rushes for each build, in turn, without link-time optimizati
 | After | 6.4, 6.6, 7.0; 2.5, 3.9, 3.4; 4.3, 6.7, 4.7 |
 
 The logs of the 17.7 s are probably what the lost ones of an earlier 31 s would have shown. Validators were seeing tickets up to 0.7 s after each other, and four leaders in a row
-were thrown out after 2 to 6 s, mostly for an ignored entry. I take it that each was working through the rush's backlog on a saturated machine. That isn't fixed.
+were thrown out after 2 to 6 s, mostly for an ignored entry. I take it that each was working through the rush's backlog on a saturated machine. [False alarms of silence](rejoining.md)
+now count, but ignored entries are judged as before.

@@ -19,6 +19,19 @@ validator to move at all.
 
 **Cost.** 65 blocks in each partition for each restart: under a second at the default pace.
 
+**On a saturated machine** blocks come three a second, and a fault run failed: a wiped validator was ready after 32 s, with a limit of 30. Its logs showed
+live leaders thrown out as silent every few seconds, so I fixed that first. It wasn't the cause. One run each, in turn, of 34 validators wiped on `tessera`
+(`chimera faults --network tessera --wan --wide --rate 300 --faults wipe,dark --fault-ms 5000 --seconds 30 --seed 51`):
+
+| Build | Ready, s | Voting everywhere, s | Ballots in all partitions |
+|---|--:|--:|--:|
+| 8ee2f18 | 17.6 | 19.8 | 41 |
+| A false alarm doubles the silence that a validator allows | 17.7 | 24.3 | 19 |
+| And three empty blocks go ahead of each, with one vote for all four | 6.0 | 7.6 | 30, with an outage too |
+
+With 56 wiped, and my compiler running beside them, the first two builds were ready after 22.2 and 20.5 s, with 53 and 41 ballots. What a validator waits for is heights, and what costs CPU is votes.
+A faster pace for padding would have added to the load, and wasn't built.
+
 **A first start is a restart.** A log that said "this key is new" used to let it vote at once. A copy of that log says the same,
 so we looked for signs of age: a vote that a peer shows, or a block over 10 s old. A copy that was cut off, or shown only a fork
 with fresh times, saw none. Options:
