@@ -180,6 +180,8 @@ With the wider workload, each seed again ran once. The fixed test went from 300 
 | `3bfdcb5` | 10,300,000 to 10,302,499, and 10,400,000 to 10,500,799 | 1 |
 | `23aaf55` | 10,600,000 to 10,700,799 | 0 |
 | `8ee2f18` | 10,800,000 to 10,900,799 | 0 |
+| With false alarms counted | over a third of 11,000,000 to 11,100,799; stopped for the next change | 0 |
+| `1968fa4` | 11,200,000 to 11,201,499, and 11,300,000 to 11,400,799 | 0 |
 
 So a clean run of 100,000 doesn't show that no stall is left.
 

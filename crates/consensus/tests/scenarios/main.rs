@@ -10,7 +10,7 @@ mod relays;
 mod reserves;
 mod waste;
 
-use chimera_consensus::{Note, Record, Standing};
+use chimera_consensus::{Note, Record, Standing, Timing, WINDOW};
 use cluster::{A, B, Cluster, GATEWAY, set};
 use fakes::{Command, MemoryDisk};
 
@@ -191,6 +191,20 @@ fn a_wiped_validator_restores_a_snapshot_and_votes_again() {
     assert!(cluster.notes.contains(&(1, Note::Rejoined(A))), "{:?}", cluster.notes);
     cluster.kill(2);
     cluster.load(300, |_, _| {});
+}
+
+#[test]
+fn a_restarted_validator_waits_for_fewer_slow_blocks_than_it_sits_out() {
+    let mut cluster = disjoint();
+    let block_interval = std::time::Duration::from_millis(100);
+    cluster.restart_with(Timing { block_interval, ..Timing::default() });
+    cluster.run(20_000);
+    let victim = (cluster.leader() + 1) % 8;
+    cluster.kill(victim);
+    cluster.notes.clear();
+    cluster.start(victim);
+    cluster.run(WINDOW * block_interval.as_millis() as u64);
+    assert!(cluster.notes.iter().any(|note| matches!(note, (index, Note::Rejoined(_)) if *index == victim)));
 }
 
 #[test]
