@@ -1,13 +1,32 @@
 # Fault runs
 
 Runs of release builds, by a tester who wrote none of the system. **The checker found no violation, and no certified booking was lost.**
-Two runs failed: one on a [stall](#a-stall-with-a-third-silent), which was then fixed, and one on a [slow recovery](#a-wipe-on-a-saturated-machine), **which is not fixed**.
+Two runs failed: one on a [stall](#a-stall-with-a-third-silent), and one on a [slow recovery](#a-wipe-on-a-saturated-machine). Each passed once the system was fixed.
 No failed run was repeated on the same build, and no limit was changed. [Some targets are missed](#what-was-slow) when the machine is slow.
 
 Times are in seconds. A *gap* is the longest time without a final answer to a booking in some partition. The builds came in this order:
-a6badf5, 6dd2246, a7a1356, bbeb643, edbc702, 3bfdcb5 and 8ee2f18. The next two sections are about the last two.
+a6badf5, 6dd2246, a7a1356, bbeb643, edbc702, 3bfdcb5, 8ee2f18 and 1968fa4. The next three sections are about the last three.
 
 ## The last build
+
+1968fa4 [pads a chain faster, and waits longer after a false alarm](rejoining.md). Each run was made once, with `--wan --wide --rate 300`, alone on one
+32-core machine whose host took back under 1%. The last was on [separate machines](#separate-machines). **All passed.**
+
+| Run | Lines | |
+|---|--:|---|
+| All faults on `tessera`, seed 15, which 8ee2f18 failed | 332,805 | All 12 rounds. [The table below](#a-wipe-on-a-saturated-machine) has the times. |
+| All faults on `tessera-flat`, seed 41 | 368,215 | 50 wiped were ready in 16.6, and voted in 21.3. Sold at home in 3.2. Gap of `kill-all` 16.3, of the wipe 7.6, and of a pause 7.0. |
+| All seven drills on `small`, seed 34 | 126,689 | Sold at home in 2.1, and recovered in 1.5. |
+| Power losses, a cut and a new machine | 1,263,644 | All 284,408 certified bookings were read back. |
+
+**One gap was worse.** With 71 cut off, seed 15 stopped `air+hotel+rail` for **9.9**, against 2.8 on 3bfdcb5 and 7.1 on edbc702. Leaders that were not cut off
+fell in turn, after 1 to 3 s each, because nothing was decided or an entry was ignored. Why they decided nothing is unknown.
+
+The tester read both changes and found no safety bug. A restarted validator waits for a decided height, and nobody votes more than 64 above its decided block,
+however fast blocks come. A skipped vote is only one that isn't sent, and the vote on the child checks its ancestors. Two costs follow from the code, and were not measured.
+A skipped block gets no vote if its child is then refused. A leader that is late on purpose earns eight times the silence, though not more time to decide or to include an entry.
+
+## The build before
 
 8ee2f18, with `--wan --wide --rate 300` on one 32-core machine, and on [separate machines](#separate-machines).
 
@@ -17,7 +36,7 @@ a6badf5, 6dd2246, a7a1356, bbeb643, edbc702, 3bfdcb5 and 8ee2f18. The next two s
 | All seven drills on `small`, seed 34 | 122,360 | Passed. Sold at home in 2.0, and recovered in 1.8. |
 | Power losses, a cut and a new machine | 1,214,725 | Passed. All 284,450 certified bookings were read back. |
 
-`tessera-flat` was not run on this build or the one before: its time went to the comparison below.
+`tessera-flat` was not run on this build or on 3bfdcb5: its time went to the comparison below.
 
 ### A wipe on a saturated machine
 
@@ -25,15 +44,15 @@ After the wipe of 19, a validator voted everywhere after 31 s and was ready afte
 while live leaders were thrown out as silent every 2 to 6 s. The rounds after that, with the rollback, didn't run. The same command on edbc702 minutes later
 was as slow, so the changes to hubs are not the cause.
 
-| Seed 15 | bbeb643, a faster host | 8ee2f18 | edbc702, just after it |
-|---|--:|--:|--:|
-| Ready after 50 were killed; after the wipe | 20.0; 18.6 | 24.5; **32.0** | 23.7; 29.5 |
-| The hotel dark: sold at home; bundles resumed | 4.6; 2.8 | **10.5**; **8.5** | **8.5**; **7.7** |
-| Gap of `kill-all` | 12.0 | 18.9 | 17.3 |
-| Changes of leader, in all partitions | 110 | 278, in 9 rounds | 360 |
+| Seed 15 | bbeb643, a faster host | 8ee2f18 | edbc702, just after it | 1968fa4, with the fix |
+|---|--:|--:|--:|--:|
+| Ready after 50 were killed; after the wipe | 20.0; 18.6 | 24.5; **32.0** | 23.7; 29.5 | 8.7; 9.2 |
+| The hotel dark: sold at home; bundles resumed | 4.6; 2.8 | **10.5**; **8.5** | **8.5**; **7.7** | **5.1**; **5.2** |
+| Gap of `kill-all` | 12.0 | 18.9 | 17.3 | 17.2 |
+| Changes of leader, in all partitions | 110 | 278, in 9 rounds | 360 | 118 |
 
-The host took back 1.4% and 1.7% of the last two. A build on two cores ran beside the failed run, and beside the start of the other. Two things in the system
-make a slow machine this costly: a leader counts as silent after three fifths of a timeout, and the 64 blocks take as long as they take.
+The host took back 1.4% of the failed run, 1.7% of edbc702's and 0.8% of the last. A build on two cores ran beside the failed run, and beside the start of edbc702's.
+The last had no such company, and its rounds ended sooner, so it had less to replay. [Runs in turn](rejoining.md) show what the fix alone gains.
 
 ## After the changes to hubs and reserves
 
@@ -132,19 +151,19 @@ and 16.6% to 22.3% of every ledger. The two larger ones had eight validators, wh
 `chimera faults --url ... --wide` beside `holiday` at 1,000 a second, as in [Separate machines](separate-machines.md). A power loss drops unsynced
 writes. Traffic went through tunnels that use the machines' own cores. Gaps are those of `holiday`'s five partitions.
 
-| | 8ee2f18, with 8 and 4 cores | bbeb643, with 8 and 4 cores | a7a1356, with 4 and 2 cores |
-|---|--:|--:|--:|
-| CPU in use, sampled under load; taken back by hosts | up to 84%; 1 to 8% | up to 79%; about 1% | up to 100%; 2 to 7% |
-| Gap: power loss on the leaders' machine and its return, two, three and four times | 1.2 | under 1.2 | **up to 12.7** |
-| Gap: the leaders' site cut off for 10 s | 1.0 | under 1.2 | 4.5 |
-| A machine replaced by an empty one: until its four validators vote everywhere | 14.8 | 13.9 | not run |
-| Gap: 33.3% cut off, then without power, and back. That needed the new machine's votes, on bbeb643 only 2 s after it was ready. | under 1.2 | under 1.2 | 8.5 |
-| Gap: power loss on all, for 4 s; the longest replay of a log | 10.8; 5.5 | 8.7; 3.7 | **33.2**; 27.7 |
-| `holiday`'s p50 over the whole run | 0.42 | 0.38 | **3.8** |
-| Lines of history | 1,214,725 | 1,203,819 | 1,778,574 |
-| Certified `holiday` bookings, all read back with their units; missed | 284,450; 0 | 289,509; 0 | 223,159; 0 |
+| | 1968fa4, with 8 and 4 cores | 8ee2f18, with 8 and 4 cores | bbeb643, with 8 and 4 cores | a7a1356, with 4 and 2 cores |
+|---|--:|--:|--:|--:|
+| CPU in use, sampled under load; taken back by hosts | up to 93%; 1 to 3% | up to 84%; 1 to 8% | up to 79%; about 1% | up to 100%; 2 to 7% |
+| Gap: power loss on the leaders' machine and its return, two to four times | under 1.2 | 1.2 | under 1.2 | **up to 12.7** |
+| Gap: the leaders' site cut off for 10 s | 1.2, on healing | 1.0 | under 1.2 | 4.5 |
+| A machine replaced by an empty one: until its four validators vote everywhere | 11.7 | 14.8 | 13.9 | not run |
+| Gap: 33.3% cut off, then without power, and back. That needed the new machine's votes, on bbeb643 only 2 s after it was ready. | under 1.2 | under 1.2 | under 1.2 | 8.5 |
+| Gap: power loss on all, for 4 s; the longest replay of a log | 10.9; 6.2 | 10.8; 5.5 | 8.7; 3.7 | **33.2**; 27.7 |
+| `holiday`'s p50 over the whole run | 0.39 | 0.42 | 0.38 | **3.8** |
+| Lines of history | 1,263,644 | 1,214,725 | 1,203,819 | 1,778,574 |
+| Certified `holiday` bookings, all read back with their units; missed | 284,408; 0 | 284,450; 0 | 289,509; 0 | 223,159; 0 |
 
-On 8ee2f18 the leaders' machine lost power once more after the load, before the bookings were read back. Its p99 was 10.3, which the full power loss sets.
+On 1968fa4 and 8ee2f18 the leaders' machine lost power once more after the load, before the bookings were read back. Their p99s were 10.5 and 10.3, which the full power loss sets.
 No process logged an error, though the logs of the replaced machines went with them. After the run on the right, a search of every data directory found none of `holiday`'s travelers' ids.
 
 ## What was slow
@@ -154,10 +173,10 @@ No process logged an error, though the logs of the replaced machines went with t
 - **Bundles once resumed only after about 30 s**, in `air+hotel+rail` after `dark-rush` on a7a1356, where selling at home took 5.1 and 6.2 s. The tester
   had let go of the machine by mistake, so other work may have shared it, and deleted the logs and the history unchecked. The cause is unknown. The
   three rushes after it resumed within 4.2 s, and twelve on later builds within 6.1. [One of 17.7 s](changing-leaders.md#after-an-outage) has logs.
-- **Selling at home, and resuming, take over 5 s** on slower hosts in about half of the runs, and at worst 10.5 and 8.5.
+- **Selling at home, and resuming, take over 5 s** on slower hosts in about half of the runs, and at worst 10.5 and 8.5. On 1968fa4 one of two runs did, with 5.1 and 5.2.
 - **Not every bundle in flight gets an `overlap` answer.** On `tessera` those with a margin that were sent over 0.1 to 0.9 s before the cut did. Later
   ones stayed pending, which in one rush of five was all of them. Every one was resolved after healing.
-- **A restarted validator is ready after 6 to 22 s**, and up to 32 when many restart together. It sits out 64 blocks, which are further apart on a busy machine.
+- **A restarted validator is ready after 4 to 9 s** among 145, after 12 to 14 when all were killed, and after 17 when 50 were wiped. It sits out 64 blocks. Before 1968fa4 that took 6 to 22 s, and up to 32.
 
 ## What earlier runs found
 
@@ -178,18 +197,18 @@ three ledgers with no gap over 0.5 s.
 
 ## Checks
 
-In the three runs of `chimera faults` on 8ee2f18. [History checker](history-checker.md) shows that they can fail.
+In the four runs of `chimera faults` on 1968fa4. [History checker](history-checker.md) shows that they can fail.
 
 | Promise | Checks | Promise | Checks |
 |---|--:|---|--:|
-| P1, P4: reads are true | 1,052,725 | A search's pages; no unit counted twice | 98,090; 252,877 |
-| P2: whole bundles | 203,806 | Feeds | 2,420,793 |
-| P3: no unit held twice | 142,132 | Holds expire on time | 27,375 |
-| P4: fresh; with tokens | 292,904; 121,368 | Retired pools | 14,158 |
-| P6: no fork; moves | 365,449; 41,844 | Units conserved | 624,281 |
-| One result for a key | 40,752 | `overlap` upheld | 210 |
-| Lowest units; no false refusal | 139,290; 60,290 | Certificates verify, by the system's own verifier | 153,593 |
-| Suspensions and caps; rotated keys | 121,100; 2,371 | An error changed nothing | 524 |
+| P1, P4: reads are true | 1,288,842 | A search's pages; no unit counted twice | 119,594; 308,065 |
+| P2: whole bundles | 249,961 | Feeds | 2,555,622 |
+| P3: no unit held twice | 175,781 | Holds expire on time | 33,896 |
+| P4: fresh; with tokens | 358,974; 150,631 | Retired pools | 17,014 |
+| P6: no fork; moves | 446,174; 50,511 | Units conserved | 766,046 |
+| One result for a key | 49,460 | `overlap` upheld | 152 |
+| Lowest units; no false refusal | 172,522; 72,473 | Certificates verify, by the system's own verifier | 188,627 |
+| Suspensions and caps; rotated keys | 149,744; 3,226 | An error changed nothing | 762 |
 
 These runs don't judge Byzantine validators, a breached margin, forged certificates, who may move units, hostile peers or the pruning of keys. A wiped
 validator's contradicting its votes would show only if a peer caught it.
@@ -212,6 +231,7 @@ Nothing judges these:
 ## Changes to other fault tests
 
 The tester reviewed each change to the simulator, the model check, the scenarios and the fault runner.
+After 8ee2f18 one scenario was added, on how long a restarted validator waits, and none was changed.
 
 From f2b5a1d on, no assertion, limit, seed or workload was removed or eased, with one exception that was then mended.
 
