@@ -62,3 +62,20 @@ at the default pace. Histories weren't checked.
 
 4ae3316 was slower than 29aa131 before it: its blocks came more often, at a pace that was tuned on the faster Zen 5. In the first
 runs of 5651234, 1% to 6% of CPU time was stolen, and at most 1% in the others.
+
+## On a crowded host
+
+[Performance](../docs/performance.md) has 1968fa4 in turn with `baseline`. Half an hour earlier 8ee2f18 ran the same way on Zen 3, while the host took back up to 35% of the CPU time.
+Cells are p50/p99 in ms, and that share.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| `baseline`, 10,000/s | 3,082/6,263, 25% | 1,027/2,814, 0% | 837/1,697, 0% |
+| 8ee2f18, 10,000/s | 253/320, 0% | 253/322, 0% | 321/706, 20% |
+| 25,000/s for 60 s; 582, 309 and none missed | 398/3,408, 16% | 634/4,133, 18% | 292/1,059, 5% |
+| `tessera-flat`; none, 2,193 and 2,656 missed | 395/607, 1% | 1,369/8,286, 17% | 1,730/8,135, 27% |
+| Leader killed; 706, none and none missed | 2,146/7,676, 35% | 302/803, 2% | 279/532, 0% |
+| Leader paused | 285/745, 0% | 293/924, 0% | 284/812, 0% |
+| Its region cut off | 338/1,421, 0% | 339/1,418, 0% | 361/1,095, 1% |
+
+At 25,000/s the machine has about a sixth of its CPU to spare. Once the host takes that, queues grow and gateways turn bookings away.
