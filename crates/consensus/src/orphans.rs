@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, Entry, Hash, Height, body_digest};
+use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, Entry, Hash, Height, Rules};
 
 use crate::WINDOW;
 use crate::tree::Tree;
@@ -29,7 +29,7 @@ impl Whole {
         }
         let bytes = block.size();
         let entry_hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
-        let whole = bytes <= BLOCK_BYTES_MAX && body_digest(&entry_hashes) == block.header.draft.body;
+        let whole = bytes <= BLOCK_BYTES_MAX && Rules::of(&block.header.draft, &entry_hashes).is_some();
         whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes })
     }
 }

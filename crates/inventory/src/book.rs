@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
-use chimera_types::Height;
+use chimera_types::{Height, Rules};
 
 use crate::Config;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Role, head_of};
@@ -13,9 +13,18 @@ use crate::storage::{BlobReader, Probe};
 use crate::sweep::Sweep;
 use crate::track::Rewind;
 
-/// The small part of the book, which every block copies.
+/// What the book has had since [`Rules::V2`]. It has its default value until then.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct BookV2 {}
+
+/// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct BookSummary {
+    /// Those of the block being executed, or else of the last one.
+    #[borsh(skip)]
+    pub rules: Rules,
+    #[borsh(skip)]
+    pub v2: BookV2,
     /// The height of the last merge that took effect.
     pub era: Height,
     pub time_ms: u64,
@@ -62,6 +71,7 @@ impl Book {
 
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
         self.summary = reader.value()?;
+        (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
         self.records.restore(reader, |ordinal, head| follow_holds(&mut self.holds, ordinal, head, true))
     }
 }

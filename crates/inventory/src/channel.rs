@@ -11,7 +11,7 @@ use bytes::Bytes;
 use chimera_ops::Lot;
 use chimera_ops::codec::append;
 use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets};
+use chimera_types::{Hash, Header, Identity, LedgerId, Network, PartitionId, Rules, Sets};
 
 use crate::side::Account;
 
@@ -90,8 +90,13 @@ pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
 
 impl Heads {
     /// What goes in [`chimera_types::Results::channels`].
-    pub fn digest(&self) -> Hash {
-        Hash::of("chimera/1/channels", self)
+    pub fn digest(&self, rules: Rules) -> Hash {
+        rules.digest("channels", self)
+    }
+
+    /// The rules of a block, if these are its heads.
+    pub fn rules_of(&self, header: &Header) -> Option<Rules> {
+        Rules::ALL.into_iter().find(|&rules| self.digest(rules) == header.results.channels)
     }
 
     pub fn get(&self, ledger: LedgerId, peer: PartitionId) -> Option<ChannelHead> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chimera_ops::{Author, Batch, Reason};
 use chimera_types::merkle::Tree;
-use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Footprint, Hash, Header, Results, ValidatorSet};
+use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Footprint, Hash, Header, Results, Rules, ValidatorSet};
 
 use crate::business::Office;
 use crate::channel::Heads;
@@ -29,6 +29,7 @@ pub enum Checks {
 /// A block in the course of its execution.
 struct Run<'a> {
     draft: &'a Draft,
+    rules: Rules,
     /// Whether it is joint and no merge, and so belongs to the book.
     trades: bool,
     parts: Vec<Part>,
@@ -61,6 +62,8 @@ impl Inventory {
         entries: &[Entry],
         checks: Checks,
     ) -> Result<Execution, String> {
+        let hashes: Vec<Hash> = entries.iter().map(Entry::hash).collect();
+        let rules = Rules::of(draft, &hashes).ok_or("the block has other entries, or rules that this program lacks")?;
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
         let mut opened = Vec::with_capacity(entries.len());
         for entry in entries {
@@ -68,7 +71,7 @@ impl Inventory {
         }
         let checked = if checks == Checks::All { &opened[..] } else { &[] };
         let result = self.signatures.check_block(self.network.scheme(), checked).and_then(|()| {
-            let mut run = self.begin(draft, entries)?;
+            let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
             for entry in opened {
                 self.run_entry(&mut run, entry, checks)?;
@@ -86,7 +89,7 @@ impl Inventory {
     }
 
     /// Moves the tracks to the block's parents, and does what comes before its entries.
-    fn begin<'a>(&mut self, draft: &'a Draft, entries: &[Entry]) -> Result<Run<'a>, String> {
+    fn begin<'a>(&mut self, draft: &'a Draft, rules: Rules, entries: &[Entry]) -> Result<Run<'a>, String> {
         let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.sides.iter().map(|side| side.state.ledger));
         if draft.partition != self.partition
             || !(joint || draft.links.len() == 1)
@@ -102,11 +105,12 @@ impl Inventory {
                 return Err("a parent of the block is unknown, or not below it".into());
             }
             side.state.pools.time_ms = draft.time_ms;
+            side.state.upgrade(rules)?;
             parts.push(Part { slot, journal: 0, next_set: None });
         }
         let trades = joint && !draft.is_merge();
         if trades {
-            self.open_book(draft)?;
+            self.open_book(draft, rules)?;
         } else if joint {
             self.shared_prefix()?;
         }
@@ -125,7 +129,7 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(self.config.keep_receipts, entries.len(), bytes);
         let footprint = Footprint::default();
-        Ok(Run { draft, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
+        Ok(Run { draft, rules, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
     }
 
     /// The last joint block that every side has and none has voided.
@@ -142,9 +146,10 @@ impl Inventory {
     }
 
     /// Moves the book to a joint block's start. After a merge that voids what the sides don't share.
-    fn open_book(&mut self, draft: &Draft) -> Result<(), String> {
+    fn open_book(&mut self, draft: &Draft, rules: Rules) -> Result<(), String> {
         let (shared, parent) = (self.shared_prefix()?, draft.links[0].parent);
         self.book.seek(shared);
+        self.book.state.upgrade(rules);
         if shared != parent {
             let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
             self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
@@ -251,7 +256,7 @@ impl Inventory {
     }
 
     fn finish(&mut self, run: Run, requests_snapshot: bool) -> Execution {
-        let Run { draft, trades, mut parts, mut leaves, work, bytes, mut footprint, .. } = run;
+        let Run { draft, rules, trades, mut parts, mut leaves, work, bytes, mut footprint, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut parts {
             let side = &mut self.sides[part.slot].state;
@@ -266,7 +271,7 @@ impl Inventory {
         let outcome_count = leaves.hashes.len() as u32;
         let tree = Tree::new(std::mem::take(&mut leaves.hashes));
         let handovers = next_sets.iter().map(|set| set.hash()).collect();
-        let results = Results { outcomes: tree.root(), outcome_count, channels: heads.digest(), handovers };
+        let results = Results { outcomes: tree.root(), outcome_count, channels: heads.digest(rules), handovers };
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
         let can_be_voided = self.sides.len() > 1;
@@ -291,7 +296,7 @@ impl Inventory {
         let mut frozen = None;
         if trades {
             let due = self.count_toward_snapshot(log_work, requests_snapshot);
-            frozen = (due && next_sets.is_empty()).then(|| self.freeze());
+            frozen = (due && next_sets.is_empty() && rules.takes_snapshots()).then(|| self.freeze());
             self.book.commit(block, draft.height);
         }
         parts.iter().for_each(|part| self.sides[part.slot].commit(block, draft.height));

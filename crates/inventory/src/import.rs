@@ -65,7 +65,7 @@ pub struct Import {
 impl Import {
     pub fn open(bytes: &[u8], partition: PartitionId) -> Option<Import> {
         let ImportBytes { ledger, proof, heads, prior, transfers, later } = borsh::from_slice(bytes).ok()?;
-        let head = heads.get(ledger, partition).filter(|_| heads.digest() == proof.header.results.channels)?;
+        let head = heads.get(ledger, partition).filter(|_| heads.rules_of(&proof.header).is_some())?;
         let first = head.sent.checked_sub((transfers.len() + later.len()) as u64)?;
         let digests = transfers.iter().map(|bytes| Hash::of_bulk(bytes)).chain(later);
         if digests.fold(prior, extend_chain) != head.chain {

@@ -27,6 +27,7 @@ mod sweep;
 mod table;
 mod taking;
 mod track;
+mod upgrade;
 mod validators;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, ValidatorSet};
+use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, ValidatorSet};
 
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
@@ -35,9 +35,16 @@ pub struct Unsettled {
     pub effects: Range<u64>,
 }
 
+/// What a side has had since [`Rules::V2`]. It has its default value until then.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct SideV2 {}
+
 /// The small part of a side, which every block copies.
 #[derive(Clone)]
 pub struct SideSummary {
+    /// Those of the block being executed, or else of the last one.
+    pub rules: Rules,
+    pub v2: SideV2,
     /// The last joint block on this chain that isn't a merge, and so this side's place in the book's tree.
     pub book: Hash,
     /// The height of the last such block that is settled.
@@ -95,6 +102,8 @@ impl Side {
         let peers =
             network.partitions().filter(|&peer| peer != partition && network.ledgers_of(peer).contains(&ledger));
         let summary = SideSummary {
+            rules: Rules::default(),
+            v2: SideV2::default(),
             book: network.origin(partition),
             settled: 0,
             unsettled: Vec::new(),

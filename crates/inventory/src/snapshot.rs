@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Run;
 use chimera_ops::codec::Var;
-use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, ValidatorSet};
+use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, Rules, ValidatorSet};
 
 use crate::Inventory;
 use crate::book::Book;
@@ -19,7 +19,6 @@ use crate::sweep::Sweep;
 
 /// About as many full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
 const REQUESTS_PER_SNAPSHOT: u64 = 80;
-const SNAPSHOT_FORMAT: u32 = 1;
 
 /// What the snapshot's thread calls to get some of the pieces.
 type Part = Box<dyn FnOnce() -> Pieces + Send>;
@@ -43,6 +42,7 @@ fn later(value: impl BorshSerialize + Send + 'static) -> Part {
     Box::new(move || Box::new(Blob::of(&value).pieces().map(Piece::from)))
 }
 
+/// Its encoding, and that of everything in it, is that of format 1.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SavedSide {
     settled: Height,
@@ -76,25 +76,28 @@ impl Inventory {
     pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {
         let book = &mut self.book.state;
         book.summary.work_since_snapshot = 0;
-        let mut parts = vec![later(SNAPSHOT_FORMAT), later(book.summary.clone())];
+        let mut parts =
+            vec![later(Rules::LATEST.number()), later(book.summary.clone()), later(book.summary.v2.clone())];
         parts.push(part(book.records.freeze()));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState(parts))
     }
 
     pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
-        let mut reader = BlobReader { pieces, workers: self.config.workers() };
+        let mut reader = BlobReader { pieces, workers: self.config.workers(), rules: Rules::LATEST };
         let format: u32 = reader.value()?;
-        if format != SNAPSHOT_FORMAT {
-            return Err(format!("the snapshot has format {format}, and this program reads {SNAPSHOT_FORMAT}"));
-        }
+        reader.rules = Rules::numbered(format).ok_or_else(|| {
+            format!("the snapshot has format {format}, and this program reads up to {}", Rules::LATEST.number())
+        })?;
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
         Book::restore(&mut book, &mut reader)?;
         sides.iter_mut().try_for_each(|side| side.restore(root.hash(), &mut reader))?;
         let (network, config) = (self.network.clone(), self.config.clone());
         let restored =
             Inventory::rooted(network, self.partition, config, (root.hash(), root.draft.height), book, sides);
-        if reader.pieces.next().is_some() || restored.heads(0..self.sides.len()).digest() != root.results.channels {
+        if reader.pieces.next().is_some()
+            || restored.heads(0..self.sides.len()).digest(reader.rules) != root.results.channels
+        {
             return Err("the snapshot is not that of this block".into());
         }
         Ok(restored)
@@ -118,7 +121,7 @@ impl Side {
         };
         parts.push(Box::new(self.pools.freeze()));
         parts.push(part(self.keys.freeze()));
-        parts.push(later(saved));
+        parts.extend([later(saved), later(summary.v2.clone())]);
         parts.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
     }
 
@@ -128,7 +131,7 @@ impl Side {
         self.keys.restore(reader, |_, _| {})?;
         let SavedSide { settled, unsettled, authority, set, channels, sweep } = reader.value()?;
         let summary = &mut self.summary;
-        summary.sweep = sweep;
+        (summary.rules, summary.v2, summary.sweep) = (reader.rules, reader.since(Rules::V2)?, sweep);
         (summary.book, summary.settled, summary.authority, summary.set) = (root, settled, authority, set);
         for (height, freed) in unsettled {
             let start = self.pools.mark();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, SetId};
+use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, Rules, SetId};
 
 /// The most bytes in the entries of one block, and so in one entry.
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
@@ -33,7 +33,7 @@ pub struct Draft {
     /// has the least of its parents' and changes nothing.
     /// A joint block whose parent is a merge has that merge's height here, and no solo block settles a merge.
     pub settled: Height,
-    /// A digest of the entries.
+    /// A digest of the entries, which also names the block's [`Rules`].
     pub body: Hash,
 }
 
@@ -116,9 +116,9 @@ impl Entry {
     }
 }
 
-/// The digest for [`Draft::body`], from the hashes of the entries.
+/// The digest for [`Draft::body`] under the latest rules, from the hashes of the entries.
 pub fn body_digest(entries: &[Hash]) -> Hash {
-    Hash::of("chimera/1/body", entries)
+    Rules::LATEST.body_digest(entries)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

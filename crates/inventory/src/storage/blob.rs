@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::codec::append;
-use chimera_types::{PIECE_BYTES_MAX, Piece, Workers};
+use chimera_types::{PIECE_BYTES_MAX, Piece, Rules, Workers};
 
 pub const PREFIX_BYTES: usize = 8;
 /// Workers share this many blobs at a time.
@@ -52,6 +52,8 @@ impl Blob {
 pub struct BlobReader<'a> {
     pub pieces: &'a mut dyn Iterator<Item = Bytes>,
     pub workers: Workers,
+    /// Those under which the snapshot was taken, which give its format.
+    pub rules: Rules,
 }
 
 impl BlobReader<'_> {
@@ -89,5 +91,10 @@ impl BlobReader<'_> {
 
     pub fn value<T: BorshDeserialize>(&mut self) -> Result<T, String> {
         borsh::from_slice(self.blob()?.contents()).map_err(|error| format!("the snapshot is malformed: {error}"))
+    }
+
+    /// A value that snapshots have had since `rules`, or its default if this one is older.
+    pub fn since<T: BorshDeserialize + Default>(&mut self, rules: Rules) -> Result<T, String> {
+        if self.rules >= rules { self.value() } else { Ok(T::default()) }
     }
 }

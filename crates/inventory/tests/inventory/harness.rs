@@ -106,6 +106,8 @@ pub struct Chain {
     pub tips: BTreeMap<LedgerId, Hash>,
     pub blocks: BTreeMap<Hash, Block>,
     pub time_ms: u64,
+    /// Those of the next block.
+    pub rules: Rules,
     /// What the next block records as settled, if that is more than its parents did.
     pub settled: Height,
     pub snapshots: BTreeMap<Hash, Vec<Bytes>>,
@@ -155,7 +157,7 @@ impl Chain {
             settled = height - 1;
         }
         self.time_ms += 1;
-        let body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
+        let body = self.rules.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         let draft = Draft { partition: self.id, height, links, time_ms: self.time_ms, settled, body };
         let Execution { results, next_sets, frozen, .. } = self.app.execute(&draft, &entries)?;
         let header = Header { draft, results };
@@ -266,6 +268,7 @@ impl World {
             tips: NETWORK.ledgers_of(id).iter().map(|&ledger| (ledger, NETWORK.origin(id))).collect(),
             blocks: BTreeMap::new(),
             time_ms: 1_000_000,
+            rules: Rules::LATEST,
             settled: 0,
             snapshots: BTreeMap::new(),
             next_sets: BTreeMap::new(),
@@ -273,9 +276,18 @@ impl World {
         World { chains: NETWORK.partitions().map(chain).collect() }
     }
 
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.chains.iter_mut().for_each(|chain| chain.rules = rules);
+    }
+
     /// With ten units each of `room` and `seat` in `hotel+rail`.
     pub fn stocked() -> World {
+        World::stocked_under(Rules::LATEST)
+    }
+
+    pub fn stocked_under(rules: Rules) -> World {
         let mut world = World::new(u64::MAX);
+        world.set_rules(rules);
         world.stock("hotel", "room", "0-9", "hotel+rail");
         world.stock("rail", "seat", "0-9", "hotel+rail");
         world

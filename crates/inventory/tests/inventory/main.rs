@@ -12,4 +12,5 @@ mod properties;
 mod reading;
 mod retention;
 mod room;
+mod upgrading;
 mod validators;

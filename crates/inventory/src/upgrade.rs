@@ -1,0 +1,29 @@
+//! What a chain's first block under newer rules does to the state, before anything else.
+//!
+//! Each side is upgraded by its own chain, solo or not, and the book by a joint block. An upgrade is undone with its
+//! block, so it may change only the summaries and what is journalled.
+
+use chimera_types::Rules;
+
+use crate::book::Book;
+use crate::side::Side;
+
+impl Side {
+    pub fn upgrade(&mut self, rules: Rules) -> Result<(), String> {
+        if rules < self.summary.rules {
+            return Err("the block has older rules than a parent".into());
+        }
+        self.summary.rules = rules;
+        Ok(())
+    }
+}
+
+impl Book {
+    pub fn upgrade(&mut self, rules: Rules) {
+        let at_origin = self.summary.time_ms == 0;
+        if std::mem::replace(&mut self.summary.rules, rules) < rules && !at_origin {
+            // Makes a snapshot due, so that the blocks under the old rules can leave the log.
+            self.summary.work_since_snapshot = u64::MAX;
+        }
+    }
+}
