@@ -47,6 +47,22 @@ pub struct Timing {
     pub allowance: u64,
 }
 
+impl Timing {
+    /// The timing of a partition with this many validators, unless its operator has set the time between blocks.
+    pub fn of(validators: usize, block_interval: Option<Duration>) -> Timing {
+        /// An aggregator handles every validator's votes on every block, so a large partition has fewer blocks.
+        const INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
+        const INTERVAL_DEFAULT_MAX: Duration = Duration::from_millis(80);
+        const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
+        let least = Timing::default();
+        let by_size = (INTERVAL_PER_VALIDATOR * validators as u32).clamp(least.block_interval, INTERVAL_DEFAULT_MAX);
+        let block_interval = block_interval.unwrap_or(by_size);
+        let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
+        // A round of questions costs validators about as many messages as a block does.
+        Timing { block_interval, read_interval: block_interval, timeout, ..least }
+    }
+}
+
 impl Default for Timing {
     fn default() -> Timing {
         Timing {

@@ -21,10 +21,6 @@ use crate::report::Report;
 use crate::storage::{Letter, Storage};
 use crate::{Courier, Hook, Replica, SharedReplica, random};
 
-/// A hub handles every validator's votes on every block, so a large partition has fewer blocks by default.
-const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
-const BLOCK_INTERVAL_DEFAULT_MAX: Duration = Duration::from_millis(80);
-const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
 /// How long a partition that a peer woke may take to learn that this validator is one of its members.
 const PROBATION: Duration = Duration::from_secs(60);
@@ -56,13 +52,7 @@ fn read_clocks(started: Instant) -> Now {
 fn timing(network: &Network, partition: PartitionId, block_interval_ms: Option<u64>) -> Timing {
     let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
     let validators: BTreeSet<_> = sets.flat_map(|set| &set.validators).map(|v| v.card.identity).collect();
-    let least = Timing::default();
-    let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * validators.len() as u32)
-        .clamp(least.block_interval, BLOCK_INTERVAL_DEFAULT_MAX);
-    let block_interval = block_interval_ms.map_or(by_size, Duration::from_millis);
-    let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
-    // A round of questions costs validators about as many messages as a block does.
-    Timing { block_interval, read_interval: block_interval, timeout, ..least }
+    Timing::of(validators.len(), block_interval_ms.map(Duration::from_millis))
 }
 
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {

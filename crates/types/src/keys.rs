@@ -1,5 +1,7 @@
 //! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
 
+use std::cell::Cell;
+
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
@@ -52,6 +54,15 @@ pub enum Scheme {
     Simulated,
 }
 
+/// The costly operations that [`Scheme::Simulated`] has stood in for, so that a simulation can charge their time.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SimulatedWork {
+    pub shares: u64,
+    pub pairings: u64,
+}
+
+thread_local!(static SIMULATED_WORK: Cell<SimulatedWork> = Cell::default());
+
 /// The private keys that one 32-byte seed gives.
 #[derive(Clone)]
 pub struct Secret {
@@ -96,7 +107,10 @@ impl Secret {
     pub fn share(&self, scheme: Scheme, digest: &Hash) -> Share {
         match scheme {
             Scheme::Bls => Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize()),
-            Scheme::Simulated => Share(padded(checksum(&self.vote_key.0, digest))),
+            Scheme::Simulated => {
+                SIMULATED_WORK.with(|cell| cell.update(|work| SimulatedWork { shares: work.shares + 1, ..work }));
+                Share(padded(checksum(&self.vote_key.0, digest)))
+            }
         }
     }
 }
@@ -109,6 +123,11 @@ pub(crate) enum DecodedKey {
 }
 
 impl Scheme {
+    /// What this thread has done since it last asked.
+    pub fn take_simulated_work() -> SimulatedWork {
+        SIMULATED_WORK.take()
+    }
+
     /// [`Secret::sign`], for what every replica checks of every block.
     pub fn sign(self, secret: &Secret, digest: &Hash) -> Signature {
         match self {
@@ -174,7 +193,10 @@ impl Scheme {
         match self {
             Scheme::Bls => bls::Signature::uncompress(&signature.0)
                 .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS),
-            Scheme::Simulated => !keys.is_empty() && signature.0 == padded(sum),
+            Scheme::Simulated => {
+                SIMULATED_WORK.with(|cell| cell.update(|work| SimulatedWork { pairings: work.pairings + 1, ..work }));
+                !keys.is_empty() && signature.0 == padded(sum)
+            }
         }
     }
 }

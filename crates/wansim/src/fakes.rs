@@ -1,0 +1,130 @@
+//! An application that only counts bookings, and a log in memory.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
+use std::rc::Rc;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use chimera_types::{
+    Admission, Application, Disk, Draft, Entry, Execution, Footprint, Hash, Header, Identity, LedgerId, Position,
+    Rejection, Results, Secret,
+};
+
+pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([255; 32]));
+
+/// What a batch and each of its bookings take in a block.
+const BATCH_BYTES: usize = 120;
+const BOOKING_BYTES: usize = 70;
+pub const BOOKING_WORK: u64 = 8;
+/// CPU time. A batch has a signature to check.
+const BATCH_NS: u64 = 40_000;
+const ADMISSION_NS: u64 = 1_000;
+const EXECUTION_NS: u64 = 3_000;
+
+pub fn batch(number: u64, bookings: usize) -> Entry {
+    let mut bytes = vec![0; BATCH_BYTES + bookings * BOOKING_BYTES];
+    bytes[..8].copy_from_slice(&number.to_le_bytes());
+    Entry::Application(bytes.into())
+}
+
+/// A batch's number, and its bookings.
+pub fn contents(entry: &Entry) -> Option<(u64, u64)> {
+    let Entry::Application(bytes) = entry else { return None };
+    Some((u64::from_le_bytes(*bytes.first_chunk()?), ((bytes.len() - BATCH_BYTES) / BOOKING_BYTES) as u64))
+}
+
+#[derive(Default)]
+pub struct Counter {
+    /// The CPU time that the inventory would have taken.
+    pub spent_ns: u64,
+}
+
+impl Application for Counter {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let (_, bookings) = contents(entry).ok_or(Rejection::Invalid)?;
+        self.spent_ns += BATCH_NS + bookings * ADMISSION_NS;
+        Ok(Admission { owner: None, work: bookings * BOOKING_WORK, vital: false })
+    }
+
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        let costs = entries.iter().filter_map(contents).map(|(_, bookings)| BATCH_NS / 4 + bookings * EXECUTION_NS);
+        self.spent_ns += costs.sum::<u64>();
+        let results = Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
+        Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default() })
+    }
+
+    fn discard(&mut self, _: &Hash) {}
+
+    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+
+    fn prune(&mut self, _: &Hash) {}
+
+    fn due_ms(&self) -> Option<u64> {
+        None
+    }
+
+    fn may_follow(&self, identity: &Identity) -> bool {
+        *identity == ACCOUNT.identity()
+    }
+
+    fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        Err("these runs are too short for a snapshot".into())
+    }
+}
+
+/// A record this long is a block, and begins with a header that names it.
+const BLOCK_PREFIX_BYTES: usize = 1_024;
+
+/// One copy of each logged block for all the logs of a run.
+pub type Blocks = Rc<RefCell<HashMap<Vec<u8>, Bytes>>>;
+
+pub struct Log {
+    records: Vec<Bytes>,
+    blocks: Blocks,
+    pub appended_bytes: u64,
+}
+
+impl Log {
+    pub fn new(blocks: Blocks) -> Log {
+        Log { records: Vec::new(), blocks, appended_bytes: 0 }
+    }
+}
+
+impl Disk for Log {
+    fn recovered(&mut self) -> Vec<Position> {
+        (0..self.records.len() as Position).collect()
+    }
+
+    fn damaged(&self) -> bool {
+        false
+    }
+
+    fn append(&mut self, record: Bytes) -> Position {
+        self.appended_bytes += record.len() as u64;
+        let record = match record.get(..BLOCK_PREFIX_BYTES) {
+            Some(prefix) => self.blocks.borrow_mut().entry(prefix.to_vec()).or_insert(record).clone(),
+            None => record,
+        };
+        self.records.push(record);
+        self.records.len() as Position - 1
+    }
+
+    fn read(&mut self, position: Position) -> Option<Bytes> {
+        self.records.get(position as usize).cloned()
+    }
+
+    fn drop_before(&mut self, _: Position) {}
+
+    fn put_piece(&mut self, _: Hash, _: Bytes) {}
+
+    fn has_piece(&mut self, _: &Hash) -> bool {
+        false
+    }
+
+    fn piece(&mut self, _: &Hash) -> Option<Bytes> {
+        None
+    }
+
+    fn keep_pieces(&mut self, _: BTreeSet<Hash>) {}
+}

@@ -1,0 +1,112 @@
+//! What goes wrong. Each fault stays to the end of the run, unless it says otherwise.
+
+use crate::world::{Event, Health, World};
+use crate::{MS, SECOND};
+
+/// Machines that hold 32.9% of some ledger of `tessera`, and nearly as much of the others.
+const THIRD_OF_THE_WEIGHT: [usize; 8] = [2, 3, 7, 9, 10, 15, 16, 18];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    None,
+    KillLeader,
+    /// The leader is paused or cut off.
+    SilentLeader,
+    /// The leader's machine is cut off, with the other validators on it.
+    CutLeaderMachine,
+    /// The validators of the leader's region are cut off, but not its gateway.
+    CutRegion,
+    /// Eight machines with 32.9% of the weight are cut off.
+    CutThird,
+    /// Random machines are cut off, until any other would make it a third of some ledger.
+    CutRandomMachines,
+    /// The same with single validators, which comes closer to a third.
+    CutRandomValidators,
+    /// The leader's machine takes 45 ms over a sync.
+    LeaderSlowDisk,
+    /// It takes eight times as long over all its work.
+    LeaderSlowCores,
+    /// It loses 5% of the packets that it sends.
+    LeaderLossy,
+    /// It can send, but not receive.
+    LeaderDeaf,
+    /// The same three for the machine of the farthest region's aggregator.
+    AggregatorSlowDisk,
+    AggregatorLossy,
+    AggregatorDeaf,
+    /// That aggregator is paused or cut off.
+    SilentAggregator,
+    /// The farthest gateway and the leader can't reach each other.
+    GatewayLink,
+    /// Bookings come at three times the rate for 3 s.
+    Surge,
+    /// Every machine loses half of its cores for 3 s.
+    HalfTheCores,
+}
+
+impl World {
+    pub fn inflict(&mut self, fault: Fault) {
+        let processes = &self.layout.processes;
+        let name = self.seats[0].replica.status().ledgers[0].leader.name.clone();
+        let leader = processes.iter().position(|process| process.name == name).expect("the leader is a validator");
+        let region = processes[leader].region;
+        let farthest = (0..self.layout.regions.len()).max_by_key(|&other| self.layout.round_trips_ms[region][other]);
+        let far = |process: &usize| Some(processes[*process].region) == farthest;
+        let hubs = self.tally.aggregators.iter().filter_map(|id| self.seat_of.get(&(*id, self.partitions[0].0)));
+        let aggregator = hubs.map(|&seat| self.seats[seat].process).find(far).unwrap_or(leader);
+        let gateway = (0..processes.len()).filter(far).find(|&process| processes[process].is_gateway());
+        let validators: Vec<_> = (0..processes.len()).filter(|&process| !processes[process].is_gateway()).collect();
+        let on = |machine: usize| -> Vec<usize> {
+            validators.iter().copied().filter(|&process| processes[process].machine == machine).collect()
+        };
+        let (leaders, aggregators) = (processes[leader].machine, processes[aggregator].machine);
+        let mut afflicted = (Health::Silent, Vec::new());
+        match fault {
+            Fault::None => {}
+            Fault::KillLeader => self.kill(leader),
+            Fault::SilentLeader => afflicted.1 = vec![leader],
+            Fault::SilentAggregator => afflicted.1 = vec![aggregator],
+            Fault::CutLeaderMachine => afflicted.1 = on(leaders),
+            Fault::CutRegion => afflicted.1.extend(validators.iter().filter(|&&p| processes[p].region == region)),
+            Fault::CutThird => {
+                afflicted.1 = self.just_under_a_third(THIRD_OF_THE_WEIGHT.into_iter().map(on).collect(), false)
+            }
+            Fault::CutRandomMachines => {
+                afflicted.1 = self.just_under_a_third((0..self.layout.machines).map(on).collect(), true)
+            }
+            Fault::CutRandomValidators => {
+                afflicted.1 = self.just_under_a_third(validators.iter().map(|&process| vec![process]).collect(), true)
+            }
+            Fault::LeaderSlowDisk => self.machines[leaders].sync_time = 45 * MS,
+            Fault::AggregatorSlowDisk => self.machines[aggregators].sync_time = 45 * MS,
+            Fault::LeaderSlowCores => self.machines[leaders].slowness = 8,
+            Fault::LeaderLossy => self.machines[leaders].sending_loss_per_mille = 50,
+            Fault::AggregatorLossy => self.machines[aggregators].sending_loss_per_mille = 50,
+            Fault::LeaderDeaf => afflicted = (Health::Deaf, on(leaders)),
+            Fault::AggregatorDeaf => afflicted = (Health::Deaf, on(aggregators)),
+            Fault::GatewayLink => self.links.severed.extend(gateway.map(|gateway| [gateway, leader])),
+            Fault::Surge => self.load.surge_until = self.now + 3 * SECOND,
+            Fault::HalfTheCores => {
+                let cores = self.machines[0].cores.len();
+                self.schedule(self.now, Event::Cores(cores / 2));
+                self.schedule(self.now + 3 * SECOND, Event::Cores(cores));
+            }
+        }
+        let (health, victims) = afflicted;
+        self.trace(0, || format!("{fault:?} hits {:.1}% of the weight", 100.0 * self.layout.share_of(&victims)));
+        victims.into_iter().for_each(|process| self.health[process] = health);
+    }
+
+    /// Takes each group of validators that leaves every ledger more than two thirds of its weight.
+    fn just_under_a_third(&mut self, mut groups: Vec<Vec<usize>>, at_random: bool) -> Vec<usize> {
+        let mut victims = Vec::new();
+        while !groups.is_empty() {
+            let next = if at_random { self.draw(groups.len() as u64) as usize } else { 0 };
+            let with_group = [victims.clone(), groups.remove(next)].concat();
+            if self.layout.share_of(&with_group) < 1.0 / 3.0 {
+                victims = with_group;
+            }
+        }
+        victims
+    }
+}

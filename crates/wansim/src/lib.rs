@@ -1,0 +1,95 @@
+//! Runs the production replica on `tessera` at peak load, with a model of what CPU, disks and the network cost, and
+//! measures how long bookings wait when machines fail.
+//!
+//! `chimera-sim` looks for wrong answers in small networks. This one looks for slow ones in a large network, so bookings
+//! are only sizes and costs. `docs/simulation.md` describes the model.
+
+mod fakes;
+mod faults;
+mod layout;
+mod load;
+mod network;
+mod report;
+mod seat;
+mod world;
+
+pub use faults::Fault;
+pub use layout::{Hardware, Validators};
+pub use network::Transport;
+pub use report::Report;
+
+/// Since the start of the run.
+type Micros = u64;
+const MS: Micros = 1_000;
+const SECOND: Micros = 1_000 * MS;
+
+/// Everything that decides a run.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Scenario {
+    #[arg(long, value_enum, default_value_t = Validators::Tessera)]
+    pub validators: Validators,
+    #[arg(long, value_enum, default_value_t = Hardware::Reference)]
+    pub hardware: Hardware,
+    #[arg(long, value_enum, default_value_t = Transport::Streams)]
+    pub transport: Transport,
+    /// Runs every partition that has load. Otherwise only hotel+rail runs, with its share of the load and of the cores.
+    #[arg(long)]
+    pub all_partitions: bool,
+    /// Bookings a second, in the whole network.
+    #[arg(long, default_value_t = 25_000)]
+    pub rate: u64,
+    /// Packets lost on every path between regions, in thousandths.
+    #[arg(long, default_value_t = 0)]
+    pub loss_per_mille: u64,
+    /// The least time between blocks. The default is the node's.
+    #[arg(long)]
+    pub block_interval_ms: Option<u64>,
+    /// How long the load goes on after the fault.
+    #[arg(long, default_value_t = 6)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Prints changes of view and their reasons, and the waits of each half second.
+    #[arg(long)]
+    pub trace: bool,
+}
+
+impl Default for Scenario {
+    fn default() -> Scenario {
+        Scenario {
+            validators: Validators::Tessera,
+            hardware: Hardware::Reference,
+            transport: Transport::Streams,
+            all_partitions: false,
+            rate: 25_000,
+            loss_per_mille: 0,
+            block_interval_ms: None,
+            seconds: 6,
+            seed: 0,
+            trace: false,
+        }
+    }
+}
+
+/// Starts the network, loads it, brings on the fault and leaves it, and waits for the last bookings.
+pub fn run(scenario: &Scenario, fault: Fault) -> Report {
+    const START: Micros = 2 * SECOND;
+    const WARMING: Micros = 2 * SECOND;
+    const BEFORE_FAULT: Micros = SECOND;
+    const DRAINING_MAX: Micros = 10 * SECOND;
+
+    let mut world = world::World::new(scenario);
+    world.run_until(START);
+    let fault_at = START + WARMING + BEFORE_FAULT + world.draw(SECOND / 2);
+    let end = fault_at + scenario.seconds * SECOND;
+    world.start_load(end);
+    world.run_until(START + WARMING);
+    world.start_measuring();
+    world.run_until(fault_at);
+    world.inflict(fault);
+    world.run_until(end);
+    while world.has_bookings_waiting() && world.now < end + DRAINING_MAX {
+        world.run_until(world.now + 50 * MS);
+    }
+    world.report(START + WARMING, fault_at)
+}

@@ -1,0 +1,108 @@
+//! The gateways' part: bookings arrive whatever happens, and go out in batches while there is room for them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use chimera_types::Block;
+
+use crate::fakes::{BOOKING_WORK, batch, contents};
+use crate::world::{Event, SeatId, World};
+use crate::{MS, Micros, SECOND};
+
+/// As in the gateway. Bookings that it would turn away wait here, as a client that tries again does.
+const SEAL_INTERVAL: Micros = 5 * MS;
+const BOOKINGS_IN_FLIGHT_MAX: usize = (250_000 / BOOKING_WORK) as usize;
+const BOOKINGS_PER_BATCH_MAX: usize = 512;
+
+#[derive(Default)]
+struct Desk {
+    /// When each booking arrived that is in no batch yet.
+    queue: VecDeque<Micros>,
+    batches: BTreeMap<u64, Vec<Micros>>,
+    in_flight: usize,
+    seal_due: bool,
+    committed_at: Micros,
+}
+
+#[derive(Default)]
+pub struct Load {
+    desks: BTreeMap<SeatId, Desk>,
+    batches: u64,
+    end: Micros,
+    /// Until then bookings come at three times the rate.
+    pub surge_until: Micros,
+    /// When each finished booking arrived, and how long it waited.
+    pub waits: Vec<(Micros, Micros)>,
+    /// The longest that a gateway with bookings waiting went without a commit.
+    pub longest_gap: Micros,
+}
+
+impl Load {
+    /// When each booking arrived that is still waiting.
+    pub fn waiting(&self) -> impl Iterator<Item = Micros> {
+        self.desks.values().flat_map(|desk| desk.queue.iter().chain(desk.batches.values().flatten())).copied()
+    }
+}
+
+impl World {
+    pub fn start_load(&mut self, end: Micros) {
+        self.load.end = end;
+        for seat in 0..self.seats.len() {
+            if self.layout.processes[self.seats[seat].process].is_gateway() {
+                self.load.desks.insert(seat, Desk::default());
+                let phase = self.draw(SEAL_INTERVAL);
+                self.schedule(self.now + phase, Event::Seal(seat));
+            }
+        }
+    }
+
+    pub fn has_bookings_waiting(&self) -> bool {
+        self.load.waiting().next().is_some()
+    }
+
+    pub fn seal_batch(&mut self, seat: SeatId) {
+        /// Arrivals are a sum of this many draws, which is close to Poisson's law.
+        const TRIALS: u64 = 256;
+        let share = self.partitions.iter().find(|(id, _)| *id == self.seats[seat].partition).map_or(0, |p| p.1);
+        let surge = if self.now < self.load.surge_until { 3 } else { 1 };
+        let per_second = surge * self.scenario.rate * share / 1_000 / self.layout.regions.len() as u64;
+        let expected = per_second * SEAL_INTERVAL * u64::from(self.now < self.load.end);
+        let trials = TRIALS.max(4 * expected / SECOND);
+        let count = (0..trials).filter(|_| self.draw(trials * SECOND) < expected).count();
+        let arrivals: Vec<_> = (0..count).map(|_| self.now - self.draw(SEAL_INTERVAL)).collect();
+        let desk = self.load.desks.entry(seat).or_default();
+        desk.queue.extend(arrivals);
+        if !desk.queue.is_empty() {
+            desk.seal_due = true;
+            self.wake(seat, self.now);
+        }
+        self.schedule(self.now + SEAL_INTERVAL, Event::Seal(seat));
+    }
+
+    pub fn submit_batches(&mut self, seat: SeatId) {
+        let Some(desk) = self.load.desks.get_mut(&seat).filter(|desk| desk.seal_due) else { return };
+        desk.seal_due = false;
+        let replica = &mut self.seats[seat].replica;
+        // Each booking brings reads, and some of those are linearizable.
+        replica.begin_read();
+        let count = desk.queue.len().min(BOOKINGS_PER_BATCH_MAX).min(BOOKINGS_IN_FLIGHT_MAX - desk.in_flight);
+        self.load.batches += 1;
+        if count > 0 && replica.submit(batch(self.load.batches, count)).is_ok() {
+            desk.in_flight += count;
+            desk.batches.insert(self.load.batches, desk.queue.drain(..count).collect());
+        }
+    }
+
+    pub fn on_committed(&mut self, seat: SeatId, block: &Block, at: Micros) {
+        let Some(desk) = self.load.desks.get_mut(&seat) else { return };
+        if let Some(&oldest) = desk.batches.values().flatten().next() {
+            self.load.longest_gap = self.load.longest_gap.max(at - desk.committed_at.max(oldest));
+        }
+        desk.committed_at = at;
+        for (number, _) in block.entries.iter().filter_map(contents) {
+            let arrivals = desk.batches.remove(&number).unwrap_or_default();
+            desk.in_flight -= arrivals.len();
+            self.load.waits.extend(arrivals.into_iter().map(|arrival| (arrival, at - arrival)));
+        }
+        self.tally.count_block(self.seats[seat].partition, block.header.draft.height);
+    }
+}

@@ -1,0 +1,171 @@
+//! Everything in a run, and the loop that takes its events in order of time.
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+use std::time::Duration;
+
+use chimera_consensus::{Config, Message, Record, Replica, Timing};
+use chimera_types::{Hash, Identity, PartitionId};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rand_xoshiro::rand_core::{Rng, SeedableRng};
+
+use crate::fakes::{ACCOUNT, Blocks, Counter, Log};
+use crate::layout::Layout;
+use crate::load::Load;
+use crate::network::Links;
+use crate::report::Tally;
+use crate::seat::{Seat, clock};
+use crate::{MS, Micros, Scenario};
+
+/// Each partition's share of the bookings, in thousandths. The first is the one whose leader the faults aim at.
+const LOADED: [(&str, u64); 5] = [("hotel+rail", 460), ("air+hotel", 460), ("air", 27), ("hotel", 26), ("rail", 27)];
+
+pub type SeatId = usize;
+
+pub enum Input {
+    /// With its sender and its size.
+    Message(Identity, Rc<Message>, u64),
+    PeerDown(Identity),
+}
+
+pub enum Event {
+    Input(SeatId, Input),
+    Turn(SeatId),
+    Synced(SeatId),
+    Seal(SeatId),
+    Cores(usize),
+}
+
+pub struct Machine {
+    /// When each core, and the network card, is next free.
+    pub cores: Vec<Micros>,
+    pub card_free_at: Micros,
+    pub sync_time: Micros,
+    pub sending_loss_per_mille: u64,
+    /// How many times longer than usual its work takes.
+    pub slowness: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Well,
+    /// Its sockets are closed.
+    Dead,
+    /// Paused or cut off, which look the same to others.
+    Silent,
+    Deaf,
+}
+
+pub struct World {
+    pub scenario: Scenario,
+    pub layout: Layout,
+    pub now: Micros,
+    random: Xoshiro256PlusPlus,
+    queue: BTreeMap<(Micros, u64), Event>,
+    scheduled: u64,
+    pub partitions: Vec<(PartitionId, u64)>,
+    pub seats: Vec<Seat>,
+    pub seat_of: HashMap<(Identity, PartitionId), SeatId>,
+    pub machines: Vec<Machine>,
+    /// Of each process.
+    pub health: Vec<Health>,
+    pub links: Links,
+    pub load: Load,
+    pub tally: Tally,
+}
+
+impl World {
+    pub fn new(scenario: &Scenario) -> World {
+        let layout = Layout::new(scenario.validators, scenario.hardware);
+        let network = &layout.network;
+        let loaded = &LOADED[..if scenario.all_partitions { LOADED.len() } else { 1 }];
+        let partitions: Vec<_> =
+            loaded.iter().filter_map(|&(name, share)| Some((network.partition_named(name)?, share))).collect();
+        let (blocks, mut seats, mut seat_of) = (Blocks::default(), Vec::new(), HashMap::new());
+        for &(partition, _) in &partitions {
+            let votes = |weights: &[u32; 3]| network.ledgers_of(partition).iter().any(|&l| weights[usize::from(l)] > 0);
+            let validators = layout.processes.iter().filter(|process| votes(&process.weights)).count();
+            let timing = Timing::of(validators, scenario.block_interval_ms.map(Duration::from_millis));
+            let members = layout.processes.iter().enumerate().filter(|(_, p)| p.is_gateway() || votes(&p.weights));
+            for (id, process) in members {
+                let config = Config {
+                    network: network.clone(),
+                    partition,
+                    secret: process.secret.clone(),
+                    account: process.is_gateway().then(|| ACCOUNT.clone()),
+                    region: layout.regions[process.region].clone(),
+                    nonce: Hash::of("nonce", &(scenario.seed, seats.len() as u64)),
+                    seeds: Vec::new(),
+                    timing,
+                };
+                let mut log = Log::new(blocks.clone());
+                Record::Born.append_to(&mut log);
+                seat_of.insert((process.secret.identity(), partition), seats.len());
+                seats.push(Seat::new(id, partition, Replica::open(config, Counter::default(), log, clock(0))));
+            }
+        }
+        // A partition that runs alone would have had a third of the cores.
+        let cores = layout.cores_per_machine.div_ceil(if scenario.all_partitions { 1 } else { 3 });
+        let machine = |_| Machine {
+            cores: vec![0; cores],
+            card_free_at: 0,
+            sync_time: MS,
+            sending_loss_per_mille: 0,
+            slowness: 1,
+        };
+        let mut world = World {
+            scenario: scenario.clone(),
+            now: 0,
+            random: Xoshiro256PlusPlus::seed_from_u64(scenario.seed),
+            queue: BTreeMap::new(),
+            scheduled: 0,
+            partitions,
+            seats,
+            seat_of,
+            machines: (0..layout.machines).map(machine).collect(),
+            health: vec![Health::Well; layout.processes.len()],
+            links: Links::default(),
+            load: Load::default(),
+            tally: Tally::default(),
+            layout,
+        };
+        for seat in 0..world.seats.len() {
+            let at = world.draw(100 * MS);
+            world.wake(seat, at);
+        }
+        world
+    }
+
+    pub fn draw(&mut self, bound: u64) -> u64 {
+        self.random.next_u64() % bound
+    }
+
+    pub fn schedule(&mut self, at: Micros, event: Event) {
+        self.scheduled += 1;
+        self.queue.insert((at.max(self.now), self.scheduled), event);
+    }
+
+    pub fn run_until(&mut self, end: Micros) {
+        while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), event) = next.remove_entry();
+            self.now = at;
+            match event {
+                Event::Input(seat, input) => self.deliver(seat, input),
+                Event::Turn(seat) => self.take_turn(seat),
+                Event::Synced(seat) => self.on_synced(seat),
+                Event::Seal(seat) => self.seal_batch(seat),
+                Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
+            }
+        }
+        self.now = end;
+    }
+
+    pub fn trace(&self, seat: SeatId, what: impl FnOnce() -> String) {
+        if self.scenario.trace {
+            let (seat, layout) = (&self.seats[seat], &self.layout);
+            let (name, partition) =
+                (&layout.processes[seat.process].name, layout.network.partition_name(seat.partition));
+            println!("{:>6} {name}/{partition} {}", self.now / MS, what());
+        }
+    }
+}
