@@ -5,33 +5,41 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{Assurance, Author, Operation, Outcome, Request, SetHistory, Status, VerifyError};
+use chimera_ops::{Expected, Operation, Outcome, Request, SetHistory, Status, VerifyError};
 use chimera_types::{Network, PartitionId, ProofError, Sets};
+use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
-use crate::http::{Http, Reply};
+use crate::combiner::Combiner;
+use crate::http::Http;
 use crate::retry::{Retry, attempt_time_max};
 use crate::{Config, Error, IN_FLIGHT_MAX, Stream};
 
 const GET_WAIT_MAX: Duration = Duration::from_secs(10);
+const CATCH_UP_TURN_MAX: Duration = Duration::from_secs(1);
 
 /// Cheap to clone. Use it and its clones on one Tokio runtime, which runs their connections.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) config: Arc<Config>,
     pub(crate) http: Http,
+    combiner: Combiner,
+    /// Held while handovers are fetched, so that concurrent calls fetch them once.
+    catching_up: Arc<tokio::sync::Mutex<()>>,
     /// The gateway that last gave a final answer.
     preferred: Arc<AtomicUsize>,
 }
 
 impl Client {
     pub fn new(config: Config) -> Result<Client, Error> {
-        Ok(Client { http: Http::new(&config)?, config: Arc::new(config), preferred: Arc::default() })
+        let (http, catching_up, preferred) = (Http::new(&config)?, Arc::default(), Arc::default());
+        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catching_up, preferred })
     }
 
     /// The same client with another bearer token, such as an operator's.
     pub fn with_token(&self, token: &str) -> Result<Client, Error> {
-        Ok(Client { http: self.http.with_token(token)?, ..self.clone() })
+        let http = self.http.with_token(token)?;
+        Ok(Client { combiner: Combiner::new(http.clone()), http, ..self.clone() })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -41,18 +49,25 @@ impl Client {
     /// Sends an operation until it has a final answer or patience runs out.
     ///
     /// A `committed` or `refused` outcome has been verified. `pending` means that a write may still take effect.
+    /// Concurrent calls share requests to the gateway, and the check of each block's signature.
     pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome, Error> {
-        let (request, json) = self.prepare(request.into());
-        let (json, gateways) = (Bytes::from(json), self.http.gateway_count());
+        let mut request = request.into();
+        let mut attached = self.config.read_tokens.attach(&mut request);
+        let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
         let (mut retry, mut gateway) = (Retry::new(Instant::now()), self.preferred.load(Relaxed));
         loop {
-            let reply = self.http.call(gateway, "/v1/ops", Some(json.clone()), attempt_time_max(&request)).await;
-            let retry_after = reply.as_ref().ok().and_then(|reply| reply.retry_after);
-            let result = match reply.and_then(|reply| self.outcome_in(gateway, &reply)) {
-                Ok(outcome) => self.accept_or_catch_up(gateway, &request, outcome).await,
+            let (answer, mut retry_after) = self.combiner.post(gateway, json.clone(), attempt_time_max(&request)).await;
+            let result = match answer {
+                Ok(outcome) => self.accept_or_catch_up(gateway, &request, retry.started, outcome).await,
                 Err(error) => Err(error),
             };
-            let Some(mut pause) = retry.after(&result, self.config.patience, Instant::now()) else {
+            let mut pause = retry.after(&result, self.config.patience, Instant::now());
+            if attached.has_claims && retry.is_out_of_reach(&result, gateways, pause.is_none()) {
+                self.config.read_tokens.drop_claims(&mut request, std::mem::take(&mut attached));
+                (json, retry_after) = (encode(&request).into(), None);
+                pause = retry.restart(self.config.patience, Instant::now());
+            }
+            let Some(mut pause) = pause else {
                 self.preferred.store(gateway, Relaxed);
                 return retry.conclude(&request, result);
             };
@@ -65,7 +80,7 @@ impl Client {
         }
     }
 
-    /// Opens a stream, whose operations each carry a `T` of the caller's.
+    /// Opens a stream, whose operations each carry a `T` of the caller's. A proxy that buffers requests stalls it.
     pub fn stream<T>(&self) -> Stream<T> {
         Stream::new(self.clone())
     }
@@ -77,16 +92,11 @@ impl Client {
         window: usize,
         mut ended: impl FnMut(usize, Result<Outcome, Error>),
     ) {
-        let (mut stream, mut requests) = (self.stream(), requests.into_iter().enumerate());
-        loop {
-            for (position, request) in requests.by_ref().take(window.clamp(1, IN_FLIGHT_MAX) - stream.in_flight()) {
-                stream.submit(request.into(), position).expect("the window is within the limit");
-            }
-            match stream.next().await {
-                Some(attempt) if attempt.last => ended(attempt.call.context, attempt.conclusion()),
-                Some(_) => {}
-                None => return,
-            }
+        let calls =
+            requests.into_iter().enumerate().map(async |(position, request)| (position, self.send(request).await));
+        let mut results = futures_util::stream::iter(calls).buffer_unordered(window.clamp(1, IN_FLIGHT_MAX));
+        while let Some((position, result)) = results.next().await {
+            ended(position, result);
         }
     }
 
@@ -113,7 +123,7 @@ impl Client {
         if reply.status.is_success() {
             return serde_json::from_slice(&reply.body).map_err(|error| self.http.unreachable(gateway, error));
         }
-        let message = self.outcome_in(gateway, &reply)?.error.map(|error| error.message).unwrap_or_default();
+        let message = self.http.outcome_in(gateway, &reply)?.error.map(|error| error.message).unwrap_or_default();
         Err(Error::Rejected { status: reply.status.as_u16(), message })
     }
 
@@ -130,29 +140,22 @@ impl Client {
         self.adopt(&self.get_from(gateway, &self.sets_path(partition)).await?)
     }
 
-    pub(crate) fn prepare(&self, mut request: Request) -> (Request, Vec<u8>) {
-        self.config.read_tokens.attach(&mut request);
-        let mut json = Vec::with_capacity(if request.op.is_read() { 256 } else { 512 });
-        serde_json::to_writer(&mut json, &request).expect("a request can be written as JSON");
-        (request, json)
-    }
-
-    pub(crate) fn outcome_in(&self, gateway: usize, reply: &Reply) -> Result<Outcome, Error> {
-        let garbled =
-            |error| self.http.unreachable(gateway, format!("HTTP {} without an outcome: {error}", reply.status));
-        serde_json::from_slice(&reply.body).map_err(garbled)
-    }
-
     async fn accept_or_catch_up(
         &self,
         gateway: usize,
         request: &Request,
+        sent: Instant,
         mut outcome: Outcome,
     ) -> Result<Outcome, Error> {
-        let mut verdict = self.accept(request, &mut outcome);
+        let mut verdict = self.accept(request, sent, &mut outcome);
         if let Some(partition) = self.lagging_partition(&request.op, &verdict) {
-            self.catch_up(gateway, partition).await?;
-            verdict = self.accept(request, &mut outcome);
+            // A gateway that is slow to give its handovers must not hold up the calls to others for long.
+            let _turn = tokio::time::timeout(CATCH_UP_TURN_MAX, self.catching_up.lock()).await;
+            verdict = self.accept(request, sent, &mut outcome);
+            if self.lagging_partition(&request.op, &verdict).is_some() {
+                self.catch_up(gateway, partition).await?;
+                verdict = self.accept(request, sent, &mut outcome);
+            }
         }
         Ok(verdict.map(|()| outcome)?)
     }
@@ -163,22 +166,31 @@ impl Client {
         unknown_set.then(|| op.partition(self.network()).ok())?
     }
 
-    /// Verifies whatever an answer claims to have settled, and remembers its token.
-    pub(crate) fn accept(&self, request: &Request, outcome: &mut Outcome) -> Result<(), VerifyError> {
+    /// Verifies whatever an answer claims to have settled, and remembers its token. `sent` is when the call began.
+    pub(crate) fn accept(&self, request: &Request, sent: Instant, outcome: &mut Outcome) -> Result<(), VerifyError> {
+        let Config { verifier, account, read_tokens, .. } = &*self.config;
+        outcome.line = None;
         match outcome.status {
-            Status::Pending | Status::Error => return Ok(()),
-            Status::Ok if request.op.is_read() => {}
-            _ => self.config.verifier.verify(outcome, Some(&request.op))?,
+            // Nothing proves such an answer, so it keeps nothing that could be taken for a result.
+            Status::Pending | Status::Error => {
+                let Outcome { key, partition, status, error, .. } = std::mem::take(outcome);
+                *outcome = Outcome { key, partition, status, error, ..Outcome::default() };
+                let is_explained = (status == Status::Error) == outcome.error.is_some();
+                return if is_explained { Ok(()) } else { Err(VerifyError::Outcome("its status and error disagree")) };
+            }
+            Status::Ok if request.op.is_read() => outcome.certificate = None,
+            _ => verifier.verify(outcome, Expected { account: account.as_deref(), ..request.into() })?,
         }
-        if outcome.assurance == Some(Assurance::Overlap) && request.assurance != Some(Assurance::Overlap) {
-            return Err(VerifyError::Assurance);
+        if outcome.certificate.as_ref().is_some_and(|certificate| verifier.had_retired(certificate, sent)) {
+            return Err(VerifyError::Retired);
         }
-        if let Some(Author::Account(named)) = outcome.certificate.as_ref().map(|certificate| &certificate.author)
-            && self.config.account.as_ref().is_some_and(|account| account != named)
-        {
-            return Err(VerifyError::Outcome("it is another account's"));
-        }
-        outcome.token.iter().for_each(|token| self.config.read_tokens.note(token));
+        read_tokens.note_answer(outcome);
         Ok(())
     }
+}
+
+pub(crate) fn encode(request: &Request) -> Vec<u8> {
+    let mut json = Vec::with_capacity(if request.op.is_read() { 256 } else { 512 });
+    serde_json::to_writer(&mut json, request).expect("a request can be written as JSON");
+    json
 }

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use chimera_ops::Outcome;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -19,8 +20,15 @@ use rustls::pki_types::pem::PemObject;
 use crate::{Config, Error};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Less than a load balancer's usual 60 s, so that no request meets a connection just as that is closed.
+const IDLE_MAX: Duration = Duration::from_secs(50);
 /// Leaves room for `/v1/sets` after years of validator changes.
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
+/// The largest outcome, a move that lists four million units, takes about 25 MB.
+const LINE_BYTES_MAX: usize = 64 << 20;
+
+pub(crate) const STREAM_PATH: &str = "/v1/stream?share_proofs=true";
+pub(crate) const STREAM_TYPE: &str = "application/jsonl";
 
 pub(crate) type Body = UnsyncBoxBody<Bytes, Infallible>;
 
@@ -52,6 +60,7 @@ impl Http {
         let connector =
             HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp);
         let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(IDLE_MAX)
             .pool_timer(TokioTimer::new())
             .build(connector);
         Ok(Http { pool, urls, authorization: bearer(&config.token)? })
@@ -67,6 +76,26 @@ impl Http {
 
     pub fn unreachable(&self, gateway: usize, cause: impl std::fmt::Display) -> Error {
         Error::Unreachable { url: self.urls[gateway].clone(), cause: cause.to_string() }
+    }
+
+    pub fn silent(&self, gateway: usize, wait: Duration) -> Error {
+        self.unreachable(gateway, format!("silent for {wait:?}"))
+    }
+
+    pub fn stray(&self, gateway: usize, line: &[u8]) -> Error {
+        self.unreachable(gateway, format_args!("it answered no request: {:.200}", String::from_utf8_lossy(line)))
+    }
+
+    pub fn outcome_in(&self, gateway: usize, reply: &Reply) -> Result<Outcome, Error> {
+        let garbled = |error| self.unreachable(gateway, format!("HTTP {} without an outcome: {error}", reply.status));
+        serde_json::from_slice(&reply.body).map_err(garbled)
+    }
+
+    /// One line of a stream, and the number of its request.
+    pub fn outcome_in_line(&self, gateway: usize, line: &[u8]) -> Result<(u64, Outcome), Error> {
+        let text = std::str::from_utf8(line).map_err(|error| self.unreachable(gateway, error))?;
+        let mut outcome: Outcome = serde_json::from_str(text).map_err(|error| self.unreachable(gateway, error))?;
+        Ok((outcome.line.take().ok_or_else(|| self.stray(gateway, line))?, outcome))
     }
 
     /// A failure with all of its causes, since hyper's outermost says little.
@@ -107,8 +136,52 @@ impl Http {
     pub async fn call(&self, gateway: usize, path: &str, json: Option<Bytes>, wait: Duration) -> Result<Reply, Error> {
         let content = json.map(|json| ("application/json", Full::new(json).boxed_unsync()));
         let exchange = async { self.collect(gateway, self.open(gateway, path, content).await?).await };
-        let silent = |_| self.unreachable(gateway, format!("silent for {wait:?}"));
-        tokio::time::timeout(wait, exchange).await.map_err(silent)?
+        tokio::time::timeout(wait, exchange).await.map_err(|_| self.silent(gateway, wait))?
+    }
+}
+
+/// The response of a stream.
+pub(crate) struct Lines<'a> {
+    http: &'a Http,
+    gateway: usize,
+    body: Incoming,
+    partial: BytesMut,
+}
+
+impl<'a> Lines<'a> {
+    pub fn new(http: &'a Http, gateway: usize, response: Response<Incoming>) -> Lines<'a> {
+        Lines { http, gateway, body: response.into_body(), partial: BytesMut::new() }
+    }
+
+    /// One or more complete lines. The end of the response is an error, for whoever still waits.
+    pub async fn next(&mut self) -> Result<Bytes, Error> {
+        while let Some(frame) = self.body.frame().await {
+            let frame = frame.map_err(|error| self.http.broken(self.gateway, &error))?;
+            let Ok(data) = frame.into_data() else { continue };
+            match memchr::memrchr(b'\n', &data) {
+                Some(end) if self.partial.is_empty() => {
+                    self.partial.extend_from_slice(&data[end + 1..]);
+                    return Ok(data.slice(..end));
+                }
+                Some(end) => {
+                    let length = self.partial.len() + end + 1;
+                    self.partial.extend_from_slice(&data);
+                    return Ok(self.partial.split_to(length).freeze());
+                }
+                None if self.partial.len() > LINE_BYTES_MAX => {
+                    return Err(self.http.unreachable(self.gateway, "it sent an endless line"));
+                }
+                None => self.partial.extend_from_slice(&data),
+            }
+        }
+        Err(self.http.unreachable(self.gateway, "it ended the stream"))
+    }
+
+    /// Each line that isn't blank.
+    pub fn split(lines: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let (mut start, ends) = (0, memchr::memchr_iter(b'\n', lines).chain([lines.len()]));
+        let all = ends.map(move |end| &lines[std::mem::replace(&mut start, end + 1)..end]);
+        all.filter(|line| !line.trim_ascii().is_empty())
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! It needs only the genesis to be true. It verifies every certificate, fetches and verifies handovers when the
 //! validators have changed, repeats an operation with the same key at the next gateway until it has a final answer,
-//! and makes local reads include what it has already seen. [`Client::send`] takes one operation, and a [`Stream`]
-//! keeps many in flight.
+//! and makes local reads include what it has already seen. [`Client::send`] takes one operation, and
+//! combines concurrent calls. A [`Stream`] keeps many in flight on one connection, and reports every attempt.
 
 mod client;
+mod combiner;
 mod http;
 mod link;
 mod retry;

@@ -9,12 +9,10 @@ use hyper::body::Frame;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::http::Body;
+use crate::http::{Body, Lines, STREAM_PATH, STREAM_TYPE};
 use crate::{Client, Error};
 
 const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
-/// The largest outcome, a move that lists four million units, takes about 25 MB.
-const LINE_BYTES_MAX: usize = 64 << 20;
 
 /// Tells a connection from the earlier ones to the same gateway.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,31 +79,17 @@ impl Drop for Link {
 
 async fn receive(client: &Client, id: LinkId, body: Body, events: &Events) -> Result<Outcome, Error> {
     let (http, gateway) = (&client.http, id.gateway);
-    let opening = http.open(gateway, "/v1/stream?share_proofs=true", Some(("application/jsonl", body)));
+    let opening = http.open(gateway, STREAM_PATH, Some((STREAM_TYPE, body)));
     let silent = |_| http.unreachable(gateway, "the stream did not open");
     let response = tokio::time::timeout(OPEN_WAIT_MAX, opening).await.map_err(silent)??;
     if !response.status().is_success() {
         let reply = tokio::time::timeout(OPEN_WAIT_MAX, http.collect(gateway, response)).await.map_err(silent)??;
-        return client.outcome_in(gateway, &reply);
+        return http.outcome_in(gateway, &reply);
     }
     let _ = events.send((id, Event::Opened)).await;
 
-    let (mut body, mut partial) = (response.into_body(), BytesMut::new());
-    while let Some(frame) = body.frame().await {
-        let Ok(mut data) = frame.map_err(|error| http.broken(gateway, &error))?.into_data() else { continue };
-        if let Some(end) = memchr::memrchr(b'\n', &data) {
-            let mut lines = data.split_to(end);
-            if !partial.is_empty() {
-                partial.extend_from_slice(&lines);
-                lines = partial.split().freeze();
-            }
-            data = data.slice(1..);
-            let _ = events.send((id, Event::Lines(lines))).await;
-        }
-        partial.extend_from_slice(&data);
-        if partial.len() > LINE_BYTES_MAX {
-            return Err(http.unreachable(gateway, "it sent an endless line"));
-        }
+    let mut lines = Lines::new(http, gateway, response);
+    loop {
+        let _ = events.send((id, Event::Lines(lines.next().await?))).await;
     }
-    Err(http.unreachable(gateway, "it ended the stream"))
 }

@@ -22,20 +22,24 @@ fn is_turned_away(outcome: &Outcome) -> bool {
 /// One operation's attempts so far.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Retry {
-    started: Instant,
+    pub started: Instant,
     pub attempts: u32,
     /// Some attempt may have reached the ledgers.
     in_doubt: bool,
+    /// Some gateway has not reached the read's tokens.
+    was_behind: bool,
 }
 
 impl Retry {
     pub fn new(now: Instant) -> Retry {
-        Retry { started: now, attempts: 0, in_doubt: false }
+        Retry { started: now, attempts: 0, in_doubt: false, was_behind: false }
     }
 
     /// Counts an attempt, and returns the pause before the next, if there is to be one.
     pub fn after(&mut self, result: &Result<Outcome, Error>, patience: Duration, now: Instant) -> Option<Duration> {
         self.attempts += 1;
+        let error = result.as_ref().ok().and_then(|outcome| outcome.error.as_ref());
+        self.was_behind |= error.is_some_and(|error| error.code == ErrorCode::Behind);
         match result {
             Ok(outcome) if is_turned_away(outcome) => {}
             Ok(outcome) if outcome.status != Status::Pending => return None,
@@ -49,6 +53,18 @@ impl Retry {
         };
         let pause = pause.mul_f32(0.5 + fastrand::f32() / 2.0);
         (pause < self.time_left(patience, now)).then_some(pause)
+    }
+
+    /// Whether no gateway reaches the read's tokens: each has been asked, or there is no time to ask more.
+    pub fn is_out_of_reach(&self, last: &Result<Outcome, Error>, gateways: usize, is_over: bool) -> bool {
+        let has_failed = last.as_ref().ok().is_none_or(is_turned_away);
+        self.was_behind && has_failed && (is_over || self.attempts as usize >= gateways)
+    }
+
+    /// Gives a read that has changed its patience anew. Returns the pause before its next attempt, if any.
+    pub fn restart(&mut self, patience: Duration, now: Instant) -> Option<Duration> {
+        self.started = now;
+        (!patience.is_zero()).then_some(Duration::ZERO)
     }
 
     pub fn time_left(&self, patience: Duration, now: Instant) -> Duration {

@@ -9,8 +9,11 @@ use chimera_types::PartitionId;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 
+use crate::client::encode;
+use crate::http::Lines;
 use crate::link::{Event, Events, Link, LinkId};
 use crate::retry::{Retry, attempt_time_max};
+use crate::tokens::Attached;
 use crate::{Client, Error};
 
 /// The most operations that one stream holds.
@@ -59,6 +62,9 @@ struct Flight<T> {
     call: Arc<Call<T>>,
     retry: Retry,
     sent: Instant,
+    attached: Attached,
+    /// No gateway reached the attached claims, so the next attempt goes without them.
+    drops_claims: bool,
 }
 
 struct Gateway<T> {
@@ -113,14 +119,14 @@ impl<T> Stream<T> {
     }
 
     /// Adds an operation, or gives the context back if [`IN_FLIGHT_MAX`] are in flight.
-    pub fn submit(&mut self, request: Request, context: T) -> Result<(), T> {
+    pub fn submit(&mut self, mut request: Request, context: T) -> Result<(), T> {
         if self.in_flight >= IN_FLIGHT_MAX {
             return Err(context);
         }
         self.in_flight += 1;
-        let (request, json) = self.client.prepare(request);
-        let (call, now) = (Arc::new(Call { request, json, context }), Instant::now());
-        self.launch(0, Flight { call, retry: Retry::new(now), sent: now });
+        let attached = self.client.config.read_tokens.attach(&mut request);
+        let (call, now) = (Arc::new(Call { json: encode(&request), request, context }), Instant::now());
+        self.launch(0, Flight { call, retry: Retry::new(now), sent: now, attached, drops_claims: false });
         Ok(())
     }
 
@@ -160,7 +166,14 @@ impl<T> Stream<T> {
         })
     }
 
-    fn launch(&mut self, first_choice: usize, flight: Flight<T>) {
+    fn launch(&mut self, first_choice: usize, mut flight: Flight<T>) {
+        // An attempt that the caller still holds must go on showing what was sent.
+        if flight.drops_claims
+            && let Some(call) = Arc::get_mut(&mut flight.call)
+        {
+            self.client.config.read_tokens.drop_claims(&mut call.request, std::mem::take(&mut flight.attached));
+            (call.json, flight.drops_claims) = (encode(&call.request), false);
+        }
         let count = self.gateways.len();
         let mut choices = (first_choice..first_choice + count).map(|choice| choice % count);
         let gateway = choices.find(|&choice| !self.gateways[choice].lost).unwrap_or(first_choice % count);
@@ -198,12 +211,7 @@ impl<T> Stream<T> {
                 self.gateways[gateway].lost = false;
                 Ok(())
             }
-            Event::Lines(lines) => {
-                let mut start = 0;
-                memchr::memchr_iter(b'\n', &lines)
-                    .chain([lines.len()])
-                    .try_for_each(|end| self.on_line(id, &lines[std::mem::replace(&mut start, end + 1)..end]))
-            }
+            Event::Lines(lines) => Lines::split(&lines).try_for_each(|line| self.on_line(id, line)),
             Event::Closed(end) => return self.close(gateway, *end),
             Event::CaughtUp(fetched) => fetched.and_then(|()| self.on_caught_up(id)),
         };
@@ -213,14 +221,9 @@ impl<T> Stream<T> {
     }
 
     fn on_line(&mut self, id: LinkId, line: &[u8]) -> Result<(), Error> {
-        if line.trim_ascii().is_empty() {
-            return Ok(());
-        }
-        let garbled = |problem: &dyn std::fmt::Display| self.client.http.unreachable(id.gateway, problem);
-        let text = std::str::from_utf8(line).map_err(|error| garbled(&error))?;
-        let mut outcome: Outcome = serde_json::from_str(text).map_err(|error| garbled(&error))?;
-        let flight = outcome.line.take().and_then(|line| self.gateways[id.gateway].flights.remove(&line));
-        let flight = flight.ok_or_else(|| garbled(&format_args!("it answered no request: {text:.200}")))?;
+        let (number, outcome) = self.client.http.outcome_in_line(id.gateway, line)?;
+        let flight = self.gateways[id.gateway].flights.remove(&number);
+        let flight = flight.ok_or_else(|| self.client.http.stray(id.gateway, line))?;
         self.judge(id, flight, outcome, true)
     }
 
@@ -231,7 +234,7 @@ impl<T> Stream<T> {
             parked.push_back((flight, outcome));
             return Ok(());
         }
-        let verdict = self.client.accept(&flight.call.request, &mut outcome);
+        let verdict = self.client.accept(&flight.call.request, flight.retry.started, &mut outcome);
         if may_park && let Some(partition) = self.client.lagging_partition(&flight.call.request.op, &verdict) {
             parked.push_back((flight, outcome));
             self.catch_up(id, partition);
@@ -273,11 +276,17 @@ impl<T> Stream<T> {
     }
 
     fn end(&mut self, gateway: usize, flight: Flight<T>, result: Result<Outcome, Error>) {
-        let (Flight { call, mut retry, sent }, done) = (flight, Instant::now());
-        let pause = retry.after(&result, self.patience, done);
+        let (Flight { call, mut retry, sent, attached, mut drops_claims }, done) = (flight, Instant::now());
+        let mut pause = retry.after(&result, self.patience, done);
+        if attached.has_claims && !drops_claims && retry.is_out_of_reach(&result, self.gateways.len(), pause.is_none())
+        {
+            self.client.config.read_tokens.drop_claims(&mut call.request.clone(), attached);
+            (pause, drops_claims) = (retry.restart(self.patience, done), true);
+        }
         if let Some(pause) = pause {
             self.serial += 1;
-            self.retries.insert((done + pause, self.serial), (gateway + 1, Flight { call: call.clone(), retry, sent }));
+            let flight = Flight { call: call.clone(), retry, sent, attached, drops_claims };
+            self.retries.insert((done + pause, self.serial), (gateway + 1, flight));
         }
         self.ended.push_back(Attempt { call, sent, done, result, last: pause.is_none(), retry });
     }

@@ -232,7 +232,7 @@ impl Session {
         let (request, outcome) = (Request::from_value(op.clone())?, Outcome::deserialize(outcome)?);
         let partition = request.op.partition(self.verifier.network())?;
         // Unlike a client, this verifies every certificate's own proof, even of a block that is proven already.
-        let verify = || chimera_ops::verify(&outcome, Some(&request.op), &self.verifier.sets(partition));
+        let verify = || chimera_ops::verify(&outcome, &request, &self.verifier.sets(partition));
         if verify().is_err() {
             self.verifier.adopt(&serde_json::from_slice(&self.get(at, "/v1/sets").await?)?)?;
             verify()?;

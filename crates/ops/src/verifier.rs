@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use chimera_types::{Hash, Height, Network, PartitionId, Proof, ProofError, Proven, Sets, merkle};
+use chimera_types::{Hash, Height, LedgerId, Network, PartitionId, Proof, ProofError, Proven, SetId, Sets, merkle};
 
-use crate::codec::Var;
+use crate::codec::{List, Var};
 use crate::wire::{Key, PoolDigest};
 use crate::*;
 
@@ -20,14 +20,80 @@ pub enum VerifyError {
     Outcome(&'static str),
     #[error("the certificate is for another operation")]
     Operation,
+    #[error("the outcome has only overlap assurance, which the operation did not accept")]
+    Overlap,
+    #[error("the certificate is not that account's")]
+    Account,
+    #[error("the certificate is signed by validators that had retired before the operation was sent")]
+    Retired,
 }
 
-/// Checks that the certificate proves exactly this outcome, and if `op` is given, that it answers that operation.
+/// What an outcome must answer. Whatever is left out may be anything.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Expected<'a> {
+    pub op: Option<&'a Operation>,
+    /// The least assurance that will do.
+    pub assurance: Option<Assurance>,
+    /// The account whose outcome it must be, unless `op` is an operator's.
+    pub account: Option<&'a str>,
+}
+
+/// A bare operation asks for full assurance, as it does when it is sent.
+impl<'a> From<Option<&'a Operation>> for Expected<'a> {
+    fn from(op: Option<&'a Operation>) -> Expected<'a> {
+        Expected { op, assurance: op.map(|_| Assurance::Full), account: None }
+    }
+}
+
+impl<'a> From<&'a Request> for Expected<'a> {
+    fn from(request: &'a Request) -> Expected<'a> {
+        Expected { op: Some(&request.op), assurance: Some(request.assurance.unwrap_or_default()), account: None }
+    }
+}
+
+/// Checks that the certificate proves exactly this outcome, and that it is the one that is expected.
 ///
 /// `sets` are those of the outcome's partition. Whose operation it was is proven too: see [`Certificate::author`].
-pub fn verify(outcome: &Outcome, op: Option<&Operation>, sets: &Sets) -> Result<(), VerifyError> {
+pub fn verify<'a>(outcome: &Outcome, expected: impl Into<Expected<'a>>, sets: &Sets) -> Result<(), VerifyError> {
     let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
-    ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check(outcome, op)
+    ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check(outcome, expected)
+}
+
+/// The sets that a verified certificate rests on, and that have since handed over to others.
+///
+/// Their keys can sign any past that they like, so such a certificate is only as good as the retired validators' word.
+pub fn retired_sets(certificate: &Certificate, sets: &Sets) -> Vec<SetId> {
+    let quorums = certificate.proof.iter().flat_map(|proof| &proof.quorums);
+    let matters = |id: &SetId| certificate.scope().is_none_or(|ledger| ledger == id.ledger);
+    let voters = quorums.flat_map(|quorum| &quorum.statement.ballot.sets).copied().filter(matters);
+    let mut retired: Vec<_> = voters.filter(|id| sets.handovers(id.ledger).len() > id.epoch as usize).collect();
+    retired.sort_unstable();
+    retired.dedup();
+    retired
+}
+
+impl Certificate {
+    /// The one ledger whose decision proves the outcome. With `None` it takes all of the partition's.
+    fn scope(&self) -> Option<LedgerId> {
+        self.author.operator()
+    }
+}
+
+impl Outcome {
+    /// Parses an outcome that is to be verified as it stands, so that it may have no field that would be ignored.
+    pub fn parse_exact(json: &str) -> Result<Outcome, serde_json::Error> {
+        // A map would hide a repeated field, so the text is parsed twice.
+        let outcome: Outcome = serde_json::from_str(json)?;
+        let fields: serde_json::Map<_, _> = serde_json::from_str(json)?;
+        let known = serde_json::to_value(&outcome)?;
+        let is_empty = |value: &serde_json::Value| value.is_null() || value.as_array().is_some_and(Vec::is_empty);
+        match fields.iter().find(|(name, value)| known.get(name).is_none() && !is_empty(value)) {
+            Some((name, _)) => {
+                Err(serde::de::Error::custom(format_args!("the certificate does not cover the field {name:?}")))
+            }
+            None => Ok(outcome),
+        }
+    }
 }
 
 /// A block whose proof was verified.
@@ -65,7 +131,8 @@ impl ProvenBlock {
     }
 
     /// Like [`verify`], with this block in place of the certificate's own proof.
-    pub fn check(&self, outcome: &Outcome, op: Option<&Operation>) -> Result<(), VerifyError> {
+    pub fn check<'a>(&self, outcome: &Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
+        let Expected { op, assurance, account } = expected.into();
         let certificate = outcome.certificate.as_ref().ok_or(VerifyError::Missing)?;
         let leaf = self.leaf(outcome, certificate).map_err(VerifyError::Outcome)?;
         let mut bytes = Vec::with_capacity(512);
@@ -74,13 +141,20 @@ impl ProvenBlock {
         {
             return Err(VerifyError::Outcome("the block has no such leaf"));
         }
-        let assured = match (leaf.author.operator(), outcome.assurance.unwrap_or_default()) {
+        let assured = match (certificate.scope(), outcome.assurance.unwrap_or_default()) {
             (Some(ledger), _) => self.proven.decided_by.contains(&ledger),
             (None, Assurance::Full) => self.proven.full,
             (None, Assurance::Overlap) => self.proven.full || self.proven.overlap,
         };
         if !assured {
             return Err(VerifyError::Assurance);
+        }
+        if assurance == Some(Assurance::Full) && outcome.assurance == Some(Assurance::Overlap) {
+            return Err(VerifyError::Overlap);
+        }
+        let account = account.filter(|_| op.is_none_or(|op| op.operator().is_none()));
+        if account.is_some_and(|account| !matches!(&leaf.author, Author::Account(named) if named == account)) {
+            return Err(VerifyError::Account);
         }
         let answers = |op: &Operation| {
             let operator = leaf.author.operator().map(|ledger| self.network.ledger(ledger).name.as_str());
@@ -106,13 +180,29 @@ impl ProvenBlock {
         require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
 
         let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
-        let place = Place { partition: self.partition, ledger: author.operator(), height };
+        let place = Place { partition: self.partition, ledger: certificate.scope(), height };
         require(height <= self.height && place.fits(&self.network), "its place is not in this block's past")?;
-        let names_place = |token: &Token| token.places(&self.network).is_ok_and(|places| places[0] == place);
+        // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
+        let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
+        let names_place = |token: &Token| {
+            token.places(&self.network).is_ok_and(|places| places[0] == place && places[1..].iter().all(is_arrival))
+        };
         require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 
         let business = Business { moved: moved.clone(), pages: *pages, epoch: *epoch, sent: sent.clone() };
-        let business = (author.operator().is_some() || business != Business::default()).then(|| Box::new(business));
+        let fits_author = match author {
+            Author::Account(_) => business == Business::default(),
+            Author::Operator(_) => effect.is_none() && expires_ms.is_none(),
+        };
+        require(fits_author, "its author can have no such outcome")?;
+        let holds: List<_> =
+            holds.iter().map(|hold| self.held(hold)).collect::<Option<_>>().ok_or("a hold is malformed")?;
+        let has_agreed = |ledger: LedgerId| match author.operator() {
+            Some(own) => ledger == own,
+            None => self.network.ledgers_of(self.partition).contains(&ledger),
+        };
+        require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
+        let business = author.operator().map(|_| Box::new(business));
         Ok(Leaf {
             author: author.clone(),
             key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
@@ -120,7 +210,7 @@ impl ProvenBlock {
             height: Var(height),
             index: Var(index.into()),
             verdict: Verdict { reason: *reason, leg: *leg, effect: *effect, expires_ms: *expires_ms, business },
-            holds: holds.iter().map(|hold| self.held(hold)).collect::<Option<_>>().ok_or("a hold is malformed")?,
+            holds,
         })
     }
 

@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow};
 use chimera_client::{Client, Error};
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::{Move, Operation, Outcome, Retire, Stock};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use super::output::headline;
 use super::target::Connection;
@@ -31,19 +32,18 @@ pub async fn send(
     operations: impl IntoIterator<Item = Operation>,
     mut ended: impl FnMut(usize, Result<Outcome, Error>),
 ) {
-    let (mut stream, mut operations, mut in_flight) = (client.stream(), operations.into_iter().enumerate(), 0);
+    let (mut calls, mut operations, mut in_flight) = (FuturesUnordered::new(), operations.into_iter().enumerate(), 0);
     loop {
         while in_flight < POOLS_IN_FLIGHT_MAX
             && let Some((position, operation)) = operations.next()
         {
-            in_flight += size(&operation);
-            stream.submit(operation.into(), position).expect("the window is within a stream's limit");
+            let size = size(&operation);
+            in_flight += size;
+            calls.push(async move { (position, size, client.send(operation).await) });
         }
-        let Some(attempt) = stream.next().await else { return };
-        if attempt.last {
-            in_flight -= size(&attempt.call.request.op);
-            ended(attempt.call.context, attempt.conclusion());
-        }
+        let Some((position, size, result)) = calls.next().await else { return };
+        in_flight -= size;
+        ended(position, result);
     }
 }
 

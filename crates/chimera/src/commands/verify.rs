@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use chimera_client::Verifier;
-use chimera_ops::{Operation, Outcome};
+use chimera_ops::{Author, Effect, Expected, Outcome, Request};
 use chimera_types::Evidence;
 use serde_json::{Map, Value, json};
 
@@ -27,6 +27,9 @@ pub struct Args {
     /// The operation that the outcome must answer
     #[arg(long, value_name = "FILE")]
     op: Option<PathBuf>,
+    /// The account whose outcome it must be. Keys are unique only within an account
+    #[arg(long, value_name = "NAME")]
+    account: Option<String>,
     /// Prints JSON
     #[arg(long)]
     json: bool,
@@ -37,12 +40,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (basis, mut code) = (args.basis(), ExitCode::SUCCESS);
     for file in &args.files {
         let basis = basis.as_ref().map_err(|error| anyhow!("{error:#}"));
-        let verdict = basis.and_then(|(verifier, op)| check(file, op.as_ref(), verifier));
+        let verdict = basis.and_then(|(verifier, request)| {
+            let expected = request.as_ref().map(Expected::from).unwrap_or_default();
+            check(file, Expected { account: args.account.as_deref(), ..expected }, verifier)
+        });
         let label = if args.files.len() > 1 { format!("{}: ", file.display()) } else { String::new() };
         match (&verdict, args.json) {
-            (Ok(_), true) => print_json(&json!({ "valid": true }))?,
+            (Ok(verified), true) => print_json(&verified.json)?,
             (Err(error), true) => print_json(&json!({ "valid": false, "reason": format!("{error:#}") }))?,
-            (Ok(text), false) => println!("{label}{text}"),
+            (Ok(verified), false) => println!("{label}{}", verified.text),
             (Err(_), false) => {}
         }
         if let Err(error) = verdict {
@@ -54,37 +60,82 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
-    fn basis(&self) -> Result<(Verifier, Option<Operation>)> {
+    fn basis(&self) -> Result<(Verifier, Option<Request>)> {
         let verifier = Verifier::new(genesis::read_checked(&self.genesis)?);
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;
-        Ok((verifier, self.op.as_deref().map(read_request).transpose()?.map(|request| request.op)))
+        Ok((verifier, self.op.as_deref().map(read_request).transpose()?))
     }
 }
 
-fn check(file: &Path, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
+/// What a file proves, for people and for programs.
+struct Verified {
+    text: String,
+    json: Value,
+}
+
+fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verified> {
     let text = files::read_text(file)?;
     let fields: Map<String, Value> = files::parse_json(&text, file)?;
     if fields.contains_key("offender") {
-        ensure!(op.is_none(), "the file is evidence, which answers no operation");
-        return check_evidence(&files::parse_json(&text, file)?, verifier);
+        ensure!(
+            expected.op.is_none() && expected.account.is_none(),
+            "the file is evidence, which answers no operation"
+        );
+        let text = check_evidence(&files::parse_json(&text, file)?, verifier)?;
+        return Ok(Verified { text, json: json!({ "valid": true }) });
     }
-    // Parsed from the text again, since a map would hide a repeated field.
-    let outcome: Outcome = files::parse_json(&text, file)?;
-    let known = serde_json::to_value(&outcome)?;
-    let unread = |(name, value): &(&String, &Value)| known.get(name).is_none() && **value != json!([]);
-    if let Some((name, _)) = fields.iter().find(unread) {
-        bail!("the certificate does not cover the field {name:?}");
-    }
-    check_outcome(&outcome, op, verifier)
+    let outcome = Outcome::parse_exact(&text).with_context(|| format!("cannot understand {}", file.display()))?;
+    check_outcome(&outcome, expected, verifier)
 }
 
-fn check_outcome(outcome: &Outcome, op: Option<&Operation>, verifier: &Verifier) -> Result<String> {
+fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Result<Verified> {
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
-    let partition = network.partition_named(name).with_context(|| format!("this network has no partition {name:?}"))?;
-    chimera_ops::verify(outcome, op, &verifier.sets(partition))?;
-    Ok(format!("Verified, with {} assurance.\n{}", words(outcome.assurance.unwrap_or_default()), describe(outcome)))
+    network.partition_named(name).with_context(|| format!("this network has no partition {name:?}"))?;
+    verifier.check(outcome, expected)?;
+    let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
+    let time_ms = certificate.proof.as_ref().context("it has no proof")?.header.draft.time_ms;
+    let (role, author) = match &certificate.author {
+        Author::Account(account) => ("account", account),
+        Author::Operator(ledger) => ("operator", &network.ledger(*ledger).name),
+    };
+    let op = expected.op.map(serde_json::to_value).transpose()?;
+    let kind = op.as_ref().and_then(|op| op["op"].as_str()).or(evident_kind(outcome, &certificate.author));
+    let assurance = outcome.assurance.unwrap_or_default();
+
+    let what = kind.map_or("an operation (--op would tell which)".into(), |kind| format!("a `{kind}`"));
+    let time = i64::try_from(time_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    let time = time.map_or(format!("{time_ms} ms after 1970"), |time| time.to_string());
+    let mut lines = vec![
+        format!("Verified, with {} assurance.", words(assurance)),
+        format!("It answers {what} of the {role} {}, in a block of {time}.", printable(author)),
+        describe(outcome),
+    ];
+    let mut retired = Vec::new();
+    for set in verifier.retired(certificate) {
+        let (ledger, epoch) = (&network.ledger(set.ledger).name, set.epoch);
+        retired.push(json!({ "ledger": ledger, "epoch": epoch }));
+        lines.push(format!(
+            "It is signed by validator set {epoch} of {ledger}, which has retired. Keys of that set that were kept can \
+             sign a false past, so trust it only if you got it before then. Sending the operation again gives a current one."
+        ));
+    }
+    let json = json!({
+        "valid": true, "author": { role: author }, "op": kind, "time_ms": time_ms, "assurance": assurance, "retired": retired,
+    });
+    Ok(Verified { text: lines.join("\n"), json })
+}
+
+/// A certificate has only its operation's digest, but most outcomes can come from just one kind.
+fn evident_kind(outcome: &Outcome, author: &Author) -> Option<&'static str> {
+    match (author, outcome.effect) {
+        (Author::Operator(_), _) if outcome.epoch.is_some() => Some("set_validators"),
+        (Author::Operator(_), _) => outcome.pages.map(|_| "move"),
+        (_, Some(Effect::Confirmed | Effect::AlreadyConfirmed)) => Some("confirm"),
+        (_, Some(_)) => Some("cancel"),
+        (_, None) => (!outcome.holds.is_empty() || outcome.leg.is_some()).then_some("book"),
+    }
 }
 
 fn check_evidence(evidence: &Evidence, verifier: &Verifier) -> Result<String> {

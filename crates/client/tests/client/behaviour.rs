@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chimera_client::{Client, Config, Error};
 use chimera_ops::*;
-use chimera_types::{ProofError, Sets};
+use chimera_types::{ProofError, SetId, Sets};
 
 use crate::forge::*;
 use crate::gateway::{Gateway, TOKEN, error};
@@ -35,7 +35,13 @@ fn honest(request: &Request) -> Option<Outcome> {
 async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
     let (client, mut result) = (Client::new(config.clone())?, None);
     match streamed {
-        true => client.send_all([request], 1, |_, ended| result = Some(ended)).await,
+        true => {
+            let mut stream = client.stream();
+            stream.submit(request, ()).unwrap();
+            while let Some(attempt) = stream.next().await {
+                result = Some(attempt.conclusion());
+            }
+        }
         false => result = Some(client.send(request).await),
     }
     result.unwrap()
@@ -87,12 +93,126 @@ async fn an_error_after_a_pending_attempt_is_reported_as_pending() {
 
 #[tokio::test]
 async fn a_lasting_error_after_a_pending_attempt_does_not_claim_that_nothing_changed() {
-    for streamed in BOTH_WAYS {
-        let first = Gateway::start(|_| Some(Outcome::default())).await;
-        let second = Gateway::start(|_| Some(error(ErrorCode::Unauthorized))).await;
-        let result = send(&config(&[&first.url, &second.url]), streamed, booking()).await;
-        assert!(matches!(result, Err(Error::Rejected { status: 401, .. })), "{result:?}");
+    for code in [ErrorCode::Unauthorized, ErrorCode::Invalid, ErrorCode::TooLarge] {
+        for streamed in BOTH_WAYS {
+            let first = Gateway::start(|_| Some(Outcome::default())).await;
+            let second = Gateway::start(move |_| Some(error(code))).await;
+            let result = send(&config(&[&first.url, &second.url]), streamed, booking()).await;
+            assert!(
+                matches!(result, Err(Error::Rejected { status, .. }) if status == code.http_status()),
+                "{result:?}"
+            );
+        }
     }
+}
+
+#[tokio::test]
+async fn an_answer_without_a_certificate_passes_on_nothing_that_looks_like_a_result() {
+    let gateway = Gateway::start(|request| Some(Outcome { status: Status::Pending, ..honest(request)? })).await;
+    for streamed in BOTH_WAYS {
+        assert_eq!(
+            send(&once(&gateway.url), streamed, booking()).await,
+            Ok(Outcome::pending("order-81", "hotel+rail"))
+        );
+    }
+}
+
+fn local_read() -> Request {
+    let read = Operation::ReadBooking(ReadBooking { partition: "hotel+rail".into(), booking: "k".into() });
+    Request { consistency: Some(Consistency::Local), ..read.into() }
+}
+
+fn token_at(height: u64) -> Token {
+    Token::new(&FORGE.network, [Place { partition: HOTEL_RAIL, ledger: None, height }])
+}
+
+/// Has reached `height`, and answers each read with a token of `claim`.
+async fn replica(height: u64, claim: u64) -> Gateway {
+    Gateway::start(move |request| {
+        if request.places(&FORGE.network).unwrap().iter().any(|place| place.height > height) {
+            return Some(error(ErrorCode::Behind));
+        }
+        let answer = honest(request)?;
+        Some(Outcome { token: answer.token.clone().or(Some(token_at(claim))), ..answer })
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_claimed_place_that_no_gateway_reaches_is_dropped_within_the_call() {
+    for streamed in BOTH_WAYS {
+        let (liar, honest) = (replica(50, 999_999).await, replica(50, 50).await);
+        let config = config(&[&liar.url, &honest.url]);
+        send(&config, streamed, booking()).await.unwrap();
+        send(&config, streamed, local_read()).await.unwrap();
+        // Another process that is handed the claim must not be stopped by it either.
+        let heir = self::config(&[&honest.url]);
+        heir.read_tokens.note(&config.read_tokens.latest(HOTEL_RAIL).unwrap());
+
+        for config in [heir, config] {
+            assert_eq!(send(&config, streamed, local_read()).await.unwrap().status, Status::Ok);
+        }
+        let asked: Vec<_> = honest.received().into_iter().map(|request| request.after).collect();
+        assert_eq!(asked, [999_999, 40, 999_999].map(|height| vec![After::Token(token_at(height))]));
+        assert_eq!(liar.received().pop().unwrap().after, [After::Token(token_at(40))]);
+    }
+}
+
+#[tokio::test]
+async fn a_proven_place_is_never_dropped_nor_a_claim_that_some_gateway_reaches() {
+    for streamed in BOTH_WAYS {
+        let (lagging, current) = (replica(30, 30).await, replica(50, 50).await);
+        let config = Config { patience: Duration::from_millis(300), ..config(&[&lagging.url]) };
+        send(&config, streamed, booking()).await.unwrap();
+        assert_eq!(send(&config, streamed, local_read()).await, Ok(error(ErrorCode::Behind)));
+
+        let both = Config { gateways: vec![lagging.url, current.url.clone()], patience: Duration::MAX, ..config };
+        for height in [40, 50] {
+            assert_eq!(send(&both, streamed, local_read()).await.unwrap().status, Status::Ok);
+            assert_eq!(current.received().pop().unwrap().after, [After::Token(token_at(height))]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_set_that_was_known_to_have_retired_answers_nothing_new() {
+    for streamed in BOTH_WAYS {
+        let gateway = Gateway::start(honest).await;
+        let config = once(&gateway.url);
+        let old = send(&config, streamed, booking()).await.unwrap();
+        config.verifier.adopt(&history(FORGE.handovers())).unwrap();
+        assert_eq!(send(&config, streamed, booking()).await, Err(VerifyError::Retired.into()));
+
+        assert_eq!(config.verifier.check(&old, None), Ok(()));
+        assert_eq!(config.verifier.retired(&old.certificate.unwrap()), [SetId { ledger: HOTEL, epoch: 0 }]);
+    }
+}
+
+#[test]
+fn a_remembered_proof_ends_with_a_handover_that_disproves_it() {
+    let (verifier, late) = (config(&[]).verifier, Record::bundle("order-81").at(HANDOVER_HEIGHT + 5));
+    let forged = FORGE.outcome(&late, Assurance::Full, |mut header| {
+        header.draft.links[0].set.epoch = 0;
+        FORGE.decided(header, EVERYONE)
+    });
+    assert_eq!(verifier.check(&forged, None), Ok(()));
+    verifier.adopt(&history(FORGE.handovers())).unwrap();
+    assert_eq!(verifier.check(&forged, None), Err(VerifyError::Assurance));
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_requests_and_only_the_unproven_are_repeated() {
+    let spoil = |request: &Request| match request.op.key()? {
+        "3" => Some(Outcome { holds: Vec::new(), ..honest(request)? }),
+        "5" => Some(error(ErrorCode::Overloaded)),
+        _ => honest(request),
+    };
+    let (first, second) = (Gateway::start(spoil).await, Gateway::start(honest).await);
+    let client = Client::new(config(&[&first.url, &second.url])).unwrap();
+    let requests: Vec<Request> = (0..20).map(|key| Record::bundle(&key.to_string()).op.into()).collect();
+    let results = futures_util::future::join_all(requests.iter().map(|request| client.send(request.clone()))).await;
+    requests.iter().zip(results).for_each(|(request, result)| assert_eq!(result.ok(), honest(request)));
+    assert_eq!((first.received().len(), first.streams(), second.received().len()), (20, 1, 2));
 }
 
 #[tokio::test]

@@ -31,15 +31,20 @@ impl Cases<'_> {
         record: &Record,
         assurance: Assurance,
         prove: impl FnOnce(Header) -> Proof,
-    ) {
+    ) -> &mut Value {
         let sets = if record.height > HANDOVER_HEIGHT { "true" } else { "none" };
         self.add(name, expect, sets, &record.op, &self.forge.outcome(record, assurance, prove));
+        let case = self.list.last_mut().unwrap();
+        if assurance == Assurance::Overlap {
+            case["op"]["assurance"] = "overlap".into();
+        }
+        case
     }
 }
 
 pub fn cases(forge: &Forge) -> Vec<Value> {
     let mut cases = Cases { forge, list: Vec::new() };
-    for add in [marketplace, operators, tampered, quorums, chains, overlap, handovers, rivals] {
+    for add in [marketplace, operators, authors, tampered, quorums, chains, overlap, handovers, rivals] {
         add(&mut cases);
     }
     cases.list
@@ -110,6 +115,32 @@ fn operators(cases: &mut Cases) {
     }
 }
 
+/// Each is checked `alone`, without its operation, and some as an `account`'s.
+fn authors(cases: &mut Cases) {
+    let (forge, bundle) = (cases.forge, Record::bundle("order-81"));
+    let op = json!({"op": "move", "key": "order-81", "ledger": "hotel", "pools": ["a"], "count": 1,
+        "from": "hotel+rail", "to": "hotel"});
+    let moved = Record::of(op).holding(0, HOTEL, "a", "3");
+    let disguised = Record { author: moved.author.clone(), verdict: moved.verdict.clone(), ..bundle.clone() };
+    let mut expiring = moved.clone();
+    expiring.verdict.expires_ms = Some(1);
+    let legs = json!([{"ledger": "hotel", "pools": ["a"], "count": 1}]);
+    let mut at_home = Record::of(json!({"op": "book", "key": "k", "legs": legs})).holding(0, RAIL, "a", "3");
+    at_home.height = 7;
+    for (name, expect, record, voters, account) in [
+        ("a bundle as its account's", "valid", &bundle, EVERYONE, Some("tours")),
+        ("a bundle as another account's", "invalid", &bundle, EVERYONE, Some("rival")),
+        ("an operator's own units", "valid", &moved, HOTEL_ONLY, None),
+        ("an operator's outcome as an account's", "invalid", &moved, HOTEL_ONLY, Some("tours")),
+        ("an operator's outcome with a partner's units", "invalid", &disguised, HOTEL_ONLY, None),
+        ("an operator's outcome that is a hold", "invalid", &expiring, HOTEL_ONLY, None),
+        ("a base chain's booking of another ledger's units", "invalid", &at_home, HOTEL_ONLY, None),
+    ] {
+        let case = cases.proven(name, expect, record, Assurance::Full, |header| forge.decided(header, voters));
+        (case["alone"], case["account"]) = (true.into(), account.into());
+    }
+}
+
 fn tampered(cases: &mut Cases) {
     let (record, other) = (Record::bundle("order-81"), json!(Hash::of("other", &0u8)));
     let outcome = cases.forge.certify(&record);
@@ -130,6 +161,7 @@ fn tampered(cases: &mut Cases) {
         ("/outcome/height", json!(39)),
         ("/outcome/index", json!(1)),
         ("/outcome/token", json!(outcome.token.as_ref().unwrap().0.replace("all-40", "all-4"))),
+        ("/outcome/token", json!(format!("{}.4-all-999", outcome.token.as_ref().unwrap().0))),
         ("/outcome/certificate", Value::Null),
         ("/outcome/certificate/format", json!(2)),
         ("/outcome/certificate/block", other.clone()),
@@ -153,7 +185,7 @@ fn tampered(cases: &mut Cases) {
     ];
     for (pointer, value) in changes {
         let case = cases.add(
-            &format!("{pointer} changed to {:.20}", value.to_string()),
+            &format!("{pointer} changed to {:.24}", value.to_string()),
             "invalid",
             "none",
             &record.op,
@@ -161,9 +193,13 @@ fn tampered(cases: &mut Cases) {
         );
         *case.pointer_mut(pointer).unwrap() = value;
     }
-    for (field, value) in
-        [("expires_ms", json!(0)), ("epoch", json!(0)), ("free", json!(0)), ("effect", json!("released"))]
-    {
+    for (field, value) in [
+        ("expires_ms", json!(0)),
+        ("epoch", json!(0)),
+        ("free", json!(0)),
+        ("effect", json!("released")),
+        ("paid", json!(true)),
+    ] {
         cases.add(&format!("{field} added"), "invalid", "none", &record.op, &outcome)["outcome"][field] = value;
     }
     cases.add("another network", "invalid", "none", &record.op, &Forge::new("other").certify(&record));
@@ -219,6 +255,9 @@ fn chains(cases: &mut Cases) {
 fn overlap(cases: &mut Cases) {
     let (forge, bundle, overlap) = (cases.forge, Record::bundle("order-81"), Assurance::Overlap);
     cases.proven("overlap", "valid", &bundle, overlap, |header| forge.overlapping(header));
+    cases.proven("overlap for an operation that wants full", "invalid", &bundle, overlap, |header| {
+        forge.overlapping(header)
+    })["op"] = json!(bundle.op);
     cases.proven("overlap claimed as full", "invalid", &bundle, Assurance::Full, |header| forge.overlapping(header));
     cases.proven("overlap without a polka", "invalid", &bundle, overlap, |header| forge.decided(header, HOTEL_ONLY));
     cases.proven("overlap with one ledger's polka", "invalid", &bundle, overlap, |header| {

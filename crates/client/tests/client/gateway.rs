@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use axum::body::{Body, Bytes};
@@ -25,6 +26,7 @@ pub struct Gateway {
     pub url: String,
     answer: Arc<Answer>,
     received: Arc<Mutex<Vec<Request>>>,
+    streams: Arc<AtomicUsize>,
     pub sets: Arc<Mutex<SetHistory>>,
 }
 
@@ -58,7 +60,7 @@ impl Gateway {
 
     fn serve(listener: impl axum::serve::Listener<Addr = SocketAddr>, scheme: &str, answer: Arc<Answer>) -> Gateway {
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
-        let gateway = Gateway { url, answer, received: Arc::default(), sets: Arc::default() };
+        let gateway = Gateway { url, answer, received: Arc::default(), streams: Arc::default(), sets: Arc::default() };
         let sets = |State(gateway): State<Gateway>| async move { Json(gateway.sets.lock().unwrap().clone()) };
         let routes =
             Router::new().route("/v1/ops", post(one)).route("/v1/stream", post(many)).route("/v1/sets", get(sets));
@@ -68,6 +70,10 @@ impl Gateway {
 
     pub fn received(&self) -> Vec<Request> {
         self.received.lock().unwrap().clone()
+    }
+
+    pub fn streams(&self) -> usize {
+        self.streams.load(Relaxed)
     }
 
     fn answer(&self, json: &[u8]) -> Option<Outcome> {
@@ -101,6 +107,7 @@ async fn many(State(gateway): State<Gateway>, headers: HeaderMap, body: Body) ->
     if is_stranger(&headers) {
         return respond(error(ErrorCode::Unauthorized));
     }
+    gateway.streams.fetch_add(1, Relaxed);
     let (mut unread, mut line, mut proven) = (Vec::new(), 0, HashSet::new());
     let pieces = body.into_data_stream().flat_map(move |chunk| {
         let mut text = Vec::new();

@@ -1,7 +1,7 @@
 //! `clients/vectors.json`, which the clients of all three languages run.
 
 use chimera_client::Verifier;
-use chimera_ops::{Outcome, Request, VerifyError};
+use chimera_ops::{Expected, Outcome, Request, VerifyError};
 use chimera_types::{Network, ProofError};
 use serde_json::{Value, from_value, json};
 
@@ -53,8 +53,10 @@ fn outcomes_are_judged_as_listed() {
             .adopt(&from_value(vectors["sets"][case["sets"].as_str().unwrap()]["answer"].clone()).unwrap())
             .unwrap();
         let request: Request = from_value(case["op"].clone()).unwrap();
-        let parsed = from_value::<Outcome>(case["outcome"].clone());
-        let judged = match parsed.map(|mut outcome| verifier.verify(&mut outcome, Some(&request.op))) {
+        let mut expected = if case["alone"] == true { Expected::default() } else { Expected::from(&request) };
+        expected.account = case["account"].as_str();
+        let parsed = Outcome::parse_exact(&case["outcome"].to_string());
+        let judged = match parsed.map(|outcome| verifier.check(&outcome, expected)) {
             Ok(Ok(())) => "valid",
             Ok(Err(VerifyError::Proof(ProofError::UnknownSet(_)))) => "unknown_set",
             _ => "invalid",

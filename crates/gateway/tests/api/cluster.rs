@@ -196,7 +196,7 @@ impl Cluster {
         assert_eq!(response.headers().contains_key("retry-after"), transient);
         if outcome.is_final() {
             let sets = self.sets(name, outcome.partition.as_deref().unwrap());
-            chimera_ops::verify(&outcome, Some(&Request::from_value(op).unwrap().op), &sets).unwrap();
+            chimera_ops::verify(&outcome, &Request::from_value(op).unwrap(), &sets).unwrap();
         }
         outcome
     }
