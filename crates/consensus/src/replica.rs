@@ -16,7 +16,6 @@ mod reads;
 mod recovery;
 mod relay;
 mod resting;
-mod rivals;
 mod seals;
 mod snapshots;
 mod status;
@@ -26,24 +25,25 @@ mod voting;
 mod waypoints;
 mod wishes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Handover, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, SetId, Sets,
-    Signers, Statement, Vote,
+    Application, Ballot, Block, Disk, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets, Signers,
+    Statement, Vote,
 };
 
 pub use self::pending::Refusal;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::archive::Archive;
+use crate::context::Context;
 use crate::orphans::Orphans;
-use crate::placement::Placement;
+use crate::outbox::Outbox;
 use crate::tally::Tallies;
 use crate::tree::Tree;
-use crate::{Config, Message, Note, Now, Output, Record, Standing, WINDOW};
+use crate::{Message, Now, Output, Record, Standing, WINDOW};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
@@ -156,22 +156,11 @@ struct Peer {
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
-    config: Config,
-    me: Identity,
+    cx: Context,
+    outbox: Outbox,
     app: A,
     disk: D,
-    sets: Sets,
-    /// The proof against each ledger that has signed two sets under one number.
-    rivals: BTreeMap<LedgerId, Arc<Handover>>,
-    ledgers: Vec<LedgerId>,
-    /// The ledgers whose latest set has this key.
-    mine: Vec<LedgerId>,
-    /// The validators of each ledger's latest set, and of the one before.
-    validators: BTreeSet<Identity>,
-    placements: BTreeMap<Vec<SetId>, Arc<Placement>>,
-    now: Now,
     next_step: Duration,
-    outputs: Vec<Output>,
     /// While the log is replayed: the position of the record in hand, which must not be appended again.
     replaying: Option<Position>,
 
@@ -201,7 +190,7 @@ pub struct Replica<A, D> {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Handles a message from an authenticated peer. Anything wrong with it is ignored.
     pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
-        self.now = now;
+        self.cx.now = now;
         self.finish_proposal();
         if !self.knows(&from) {
             return self.on_stranger(from, message);
@@ -219,7 +208,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, *status),
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
-            Message::FetchLine(id) => self.on_fetch_line(from, id),
+            Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
             Message::Unknown => self.peers.entry(from).or_default().introduced = false,
@@ -231,21 +220,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Piece(piece) => self.on_piece(from, piece),
             Message::Ask { round } => self.on_ask(from, round),
             Message::Answer { round, heights } => self.on_answer(from, round, &heights),
-            Message::Ping { sent_us } => self.send([from], Message::Pong { sent_us }),
+            Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.on_pong(from, sent_us),
         }
     }
 
     /// The connection to `peer` broke, or could not be made.
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
-        self.now = now;
+        self.cx.now = now;
         if !self.knows(&peer) {
             return;
         }
-        let (was_down, timeout) = (self.is_down(&peer), self.config.timing.timeout);
+        let (was_down, timeout) = (self.is_down(&peer), self.cx.config.timing.timeout);
         // A leader's blocks come through others.
-        let mut ballots = self.ledgers.iter().map(|&ledger| self.ballot_of(ledger));
-        let was_proposing = ballots.any(|ballot| self.leader(&ballot) == peer && self.is_flowing(&ballot));
+        let mut ballots = self.cx.ledgers().iter().map(|&ledger| self.ballot_of(ledger));
+        let was_proposing = ballots.any(|ballot| self.cx.members.leader(&ballot) == peer && self.is_flowing(&ballot));
         let state = self.peers.entry(peer).or_default();
         // After a silence, one break may only be the end of an outage. A second shows that the peer can't be reached.
         let again = state.broke_at.replace(now.monotonic).is_some();
@@ -265,7 +254,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
     pub fn tick(&mut self, now: Now) {
-        self.now = now;
+        self.cx.now = now;
         self.finish_proposal();
         self.prune();
         self.review_spending();
@@ -299,18 +288,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
-        let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.now.monotonic;
-        let pause = || RELAXED_STEP.max(self.lag(self.ledgers[0]));
+        let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
+        let pause = || RELAXED_STEP.max(self.lag(self.cx.ledgers()[0]));
         // Once the leader is late, every step counts.
-        let late = self.mine.iter().filter_map(|&ledger| self.leader_late_at(ledger));
-        let relaxed_step = late.fold(self.now.monotonic + pause(), Duration::min);
+        let late = self.cx.mine().iter().filter_map(|&ledger| self.leader_late_at(ledger));
+        let relaxed_step = late.fold(self.cx.now.monotonic + pause(), Duration::min);
         let step = if relaxed { self.next_step.max(relaxed_step) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)
     }
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.learning.reported = self.learning.prunable;
-        std::mem::take(&mut self.outputs)
+        let mut outputs = Vec::new();
+        for mut output in self.outbox.take() {
+            if let Output::Send { to, message, .. } = &mut output {
+                outputs.extend(self.introduction_to(to));
+                self.cx.members.enclose_disputed_sets(message);
+            }
+            outputs.push(output);
+        }
+        outputs
     }
 
     pub fn app(&self) -> &A {
@@ -331,7 +328,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub fn sets(&self) -> &Sets {
-        &self.sets
+        self.cx.sets()
     }
 
     /// An executed block, from the root up. A root that came from a snapshot has no entries.
@@ -341,7 +338,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The strongest proof there is for a block from the root up, if any ledger has decided it.
     pub fn proof(&self, hash: &Hash) -> Option<Proof> {
-        self.tree.proof(hash, &self.sets)
+        self.tree.proof(hash, self.cx.sets())
     }
 
     /// The highest executed block that one of the partition's ledgers has decided.
@@ -351,69 +348,55 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
-        *peer == self.me || self.is_validator(peer) || self.account_of(peer).is_some()
+        *peer == self.cx.me || self.is_validator(peer) || self.account_of(peer).is_some()
     }
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.
     pub fn is_hub(&self) -> bool {
-        self.relaying.feeds_others || self.sides.values().any(|side| side.hubs.contains(&self.me))
+        self.relaying.feeds_others || self.sides.values().any(|side| side.hubs.contains(&self.cx.me))
     }
 
     fn is_busy(&self) -> bool {
         !self.pending.is_empty()
             || self.is_behind()
             || !self.leads.values().all(leading::Lead::is_quiet)
-            || self.mine.iter().any(|&ledger| self.awaits_progress(ledger))
+            || self.cx.mine().iter().any(|&ledger| self.awaits_progress(ledger))
     }
 
     fn side_mut(&mut self, ledger: LedgerId) -> &mut Side {
         self.sides.get_mut(&ledger).expect("only the partition's ledgers get this far")
     }
 
-    /// The ballot at a view of one ledger, under the latest sets.
-    fn ballot_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Ballot {
-        let sets = if round == 0 { self.sets.latest_ids() } else { vec![self.sets.latest(ledger).id] };
-        Ballot { term, round, sets }
-    }
-
     fn ballot_of(&self, ledger: LedgerId) -> Ballot {
-        self.ballot_at(ledger, self.sides[&ledger].view)
+        self.cx.members.ballot_at(ledger, self.sides[&ledger].view)
     }
 
     /// Whether all of the ballot's ledgers are in it now.
     fn is_current(&self, ballot: &Ballot) -> bool {
-        self.placements.contains_key(&ballot.sets)
-            && (!ballot.is_joint() || ballot.sets.len() == self.ledgers.len())
+        self.cx.members.placement_of(&ballot.sets).is_some()
+            && (!ballot.is_joint() || ballot.sets.len() == self.cx.ledgers().len())
             && (ballot.is_joint() || ballot.sets.len() == 1)
             && ballot.ledgers().all(|ledger| self.sides[&ledger].view == (ballot.term, ballot.round))
     }
 
-    /// The placement for a ballot under the latest sets.
-    fn placement(&self, ballot: &Ballot) -> &Arc<Placement> {
-        &self.placements[&ballot.sets]
-    }
-
-    fn everyone(&self) -> &Arc<Placement> {
-        &self.placements[&self.sets.latest_ids()]
-    }
-
-    fn leader(&self, ballot: &Ballot) -> Identity {
-        self.placement(ballot).leader(ballot.term, ballot.round)
+    /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
+    fn is_shunned(&self, ballot: &Ballot) -> bool {
+        ballot.sets.len() > 1 && (self.cx.members.has_rivals() || self.is_overdrawn())
     }
 
     /// Whether `peer` leads any ledger's current ballot.
     fn is_leading(&self, peer: &Identity) -> bool {
-        self.ledgers.iter().any(|&ledger| self.leader(&self.ballot_of(ledger)) == *peer)
+        self.cx.ledgers().iter().any(|&ledger| self.cx.members.leader(&self.ballot_of(ledger)) == *peer)
     }
 
     fn is_down(&self, peer: &Identity) -> bool {
-        let lately = |at: Duration| self.now.monotonic < at + DOWN_FOR;
+        let lately = |at: Duration| self.cx.now.monotonic < at + DOWN_FOR;
         self.peers.get(peer).is_some_and(|peer| peer.down && peer.broke_at.is_some_and(lately))
     }
 
     /// Runs a check of a peer's signatures, unless too many of them have been false lately.
     fn check_signatures<T>(&mut self, peer: Identity, check: impl FnOnce(&Self) -> Option<T>) -> Option<T> {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         if self.peers.get(&peer).is_some_and(|peer| peer.forgiven_at > now + FALSEHOODS_MAX * FALSEHOOD_PENALTY) {
             return None;
         }
@@ -422,29 +405,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             peer.forgiven_at = peer.forgiven_at.max(now) + FALSEHOOD_PENALTY;
         }
         checked
-    }
-
-    fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
-        self.post(to, message, false);
-    }
-
-    fn post(&mut self, to: impl IntoIterator<Item = Identity>, mut message: Message, durable: bool) {
-        let to: Vec<_> = to.into_iter().collect::<BTreeSet<_>>().into_iter().collect();
-        self.introduce(&to);
-        if !to.is_empty() {
-            self.enclose_disputed_sets(&mut message);
-            self.emit(Output::Send { to, message, durable });
-        }
-    }
-
-    fn emit(&mut self, output: Output) {
-        if self.replaying.is_none() {
-            self.outputs.push(output);
-        }
-    }
-
-    fn note(&mut self, note: Note) {
-        self.outputs.push(Output::Noted(note));
     }
 
     fn log(&mut self, record: Record) -> Position {

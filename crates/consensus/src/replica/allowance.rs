@@ -54,7 +54,11 @@ pub(super) struct Spending {
 impl<A: Application, D: Disk> Replica<A, D> {
     fn eighths(&self, count: u64) -> u64 {
         // A base chain prunes all that it decides, and has no partner.
-        if self.ledgers.len() == 1 { u64::MAX } else { (self.config.timing.allowance / 8).saturating_mul(count) }
+        if self.cx.ledgers().len() == 1 {
+            u64::MAX
+        } else {
+            (self.cx.config.timing.allowance / 8).saturating_mul(count)
+        }
     }
 
     fn owes(&self, payer: Payer, eighths: u64) -> bool {
@@ -63,18 +67,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A faulty leader can fill a base chain's log too.
     fn has_logged(&self, eighths: u64) -> bool {
-        self.spending.logged >= (self.config.timing.allowance / 8).saturating_mul(eighths)
+        self.spending.logged >= (self.cx.config.timing.allowance / 8).saturating_mul(eighths)
     }
 
     /// Whether the log is this long, with no snapshot to prune it that the validators in office could still certify.
     fn lacks_snapshot_after(&self, eighths: u64) -> bool {
-        let is_outdated = |written: &Arc<Manifest>| written.header.draft.sets() != self.sets.latest_ids();
+        let is_outdated = |written: &Arc<Manifest>| written.header.draft.sets() != self.cx.sets().latest_ids();
         self.has_logged(eighths) && self.snapshots.uncertified().is_none_or(is_outdated)
     }
 
     /// Room for every ledger's solo chain, and for the joint blocks.
     fn total_max(&self) -> u64 {
-        8 * (self.ledgers.len() as u64 + 1)
+        8 * (self.cx.ledgers().len() as u64 + 1)
     }
 
     /// Whether more is held than correct ledgers could have caused. Joint ballots then get no vote.
@@ -116,7 +120,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Who of `signers` can still pay for something that is normally `usual`'s.
     fn payer_among(&self, signers: &[LedgerId], usual: Payer) -> Option<Payer> {
-        if signers.len() == self.ledgers.len() {
+        if signers.len() == self.cx.ledgers().len() {
             return Some(Payer::Joint);
         }
         // A correct ledger's chain has no more of the others' blocks than its voters held when they last voted jointly.
@@ -167,7 +171,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         wanted: &Hash,
         vouchers: &[Vouched],
     ) -> Option<Payer> {
-        let usual = if below_joint { Payer::Joint } else { Payer::of(&whole.block.header.draft, self.ledgers.len()) };
+        let usual =
+            if below_joint { Payer::Joint } else { Payer::of(&whole.block.header.draft, self.cx.ledgers().len()) };
         let payer =
             |word: &Vouched| self.payer_among(&word.signers, if word.below_joint { Payer::Joint } else { usual });
         if let Some(payer) = vouchers.iter().filter_map(payer).min() {
@@ -194,7 +199,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let draft = &whole.block.header.draft;
         let sides = || draft.links.iter().filter_map(|link| self.sides.get(&link.set.ledger));
         sides().any(|side| side.offers.iter().any(|offer| offer.block == whole.hash))
-            && sides().any(|side| draft.height <= side.decided.0 + 2 * self.config.timing.window)
+            && sides().any(|side| draft.height <= side.decided.0 + 2 * self.cx.config.timing.window)
     }
 
     /// Whether a joint block adds nothing, and keeps up with the verdicts that let the root move.
@@ -202,7 +207,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Block { header, entries } = &*whole.block;
         let unsettled = header.draft.height.saturating_sub(header.draft.settled);
         matches!(entries[..], [] | [Entry::SnapshotRequest])
-            && (header.draft.is_merge() || unsettled <= 2 * self.config.timing.window)
+            && (header.draft.is_merge() || unsettled <= 2 * self.cx.config.timing.window)
     }
 
     /// Whether a solo block has only vital entries, each for the first time, or is one that its round needs.
@@ -222,7 +227,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Charges a new block to its usual payer.
     pub(super) fn charge_for_block(&mut self, block: &Block, footprint: Footprint) -> Charge {
         let entries = block.entries.iter().map(Entry::size).sum::<usize>() as u64;
-        let payer = Payer::of(&block.header.draft, self.ledgers.len());
+        let payer = Payer::of(&block.header.draft, self.cx.ledgers().len());
         let bytes = BLOCK_BYTES + entries + footprint.other + footprint.released;
         self.spending.logged += RECORD_BYTES + entries;
         self.spending.bills.charge(payer, bytes);
@@ -272,32 +277,32 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.tree.nodes().for_each(|node| self.spending.bills.charge(node.charge.payer, node.charge.bytes));
             self.learning.forget_dead(&self.tree);
         }
-        for ledger in self.ledgers.clone() {
+        for ledger in self.cx.ledgers().to_vec() {
             if !self.owes(Payer::Solo(ledger), THRIFTY_LEADER) {
                 self.spending.thrifty.remove(&ledger);
             } else if let btree_map::Entry::Vacant(attempts) = self.spending.thrifty.entry(ledger) {
                 attempts.insert(0);
-                self.note(Note::Thrifty(ledger));
+                self.outbox.note(Note::Thrifty(ledger));
             }
         }
         if !self.may_be_overweight() {
             self.spending.overweight = false;
-        } else if self.now.monotonic >= self.spending.weigh_at {
-            self.spending.weigh_at = self.now.monotonic + WEIGHING_INTERVAL;
+        } else if self.cx.now.monotonic >= self.spending.weigh_at {
+            self.spending.weigh_at = self.cx.now.monotonic + WEIGHING_INTERVAL;
             self.spending.overweight = self.is_overweight_with(None);
         }
         let overdrawn = self.is_overdrawn();
         if std::mem::replace(&mut self.spending.overdrawn, overdrawn) != overdrawn && overdrawn {
-            self.note(Note::Overdrawn);
-            self.emit(Output::Changed);
+            self.outbox.note(Note::Overdrawn);
+            self.outbox.emit(Output::Changed);
         }
         // No later snapshot may come to make up for lost votes on this one.
         if let Some(written) = self.snapshots.uncertified()
             && (overdrawn || self.has_logged(LOG_LONG))
-            && !self.mine.is_empty()
-            && self.now.monotonic >= self.spending.snapshot_vote_at
+            && !self.cx.mine().is_empty()
+            && self.cx.now.monotonic >= self.spending.snapshot_vote_at
         {
-            self.spending.snapshot_vote_at = self.now.monotonic + SNAPSHOT_VOTE_INTERVAL;
+            self.spending.snapshot_vote_at = self.cx.now.monotonic + SNAPSHOT_VOTE_INTERVAL;
             self.send_vote(written.statement());
         }
     }

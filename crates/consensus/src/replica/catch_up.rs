@@ -93,7 +93,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the highest decision known for a ledger has been executed.
     pub(super) fn has_caught_up(&self, ledger: LedgerId) -> bool {
         let side = &self.sides[&ledger];
-        let handed_over = self.sets.handovers(ledger).last().map(|handover| handover.header.draft.height);
+        let handed_over = self.cx.sets().handovers(ledger).last().map(|handover| handover.header.draft.height);
         side.decision
             .as_ref()
             .map(|decision| decision.statement.height)
@@ -102,7 +102,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn fetch_wanted(&mut self) {
-        let (wanted, now) = (self.wanted(), self.now.monotonic);
+        let (wanted, now) = (self.wanted(), self.cx.now.monotonic);
         if wanted.is_empty() {
             return self.fetching.finish();
         }
@@ -124,14 +124,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Lineage::Missing(hash) => Some(hash),
             Lineage::Complete(_) | Lineage::Dead => None,
         };
-        let hint = self.fetching.hint.take().filter(|peer| *peer != self.me && !self.fetching.unhelpful.contains(peer));
+        let hint =
+            self.fetching.hint.take().filter(|peer| *peer != self.cx.me && !self.fetching.unhelpful.contains(peer));
         let speaker = unanswered.then(|| self.recent_speaker()).flatten();
         let peer = self.fetching.helper.or(hint).or(speaker).unwrap_or_else(|| self.next_peer());
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
         let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
         (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT + 2 * self.ambient.delay));
-        self.send([peer], Message::Fetch { above, block });
+        self.outbox.send([peer], Message::Fetch { above, block });
         self.bypass_relays();
         self.subscribe();
     }
@@ -143,7 +144,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let kept = self.fetching.target.filter(|target| self.fetching.helper.is_some() && is_wanted(target));
         self.fetching.turn += 1;
         let [side, any, kind, detour, ..] = Hash::of("chimera/1/fetch", &self.fetching.turn).0.map(usize::from);
-        let decision = self.sides[&self.ledgers[side % self.ledgers.len()]].decision.as_ref();
+        let decision = self.sides[&self.cx.ledgers()[side % self.cx.ledgers().len()]].decision.as_ref();
         let decided = decision.map(|quorum| quorum.statement.block).filter(|block| kind % 4 > 0 && is_wanted(block));
         let drawn = decided.unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
         // Nobody may have a waypoint's ancestors any more.
@@ -155,9 +156,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A validator that has just been heard. When many are silent, each one asked blindly costs a timeout. Some turns are
     /// blind all the same, since those who speak may all be faulty.
     fn recent_speaker(&self) -> Option<Identity> {
-        let spoke = |peer: &Identity| *peer != self.me && self.heard_within(peer, 2 * self.patience());
-        let speakers: Vec<_> = self.everyone().members().filter(spoke).collect();
-        let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(self.me, self.fetching.turn)).0;
+        let spoke = |peer: &Identity| *peer != self.cx.me && self.heard_within(peer, 2 * self.patience());
+        let speakers: Vec<_> = self.cx.members.everyone().members().filter(spoke).collect();
+        let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(self.cx.me, self.fetching.turn)).0;
         speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))
     }
 
@@ -165,13 +166,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// to a near validator. Those that just retired may have what new ones lack.
     pub(super) fn next_peer(&mut self) -> Identity {
         self.fetching.peer_turn += 1;
-        let (turn, sides) = (self.fetching.peer_turn, self.ledgers.len());
-        let latest = self.sets.latest(self.ledgers[turn / 2 % sides]).id;
+        let (turn, sides) = (self.fetching.peer_turn, self.cx.ledgers().len());
+        let latest = self.cx.sets().latest(self.cx.ledgers()[turn / 2 % sides]).id;
         let recent = [latest, SetId { epoch: latest.epoch.saturating_sub(1), ..latest }];
-        let cards = recent.iter().filter_map(|&id| self.sets.get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
-        let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == self.config.region)).collect();
+        let cards =
+            recent.iter().filter_map(|&id| self.cx.sets().get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
+        let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == self.cx.config.region)).collect();
         let usable =
-            |peer: &Identity| *peer != self.me && !self.is_down(peer) && !self.fetching.unhelpful.contains(peer);
+            |peer: &Identity| *peer != self.cx.me && !self.is_down(peer) && !self.fetching.unhelpful.contains(peer);
         let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();
         if turn % 2 == 0 && peers.iter().any(|peer| all[peer]) {
             peers.retain(|peer| all[peer]);
@@ -181,7 +183,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.fetching.unhelpful.clear();
             peers.extend(all.keys());
         }
-        peers[(turn / 2 / sides + usize::from(self.me.0[0])) % peers.len()]
+        peers[(turn / 2 / sides + usize::from(self.cx.me.0[0])) % peers.len()]
     }
 
     pub(super) fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
@@ -195,7 +197,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
                 blocks.push(node.block.clone());
                 // The asker will serve a long solo chain from its log one day, and needs decisions along it for that.
-                let solo = node.draft().links.len() < self.ledgers.len() && quorums.is_empty();
+                let solo = node.draft().links.len() < self.cx.ledgers().len() && quorums.is_empty();
                 quorums.extend(node.decisions.first().filter(|_| solo).map(|decision| decision.quorum.clone()));
                 bytes += borsh::object_length(&node.block).unwrap_or(FETCH_BYTES_MAX);
                 if bytes >= FETCH_BYTES_MAX {
@@ -204,7 +206,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Some(Message::Blocks { blocks, quorums, settled_to: 0 })
         };
-        self.send(
+        self.outbox.send(
             [from],
             message.unwrap_or(Message::Blocks { blocks: Vec::new(), quorums: Vec::new(), settled_to: 0 }),
         );
@@ -244,7 +246,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // The last decision of each ledger decides all before it.
         let mut covered = Vec::new();
         for quorum in quorums.into_iter().rev().filter(|quorum| quorum.statement.kind == Kind::TwoA) {
-            let ledgers = self.sets.weigh(&quorum).unwrap_or_default();
+            let ledgers = self.cx.sets().weigh(&quorum).unwrap_or_default();
             if !covered.contains(&ledgers) {
                 covered.push(ledgers);
                 self.on_quorum(from, quorum);
@@ -254,7 +256,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let decided = self.sides.values().map(|side| side.decided.0).max().unwrap_or(0);
         let advancing = cursor > self.fetching.cursor && cursor <= decided + 2 * FETCH_BLOCKS_MAX as Height;
         let helped = advancing || forks_lower || progress(self) != before;
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         if helped {
             (self.fetching.asked, self.fetching.helper, self.fetching.cursor) = (None, Some(from), cursor);
             self.fetching.unhelpful.remove(&from);

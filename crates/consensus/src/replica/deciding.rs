@@ -67,10 +67,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_quorum(&mut self, from: Identity, mut quorum: Quorum) {
-        if !self.unwrap_enclosed(&mut quorum) {
+        if !self.cx.members.unwrap_enclosed(&mut quorum) {
             return self.prompt(from);
         }
-        let ledgers = match self.sets.weigh(&quorum) {
+        let ledgers = match self.cx.sets().weigh(&quorum) {
             Ok(ledgers) => ledgers,
             Err(ProofError::UnknownSet(_)) => return self.prompt(from),
             Err(_) => return,
@@ -81,8 +81,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.is_news(&quorum.statement, &ledgers) || self.payer_of_quorum(&quorum, &ledgers).is_none() {
             return;
         }
-        if self.check_signatures(from, |replica| replica.sets.verify(&quorum).ok()).is_none() {
-            return self.send([from], Message::Spoiled(quorum.statement));
+        if self.check_signatures(from, |replica| replica.cx.sets().verify(&quorum).ok()).is_none() {
+            return self.outbox.send([from], Message::Spoiled(quorum.statement));
         }
         self.fetching.hint(from);
         self.learn(quorum, ledgers);
@@ -92,7 +92,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The other ledgers may still be locked on such a polka, or need such a snapshot.
     pub(super) fn is_of_every_ledger(&self, quorum: &Quorum) -> bool {
         let ballot = &quorum.statement.ballot;
-        self.sets
+        self.cx
+            .sets()
             .signatories(quorum)
             .is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == ballot.sets.len())
     }
@@ -134,7 +135,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.tallies.was_passed_on(statement) {
             self.announce(&quorum, &ledgers);
         }
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         for &ledger in &ledgers {
             let raises = Mark::of(statement, ledger) > self.best(ledger);
             let side = self.side_mut(ledger);
@@ -187,14 +188,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut to = Vec::new();
         // Validators spend a pairing on a decision only when no later proposal will bring them one.
         if statement.kind == Kind::OneB || partial || !followed {
-            for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.me)) {
+            for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.cx.me)) {
                 let ballot = self.ballot_of(ledger);
-                let placement = if statement.kind == Kind::OneB { self.placement(&ballot) } else { self.everyone() };
+                let placement = if statement.kind == Kind::OneB {
+                    self.cx.members.placement(&ballot)
+                } else {
+                    self.cx.members.everyone()
+                };
                 let side = &self.sides[&ledger];
-                to = placement.audience(&side.hubs, &self.me);
+                to = placement.audience(&side.hubs, &self.cx.me);
                 // The quorums must reach those whom a hub has failed, like the block.
                 if self.leads.get(&statement.ballot).is_some_and(|lead| lead.retried_height == statement.height) {
-                    to = placement.members().filter(|member| *member != self.me).collect();
+                    to = placement.members().filter(|member| *member != self.cx.me).collect();
                 }
                 to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, &side.resting));
             }
@@ -205,10 +210,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         } else {
             to.extend(self.gossip.subscribers(false));
             if let Some(polka) = polka.filter(|_| partial) {
-                self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
+                self.outbox.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
             }
         }
-        self.send(to, Message::Quorum(quorum.clone()));
+        self.outbox.send(to, Message::Quorum(quorum.clone()));
     }
 
     pub(super) fn apply_waiting(&mut self) {
@@ -239,7 +244,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             // Once a validator has reported its lock to a new leader, only that leader may ask it for a lower 2a.
             let current = |&ledger: &LedgerId| {
-                !self.mine.contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
+                !self.cx.mine().contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
             };
             if ledgers.iter().all(current) && !self.tallies.was_passed_on(&quorum.statement) {
                 self.lock_on(&quorum.statement, Record::Quorum(quorum.clone()));
@@ -252,10 +257,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if let Some(node) = self.tree.get_mut(&hash) {
                 node.decisions.push(decision);
             }
-            let overrules = ledgers.len() > 1 && ledgers == self.ledgers && height > self.learning.committed;
+            let overrules = ledgers.len() > 1 && ledgers == self.cx.ledgers() && height > self.learning.committed;
             ledgers.iter().for_each(|&ledger| self.decide(ledger, hash, overrules));
             let committed = self.tree.get(&hash).is_some_and(|node| node.committed);
-            let unanimous = committed && ballot.is_joint() && ledgers == self.ledgers && !header.draft.is_merge();
+            let unanimous = committed && ballot.is_joint() && ledgers == self.cx.ledgers() && !header.draft.is_merge();
             if unanimous && height > self.learning.unanimous_height() {
                 self.learning.unanimous = Some(quorum.clone());
             }
@@ -271,8 +276,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn next_root(&self) -> Option<(Height, Hash)> {
-        let (ledger, tip) = (self.ledgers[0], self.sides[&self.ledgers[0]].decided);
-        if self.ledgers.len() == 1 {
+        let (ledger, tip) = (self.cx.ledgers()[0], self.sides[&self.cx.ledgers()[0]].decided);
+        if self.cx.ledgers().len() == 1 {
             return Some(tip);
         }
         let bases = self.sides.values().map(|side| self.tree.get(&side.decided.1).map_or(0, |node| node.base));
@@ -291,7 +296,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if self.tree.extends(ledger, &decided, &through) {
                 return;
             }
-            self.note(Note::LedgerForked(ledger));
+            self.outbox.note(Note::LedgerForked(ledger));
             if !overrules {
                 return;
             }
@@ -301,7 +306,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for hash in path.map(|node| node.hash).collect::<Vec<_>>().into_iter().rev() {
             let Some(node) = self.tree.get_mut(&hash) else { continue };
             node.decided_through.insert(ledger, through);
-            node.committed = node.decided_through.len() == self.ledgers.len();
+            node.committed = node.decided_through.len() == self.cx.ledgers().len();
             let (block, committed) = (node.block.clone(), node.committed);
             self.pending.forget_decided(node, ledger);
             self.refund_releases(&hash);
@@ -309,10 +314,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.side_mut(ledger).decided = (block.header.draft.height, hash);
             self.look_for_nonce(ledger, &block);
             self.on_progress(ledger, &block, committed);
-            self.emit(Output::Decided { ledger, hash, block: block.clone() });
+            self.outbox.emit(Output::Decided { ledger, hash, block: block.clone() });
             if committed {
                 self.learning.committed = self.learning.committed.max(block.header.draft.height);
-                self.emit(Output::Committed { hash, block });
+                self.outbox.emit(Output::Committed { hash, block });
             }
         }
     }
@@ -321,17 +326,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(node) = self.tree.get(&through).filter(|node| !node.committed && !node.decisions.is_empty()) else {
             return;
         };
-        if node.overlap_quorums(&self.sets).is_none() {
+        if node.overlap_quorums(self.cx.sets()).is_none() {
             return;
         }
         let new = |node: &&Node| !node.committed && !node.draft().is_merge() && node.overlap_through.is_none();
         let assured: Vec<_> =
-            self.tree.chain(self.ledgers[0], &through).take_while(new).map(|node| node.hash).collect();
+            self.tree.chain(self.cx.ledgers()[0], &through).take_while(new).map(|node| node.hash).collect();
         for hash in assured.into_iter().rev() {
             let Some(node) = self.tree.get_mut(&hash) else { continue };
             node.overlap_through = Some(through);
             let block = node.block.clone();
-            self.emit(Output::Overlap { hash, block });
+            self.outbox.emit(Output::Overlap { hash, block });
         }
     }
 

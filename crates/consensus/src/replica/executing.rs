@@ -42,7 +42,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Executes the orphans that lead to a wanted block, as long as they are valid and somebody pays for them.
     fn execute_line(&mut self, line: &[Hash], wanted: &Hash) -> bool {
-        let is_joint = |hash| self.orphans.draft(hash).is_some_and(|draft| draft.links.len() == self.ledgers.len());
+        let is_joint =
+            |hash| self.orphans.draft(hash).is_some_and(|draft| draft.links.len() == self.cx.ledgers().len());
         let last_joint = line.iter().rposition(is_joint);
         let (vouchers, checked) = (self.vouchers(wanted), self.is_decided_by_all(wanted));
         line.iter().enumerate().all(|(index, &hash)| {
@@ -56,7 +57,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// and all its ancestors itself, so none has to take a partner's word for them.
     fn is_decided_by_all(&self, block: &Hash) -> bool {
         self.learning.waiting.iter().any(|(Quorum { statement, .. }, ledgers)| {
-            statement.kind == Kind::TwoA && statement.block == *block && *ledgers == self.ledgers
+            statement.kind == Kind::TwoA && statement.block == *block && *ledgers == self.cx.ledgers()
         })
     }
 
@@ -78,9 +79,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if !self.tree.contains(&ours) {
                     self.app.discard(&ours);
                 }
-                self.note(Note::InvalidBlock("its results differ from ours".into()));
+                self.outbox.note(Note::InvalidBlock("its results differ from ours".into()));
             }
-            Err(problem) => self.note(Note::InvalidBlock(problem)),
+            Err(problem) => self.outbox.note(Note::InvalidBlock(problem)),
         }
         false
     }
@@ -88,9 +89,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The checks that depend only on the block and its parents.
     fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
         let ensure = |holds: bool, problem: &str| if holds { Ok(()) } else { Err(problem.to_string()) };
-        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.ledgers.iter().copied());
+        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.cx.ledgers().iter().copied());
         ensure(
-            draft.partition == self.config.partition && (joint || draft.links.len() == 1),
+            draft.partition == self.cx.config.partition && (joint || draft.links.len() == 1),
             "it is for other ledgers",
         )?;
         let mut parents = Vec::new();
@@ -114,7 +115,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Adds a block that the application has executed.
     pub(super) fn adopt_block(&mut self, hash: Hash, block: Arc<Block>, entry_hashes: Vec<Hash>, execution: Execution) {
         let position = self.log(Record::Block(block.clone()));
-        let (draft, window) = (&block.header.draft, self.config.timing.window);
+        let (draft, window) = (&block.header.draft, self.cx.config.timing.window);
         for link in &draft.links {
             let side = self.side_mut(link.set.ledger);
             side.latest = hash;
@@ -130,6 +131,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Execution { next_sets, frozen, footprint, .. } = execution;
         let charge = self.charge_for_block(&block, footprint);
         self.tree.insert(Node { entry_hashes, next_sets, frozen, charge, ..Node::new(hash, block.clone(), position) });
-        self.emit(Output::Executed { hash, block });
+        self.outbox.emit(Output::Executed { hash, block });
     }
 }

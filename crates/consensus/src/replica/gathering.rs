@@ -15,10 +15,10 @@ const POLKAS_PER_AUDIT: u8 = 32;
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_vote(&mut self, from: Identity, vote: Vote, seals: Vec<Seal>) {
         let statement = &vote.statement;
-        if statement.ballot.sets.len() > self.ledgers.len() {
+        if statement.ballot.sets.len() > self.cx.ledgers().len() {
             return;
         }
-        if statement.ballot.sets.iter().any(|&set| self.sets.get(set).is_none()) {
+        if statement.ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
             return self.prompt(from);
         }
         if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
@@ -29,15 +29,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if statement.kind == Kind::OneB
             && !self.peers[&from].caught
-            && let Some(evidence) = self.tallies.double_vote(&from, &vote, &self.sets)
-            && self.check_signatures(from, |replica| evidence.verify(&replica.config.network).then_some(())).is_some()
+            && let Some(evidence) = self.tallies.double_vote(&from, &vote, self.cx.sets())
+            && self
+                .check_signatures(from, |replica| evidence.verify(&replica.cx.config.network).then_some(()))
+                .is_some()
         {
             self.peers.entry(from).or_default().caught = true;
-            self.emit(Output::Evidence(evidence.into()));
+            self.outbox.emit(Output::Evidence(evidence.into()));
         }
         let seals =
             Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
-        if self.tallies.add(from, &vote, seals, &self.sets, self.now.monotonic) {
+        if self.tallies.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
             self.on_complete(from, statement);
         }
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
@@ -51,25 +53,25 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let followed = || self.tree.get(&statement.block).is_some_and(|node| node.followed);
         if self.may_skip_pairing(statement)
             && followed()
-            && let Some(quorum) = self.tallies.pass_on(statement, &self.sets)
+            && let Some(quorum) = self.tallies.pass_on(statement, self.cx.sets())
         {
             return self.pass_on(quorum);
         }
-        let Some((quorum, ledgers)) = self.tallies.audit(statement, &self.sets) else { return };
+        let Some((quorum, ledgers)) = self.tallies.audit(statement, self.cx.sets()) else { return };
         if statement.kind == Kind::Wish {
-            let everyone = self.everyone().clone();
-            self.send(everyone.members(), Message::Quorum(quorum.clone()));
+            let everyone = self.cx.members.everyone().clone();
+            self.outbox.send(everyone.members(), Message::Quorum(quorum.clone()));
         }
         self.fetching.hint(last_voter);
         self.learn(quorum, ledgers);
     }
 
     fn pass_on(&mut self, quorum: Quorum) {
-        let (statement, now) = (quorum.statement.clone(), self.now.monotonic);
+        let (statement, now) = (quorum.statement.clone(), self.cx.now.monotonic);
         self.announce(&quorum, &statement.ballot.ledgers().collect::<Vec<_>>());
         let audits = if statement.kind == Kind::OneB {
             self.believe(quorum);
-            Hash::of("chimera/1/audit", &(self.config.nonce, statement.height)).0[0].is_multiple_of(POLKAS_PER_AUDIT)
+            Hash::of("chimera/1/audit", &(self.cx.config.nonce, statement.height)).0[0].is_multiple_of(POLKAS_PER_AUDIT)
         } else {
             // Others learn of decisions from later proposals.
             self.leads.contains_key(&statement.ballot) || self.reads.is_recent(now)
@@ -81,17 +83,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_spoiled(&mut self, statement: &Statement) {
         if self.tallies.was_passed_on(statement) {
-            self.tallies.audit_at(statement, self.now.monotonic);
+            self.tallies.audit_at(statement, self.cx.now.monotonic);
         }
     }
 
     /// Audits the sums that were asked for, and the decisions of ledgers that have waited long enough for their partners.
     pub(super) fn audit_due(&mut self) {
-        for statement in self.tallies.take_due(self.now.monotonic) {
-            let Some((quorum, ledgers)) = self.tallies.audit(&statement, &self.sets) else { continue };
+        for statement in self.tallies.take_due(self.cx.now.monotonic) {
+            let Some((quorum, ledgers)) = self.tallies.audit(&statement, self.cx.sets()) else { continue };
             // Overlap assurance needs the joint polka too.
             if ledgers.len() < statement.ballot.sets.len()
-                && let Some((polka, all)) = self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, &self.sets)
+                && let Some((polka, all)) =
+                    self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, self.cx.sets())
             {
                 self.learn(polka, all);
             }

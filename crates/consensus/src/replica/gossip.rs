@@ -8,8 +8,7 @@ use chimera_types::{Application, Disk, Handover, Hash, Identity, Kind, Quorum, S
 
 use super::Replica;
 use super::leading::distinct;
-use crate::placement::Placement;
-use crate::{Message, Record, SideStatus, Status};
+use crate::{Message, Note, Output, Record, SideStatus, Status};
 
 const LEASE: Duration = Duration::from_secs(3);
 /// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
@@ -49,9 +48,9 @@ impl Gossip {
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
         let report = |(&ledger, side): (_, &super::Side)| SideStatus {
-            set: self.sets.latest(ledger).id,
-            line: self.sets.line(self.sets.latest(ledger).id).unwrap_or(Hash::ZERO),
-            disputed: self.rivals.contains_key(&ledger),
+            set: self.cx.sets().latest(ledger).id,
+            line: self.cx.sets().line(self.cx.sets().latest(ledger).id).unwrap_or(Hash::ZERO),
+            disputed: self.cx.members.is_disputed(ledger),
             term: side.view.0,
             round: side.view.1,
             standing: side.standing,
@@ -60,10 +59,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sides: Vec<_> = self.sides.iter().map(report).collect();
         let quorums = self.sides.values().flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten();
         let quorums = distinct(quorums.chain(self.snapshots.newest_quorum()));
-        for peer in to.into_iter().filter(|peer| *peer != self.me).collect::<BTreeSet<_>>() {
+        for peer in to.into_iter().filter(|peer| *peer != self.cx.me).collect::<BTreeSet<_>>() {
             let your_vote = self.peers.get(&peer).and_then(|peer| peer.last_vote.clone());
             let quorums = if self.knows(&peer) { quorums.clone() } else { Vec::new() };
-            self.send([peer], Message::Status(Box::new(Status { reply, sides: sides.clone(), quorums, your_vote })));
+            self.outbox
+                .send([peer], Message::Status(Box::new(Status { reply, sides: sides.clone(), quorums, your_vote })));
         }
     }
 
@@ -78,7 +78,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn send_status_unasked(&mut self, peer: Identity, reply: bool) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let prompted_at = &mut self.peers.entry(peer).or_default().prompted_at;
         if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL + 2 * self.ambient.delay) {
             *prompted_at = Some(now);
@@ -87,13 +87,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_status(&mut self, from: Identity, status: Status) {
-        if status.sides.len() != self.ledgers.len() || status.quorums.len() > QUORUMS_PER_STATUS_MAX {
+        if status.sides.len() != self.cx.ledgers().len() || status.quorums.len() > QUORUMS_PER_STATUS_MAX {
             return;
         }
-        self.compare_lines(from, &status.sides);
+        self.cx.members.compare_lines(from, &status.sides, &mut self.outbox);
         let informed = self.send_handovers(from, &status);
         let unknown =
-            |side: &SideStatus| !self.rivals.contains_key(&side.set.ledger) && self.sets.get(side.set).is_none();
+            |side: &SideStatus| !self.cx.members.is_disputed(side.set.ledger) && self.cx.sets().get(side.set).is_none();
         let behind = status.sides.iter().any(unknown);
         self.check_for_rollback(&status);
         // While proposals flow they bring all that is needed, and each newer quorum here would cost a pairing.
@@ -117,18 +117,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_stranger(&mut self, from: Identity, message: Message) {
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
-            Message::FetchLine(id) => self.on_fetch_line(from, id),
+            Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::Line { handover, line } => self.on_line(from, &handover, line),
-            Message::Status(status) if status.sides.len() == self.ledgers.len() => {
-                self.compare_lines(from, &status.sides);
-                let behind = status.sides.iter().any(|side| self.sets.get(side.set).is_none());
+            Message::Status(status) if status.sides.len() == self.cx.ledgers().len() => {
+                self.cx.members.compare_lines(from, &status.sides, &mut self.outbox);
+                let behind = status.sides.iter().any(|side| self.cx.sets().get(side.set).is_none());
                 if !self.send_handovers(from, &status) && behind && status.reply {
                     self.send_status([from], false);
                 }
             }
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
             Message::Follow { .. } | Message::Ask { .. } | Message::Submit(_) | Message::Fetch { .. } => {
-                self.send([from], Message::Unknown);
+                self.outbox.send([from], Message::Unknown);
             }
             Message::Proposal(_) | Message::Quorum(_) | Message::Vote(..) => self.send_status([from], false),
             _ => {}
@@ -138,52 +138,58 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Returns whether the peer lacked any.
     fn send_handovers(&mut self, to: Identity, status: &Status) -> bool {
         // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
-        let follows = |side: &&SideStatus| self.sets.line(side.set) == Some(side.line);
+        let follows = |side: &&SideStatus| self.cx.sets().line(side.set) == Some(side.line);
         let lacks = |id: SetId| {
             status.sides.iter().filter(follows).any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch)
         };
-        if !self.sets.latest_ids().into_iter().any(lacks) {
+        if !self.cx.sets().latest_ids().into_iter().any(lacks) {
             return false;
         }
-        let missing = self.sets.history().into_iter().filter(|handover| lacks(handover.set.id));
+        let missing = self.cx.sets().history().into_iter().filter(|handover| lacks(handover.set.id));
         let mut bytes = 0;
         let fitting = missing.take(HANDOVERS_PER_MESSAGE_MAX).take_while(|handover| {
             let room = bytes < HANDOVER_BYTES_FULL;
             bytes += borsh::object_length(handover).unwrap_or(HANDOVER_BYTES_FULL);
             room
         });
-        self.send([to], Message::Handovers(fitting.collect()));
+        self.outbox.send([to], Message::Handovers(fitting.collect()));
         true
     }
 
     pub(super) fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
-        let before = self.sets.latest_ids();
+        let before = self.cx.sets().latest_ids();
         for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
             if self.adopt_handover(handover) {
                 self.on_quorum(from, handover.decision.clone());
             }
         }
-        if self.sets.latest_ids() != before {
+        if self.cx.sets().latest_ids() != before {
             self.send_status([from], true);
         }
     }
 
     /// Moves a ledger to its next set. Returns whether the handover was valid and new.
     pub(super) fn adopt_handover(&mut self, handover: &Arc<Handover>) -> bool {
-        let old = self.everyone().clone();
+        let old = self.cx.members.everyone().clone();
         let mut handover = Handover::clone(handover);
-        let readable = self.unwrap_enclosed(&mut handover.decision);
+        let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
         let handover = &Arc::new(handover);
-        if !readable || self.sets.adopt(handover) != Ok(true) {
-            self.consider_rival(handover);
+        if !readable || !self.cx.members.adopt(handover) {
+            if !self.cx.members.is_disputed(handover.set.id.ledger) && self.cx.sets().is_rival(handover) {
+                self.expose(handover);
+            }
             return false;
         }
         self.log(Record::Handover(handover.clone()));
-        self.take_stock_of_sets();
-        let (ledger, now) = (handover.set.id.ledger, self.now.monotonic);
-        if self.sides[&ledger].hubs.contains(&self.me) {
-            let joiners: Vec<_> =
-                self.everyone().members().filter(|member| old.committee.index_of(member).is_none()).collect();
+        let (ledger, now) = (handover.set.id.ledger, self.cx.now.monotonic);
+        if self.sides[&ledger].hubs.contains(&self.cx.me) {
+            let joiners: Vec<_> = self
+                .cx
+                .members
+                .everyone()
+                .members()
+                .filter(|member| old.committee.index_of(member).is_none())
+                .collect();
             self.send_status(joiners, true);
         }
         // A joint ballot changes for every ledger when one of them hands over.
@@ -196,25 +202,28 @@ impl<A: Application, D: Disk> Replica<A, D> {
         true
     }
 
-    /// Derives from the latest sets who validates, and where they are.
-    pub(super) fn take_stock_of_sets(&mut self) {
-        let ids = self.sets.latest_ids();
-        self.mine = self.ledgers.iter().copied().filter(|&l| self.sets.latest(l).weight_of(&self.me) > 0).collect();
-        let recent = ids.iter().flat_map(|&id| [id, SetId { epoch: id.epoch.saturating_sub(1), ..id }]);
-        let validators = recent.filter_map(|id| self.sets.get(id)).flat_map(|set| &set.validators);
-        self.validators = validators.map(|validator| validator.card.identity).collect();
-        let place = |ids: Vec<SetId>| {
-            let committee = self.sets.committee(&ids).expect("the latest sets are known");
-            (ids, Arc::new(Placement::new(&self.config.network, self.config.partition, committee)))
-        };
-        self.placements = ids.iter().map(|&id| vec![id]).chain([ids.clone()]).map(place).collect();
+    pub(super) fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
+        if self.cx.members.on_line(from, handover, line, &mut self.outbox) {
+            self.expose(handover);
+        }
+    }
+
+    /// Tells everyone that a ledger has signed two sets under one number.
+    fn expose(&mut self, rival: &Arc<Handover>) {
+        if self.cx.members.add_rival(rival) {
+            self.log(Record::Rival(rival.clone()));
+            self.outbox.note(Note::RivalSets(rival.set.id.ledger));
+            let everyone: Vec<_> = self.cx.members.everyone().members().chain(self.gossip.subscribers(false)).collect();
+            self.send_status(everyone, true);
+            self.outbox.emit(Output::Changed);
+        }
     }
 
     pub(super) fn on_follow(&mut self, from: Identity, proposals: bool) {
         let subscribers = &mut self.gossip.subscribers;
         if subscribers.len() < SUBSCRIBERS_MAX || subscribers.contains_key(&from) {
-            let lease = if self.validators.contains(&from) && !proposals { READER_LEASE } else { LEASE };
-            subscribers.insert(from, (self.now.monotonic + lease, proposals));
+            let lease = if self.cx.members.is_validator(&from) && !proposals { READER_LEASE } else { LEASE };
+            subscribers.insert(from, (self.cx.now.monotonic + lease, proposals));
         }
         self.send_backlogs(&[from]);
         self.send_status([from], false);
@@ -230,15 +239,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let silent = self.silence_of(peer).map_or(self.fetching.has_begun(), |silence| silence > patience);
             silent && self.gossip.sources.contains_key(peer)
         };
-        for &ledger in &self.ledgers {
+        for &ledger in self.cx.ledgers() {
             let ballot = self.ballot_of(ledger);
-            let voter = ballot.ledgers().any(|ledger| self.mine.contains(&ledger));
-            let (placement, leader) = (self.placement(&ballot), self.leader(&ballot));
+            let voter = ballot.ledgers().any(|ledger| self.cx.mine().contains(&ledger));
+            let (placement, leader) = (self.cx.members.placement(&ballot), self.cx.members.leader(&ballot));
             let near = |hub: &&Identity| {
-                placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.config.region)
+                placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.cx.config.region)
             };
             let hub = self.sides[&ledger].hubs.iter().find(near).copied().unwrap_or(leader);
-            let listens = self.mine.is_empty() || self.reads.is_recent(self.now.monotonic);
+            let listens = self.cx.mine().is_empty() || self.reads.is_recent(self.cx.now.monotonic);
             let feeder = self.block_source(placement, &self.sides[&ledger].hubs, hub);
             sources.extend(feeder.filter(|_| voter || listens).map(|feeder| (feeder, true)));
             if !listens {
@@ -252,7 +261,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 [next(1), next(2)].into_iter().for_each(|leader| _ = sources.entry(leader).or_default());
             }
         }
-        sources.remove(&self.me);
+        sources.remove(&self.cx.me);
         sources
     }
 
@@ -261,7 +270,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sources = self.sources();
         for (&peer, &proposals) in &sources {
             if self.gossip.sources.get(&peer) != Some(&proposals) {
-                self.send([peer], Message::Follow { proposals });
+                self.outbox.send([peer], Message::Follow { proposals });
             }
         }
         self.gossip.sources = sources;
@@ -274,13 +283,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn keep_in_touch(&mut self) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         self.gossip.subscribers.retain(|_, (until, _)| now < *until);
         if now >= self.gossip.followed_at + FOLLOW_INTERVAL {
             self.gossip.followed_at = now;
             self.gossip.sources = self.sources();
             for (peer, proposals) in self.gossip.sources.clone() {
-                self.send([peer], Message::Follow { proposals });
+                self.outbox.send([peer], Message::Follow { proposals });
             }
         }
         if now < self.gossip.status_at {
@@ -288,29 +297,31 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.gossip.status_at = now + STATUS_INTERVAL;
         self.gossip.turn += 1;
-        let ledger = self.ledgers[self.gossip.turn / 2 % self.ledgers.len()];
+        let ledger = self.cx.ledgers()[self.gossip.turn / 2 % self.cx.ledgers().len()];
         let ballot = self.ballot_of(ledger);
-        let leader = self.leader(&ballot);
+        let leader = self.cx.members.leader(&ballot);
         // Asking the next leaders keeps connections ready for them.
         let heirs = self.joint_candidates(ledger);
-        let heir = self.leader(&heirs[self.gossip.turn / 2 % heirs.len()]);
+        let heir = self.cx.members.leader(&heirs[self.gossip.turn / 2 % heirs.len()]);
         let mut peers = vec![if self.gossip.turn.is_multiple_of(2) { leader } else { heir }];
         let heard_at = self.peers.get(&leader).and_then(|peer| peer.heard_at);
-        if leader != self.me && heard_at.is_none_or(|at| now > at + 3 * STATUS_INTERVAL) {
-            let turn = self.gossip.turn + usize::from(self.me.0[0]);
-            peers.push(self.everyone().member(turn));
-            peers.extend(self.config.seeds.iter().cycle().nth(turn % self.config.seeds.len().max(1)));
+        if leader != self.cx.me && heard_at.is_none_or(|at| now > at + 3 * STATUS_INTERVAL) {
+            let turn = self.gossip.turn + usize::from(self.cx.me.0[0]);
+            peers.push(self.cx.members.everyone().member(turn));
+            peers.extend(self.cx.config.seeds.iter().cycle().nth(turn % self.cx.config.seeds.len().max(1)));
         }
         // Leaders may all be a Byzantine partner's, and say that nothing has happened.
         let quiet = self.sides.values().any(|side| now > side.pace.progressed_at + 3 * STATUS_INTERVAL);
         if quiet && self.gossip.turn.is_multiple_of(SECOND_OPINION_TURNS) {
-            let (turn, sides) = (self.gossip.turn / SECOND_OPINION_TURNS, self.ledgers.len());
-            let validators = &self.sets.latest(self.ledgers[turn % sides]).validators;
-            peers.push(validators[(turn / sides + usize::from(self.me.0[0])) % validators.len()].card.identity);
+            let (turn, sides) = (self.gossip.turn / SECOND_OPINION_TURNS, self.cx.ledgers().len());
+            let validators = &self.cx.sets().latest(self.cx.ledgers()[turn % sides]).validators;
+            peers.push(validators[(turn / sides + usize::from(self.cx.me.0[0])) % validators.len()].card.identity);
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if self.leads.keys().any(|ballot| !ballot.is_joint()) {
-            peers.extend(self.everyone().members().filter(|member| !self.heard_within(member, 2 * STATUS_INTERVAL)));
+            peers.extend(
+                self.cx.members.everyone().members().filter(|member| !self.heard_within(member, 2 * STATUS_INTERVAL)),
+            );
         }
         self.send_status(peers, true);
         self.sound_out();

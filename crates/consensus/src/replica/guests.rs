@@ -10,7 +10,7 @@ const FOLLOWERS_PER_ACCOUNT_MAX: usize = 128;
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether `peer` is in a ledger's latest set, or the one before.
     pub fn is_validator(&self, peer: &Identity) -> bool {
-        self.validators.contains(peer)
+        self.cx.members.is_validator(peer)
     }
 
     /// The key of the account or operator by whose right `peer` follows.
@@ -19,33 +19,33 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn credential_digest(&self, follower: &Identity) -> Hash {
-        Hash::of("chimera/1/follower", &(self.config.network.id(), follower))
+        Hash::of("chimera/1/follower", &(self.cx.config.network.id(), follower))
     }
 
-    /// Sends this follower's credentials to those of `peers` that may not have them.
-    pub(super) fn introduce(&mut self, peers: &[Identity]) {
-        let Some(account) = self.config.account.as_ref().filter(|_| self.replaying.is_none()) else { return };
+    /// This follower's credentials, for those of `peers` that may not have them.
+    pub(super) fn introduction_to(&mut self, peers: &[Identity]) -> Option<Output> {
+        let account = self.cx.config.account.as_ref()?;
         let is_new = |peer: &Identity| !self.peers.get(peer).is_some_and(|peer| peer.introduced);
-        let to: Vec<_> = peers.iter().copied().filter(|peer| self.validators.contains(peer) && is_new(peer)).collect();
-        if !to.is_empty() {
-            let signature = self.config.network.scheme().sign(account, &self.credential_digest(&self.me));
-            let message = Message::Introduce { account: account.identity(), signature };
-            to.iter().for_each(|&peer| self.peers.entry(peer).or_default().introduced = true);
-            self.emit(Output::Send { to, message, durable: false });
-        }
+        let to: Vec<_> =
+            peers.iter().copied().filter(|peer| self.cx.members.is_validator(peer) && is_new(peer)).collect();
+        to.iter().for_each(|&peer| self.peers.entry(peer).or_default().introduced = true);
+        (!to.is_empty()).then(|| {
+            let signature = self.cx.config.network.scheme().sign(account, &self.credential_digest(&self.cx.me));
+            Output::Send { to, message: Message::Introduce { account: account.identity(), signature }, durable: false }
+        })
     }
 
     pub(super) fn on_introduction(&mut self, from: Identity, account: Identity, signature: &Signature) {
         let known = self.guests.get(&from) == Some(&account);
         if known
             || !self.app.may_follow(&account)
-            || !self.config.network.scheme().signed(&account, &self.credential_digest(&from), signature)
+            || !self.cx.config.network.scheme().signed(&account, &self.credential_digest(&from), signature)
         {
             return;
         }
         // An operator could otherwise bring in more with each new key.
         for (guest, _) in self.guests.extract_if(.., |_, account| !self.app.may_follow(account)) {
-            if !self.validators.contains(&guest) {
+            if !self.cx.members.is_validator(&guest) {
                 self.peers.remove(&guest);
             }
         }

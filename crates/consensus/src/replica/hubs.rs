@@ -76,10 +76,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The hubs for the proposal at `height`, with this leader first. `after_reports` is whether a quorum has just spoken.
     pub(super) fn choose_hubs(&mut self, ballot: &Ballot, height: Height, after_reports: bool) -> Vec<Identity> {
-        let (placement, now) = (self.placement(ballot).clone(), self.now.monotonic);
+        let (placement, now) = (self.cx.members.placement(ballot).clone(), self.cx.now.monotonic);
         let state = &self.leads[ballot].hubs;
         let (mut chosen, mut doubted) = (BTreeMap::new(), Vec::new());
-        for region in placement.regions.iter().filter(|region| !region.members.contains(&self.me)).take(HUBS_MAX - 1) {
+        for region in placement.regions.iter().filter(|region| !region.members.contains(&self.cx.me)).take(HUBS_MAX - 1)
+        {
             let members = &region.members;
             let due = self.due_from(ballot, &region.name);
             let voters: Vec<_> = members.iter().copied().filter(|member| !placement.is_reserve(member)).collect();
@@ -105,7 +106,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             };
             chosen.extend(hub.map(|hub| (hub, record(hub))));
         }
-        let hubs: Vec<_> = [self.me].into_iter().chain(chosen.keys().copied()).collect();
+        let hubs: Vec<_> = [self.cx.me].into_iter().chain(chosen.keys().copied()).collect();
         // A hub that was inherited, or just chosen, may be in a region that is cut off.
         let is_alive = |feeder: Identity| {
             let due =
@@ -129,7 +130,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn send_to_hubs(&mut self, proposal: &Arc<Proposal>) {
         let Some(lead) = self.leads.get_mut(&proposal.ballot) else { return };
         let mut recent = std::mem::take(&mut lead.hubs.recent);
-        let (state, placement) = (&self.leads[&proposal.ballot].hubs, self.placement(&proposal.ballot));
+        let (state, placement) = (&self.leads[&proposal.ballot].hubs, self.cx.members.placement(&proposal.ballot));
         let direct: Vec<_> = proposal.hubs[1..].iter().copied().filter(|hub| !state.indirect.contains(hub)).collect();
         let dead = recent.back().into_iter().flat_map(|last| &last.hubs).filter(|hub| self.is_down(hub));
         let bereft: Vec<_> = dead.map(|hub| placement.region_of(hub)).collect();
@@ -139,9 +140,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             recent.iter().filter(unvoted).map(move |earlier| (hub, earlier.clone()))
         };
         for (hub, earlier) in heirs.copied().flat_map(lacking).collect::<Vec<_>>() {
-            self.send([hub], Message::Proposal(earlier));
+            self.outbox.send([hub], Message::Proposal(earlier));
         }
-        self.send(direct, Message::Proposal(proposal.clone()));
+        self.outbox.send(direct, Message::Proposal(proposal.clone()));
         recent.push_back(proposal.clone());
         recent.drain(..recent.len().saturating_sub(RECENT_MAX));
         self.leads.entry(proposal.ballot.clone()).and_modify(|lead| lead.hubs.recent = recent);
@@ -166,7 +167,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn due_from(&self, ballot: &Ballot, region: &str) -> Option<Height> {
         let tempo = &self.leads[ballot].tempo;
         tempo.proposed_by(
-            self.now
+            self.cx
+                .now
                 .monotonic
                 .saturating_sub(self.round_trip_to(region) + LATE_BY + 4 * tempo.drag().max(self.ambient.delay)),
         )
@@ -174,7 +176,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The round trip that the genesis gives, or a generous guess.
     pub(super) fn round_trip_to(&self, region: &str) -> Duration {
-        let known = self.config.network.round_trip_ms(&self.config.region, region);
-        known.map_or(self.config.timing.timeout / 4, |ms| Duration::from_millis(ms.into()))
+        let known = self.cx.config.network.round_trip_ms(&self.cx.config.region, region);
+        known.map_or(self.cx.config.timing.timeout / 4, |ms| Duration::from_millis(ms.into()))
     }
 }

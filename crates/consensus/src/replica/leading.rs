@@ -68,9 +68,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Starts and ends leaderships to match the current ballots.
     pub(super) fn review_leads(&mut self) {
         let mut old = std::mem::take(&mut self.leads);
-        let now = self.now.monotonic;
-        for ballot in self.ledgers.iter().map(|&ledger| self.ballot_of(ledger)).collect::<BTreeSet<_>>() {
-            if !self.is_current(&ballot) || self.leader(&ballot) != self.me {
+        let now = self.cx.now.monotonic;
+        for ballot in self.cx.ledgers().iter().map(|&ledger| self.ballot_of(ledger)).collect::<BTreeSet<_>>() {
+            if !self.is_current(&ballot) || self.cx.members.leader(&ballot) != self.cx.me {
                 continue;
             }
             // Across a handover the same leader carries on, with no new reports.
@@ -83,7 +83,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Some((_, lead)) if lead.last.is_some() => Lead { opening: true, inherits: false, ..lead },
                 _ => Lead {
                     started_at: now,
-                    reports: BTreeSet::from([self.me]),
+                    reports: BTreeSet::from([self.cx.me]),
                     locks: BTreeMap::new(),
                     last: None,
                     tip: Hash::ZERO,
@@ -123,7 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if self.leads[&ballot].last.is_none() {
                 self.open_ballot(&ballot);
             }
-            if self.proposal_due(&ballot).is_some_and(|due| due <= self.now.monotonic) {
+            if self.proposal_due(&ballot).is_some_and(|due| due <= self.cx.now.monotonic) {
                 self.fill(&ballot);
                 self.extend(&ballot, Content::Entries);
             }
@@ -141,13 +141,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.leads.entry(ballot.clone()).and_modify(|lead| lead.inherits = true);
             return self.propose(ballot, block);
         }
-        let (lead, placement, first) = (&self.leads[ballot], self.placement(ballot), ballot.sets[0].ledger);
+        let (lead, placement, first) = (&self.leads[ballot], self.cx.members.placement(ballot), ballot.sets[0].ledger);
         let reported = lead.reports.iter().filter_map(|member| placement.committee.index_of(member));
         // After failures, a lock that the first quorum hid may be the cause, so slower members are heard too.
         let patience = (self.timeout(first) - self.patience()) / 4;
         let all = placement.members().all(|member| lead.reports.contains(&member) || self.is_down(&member));
         if placement.committee.quorate(reported).len() < ballot.sets.len()
-            || (!all && self.now.monotonic < lead.started_at + patience)
+            || (!all && self.cx.now.monotonic < lead.started_at + patience)
         {
             return;
         }
@@ -240,7 +240,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !handed_over || (merging && !tip.committed) || tip.height() >= self.height_limit(ballot) {
             return None;
         }
-        let timing = &self.config.timing;
+        let timing = &self.cx.config.timing;
         let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.ambient.delay);
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening
@@ -252,7 +252,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return Some(paced);
         }
         let expiry = self.app.due_ms().filter(|_| ballot.is_joint());
-        let expiry = expiry.map(|due| self.now.monotonic + Duration::from_millis(due.saturating_sub(self.now.wall_ms)));
+        let expiry =
+            expiry.map(|due| self.cx.now.monotonic + Duration::from_millis(due.saturating_sub(self.cx.now.wall_ms)));
         let tail = last.more.then_some(lead.proposed_at + TAIL_DELAY);
         expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
     }
@@ -262,7 +263,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn is_frugal(&self, ballot: &Ballot) -> bool {
         !ballot.is_joint()
             && self.sides[&ballot.sets[0].ledger].pace.failures > ROUNDS_BEFORE_FRUGAL
-            && self.now.monotonic < self.leads[ballot].started_at + self.patience() / 2
+            && self.cx.now.monotonic < self.leads[ballot].started_at + self.patience() / 2
     }
 
     /// How high a leader may propose before more is decided.
@@ -272,7 +273,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn sixteenths(&self, count: Height) -> Height {
-        self.config.timing.window * count / 16
+        self.cx.config.timing.window * count / 16
     }
 
     /// While a validator waits for the chain to grow, sends empty blocks just ahead of the next. One vote covers them all.
@@ -297,12 +298,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Executes and proposes a new block on these parents.
     fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let parents: Vec<&Node> = links.iter().filter_map(|link| self.tree.get(&link.parent)).collect();
         let mut draft = Draft {
-            partition: self.config.partition,
+            partition: self.cx.config.partition,
             height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
-            time_ms: parents.iter().map(|parent| parent.draft().time_ms).fold(self.now.wall_ms, u64::max),
+            time_ms: parents.iter().map(|parent| parent.draft().time_ms).fold(self.cx.now.wall_ms, u64::max),
             settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
             body: Hash::ZERO,
             links,
@@ -343,7 +344,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Err(problem) => {
                 self.leads.remove(ballot);
-                self.note(Note::InvalidBlock(problem));
+                self.outbox.note(Note::InvalidBlock(problem));
             }
         }
     }
@@ -359,7 +360,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let settleable = self.settleable(draft, parent);
         let stale = settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS)
-            || self.now.monotonic >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
+            || self.cx.now.monotonic >= self.leads[ballot].settled_at + SETTLE_INTERVAL;
         let due = settleable != draft.settled && (stale || early);
         if due && !self.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }
     }
@@ -378,7 +379,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>) {
-        let (hash, now) = (block.header.hash(), self.now.monotonic);
+        let (hash, now) = (block.header.hash(), self.cx.now.monotonic);
         let first = self.leads[ballot].last.as_ref().is_none_or(|last| last.ballot != *ballot);
         let parent = self.tree.get(&block.header.draft.links[0].parent);
         let settles = parent.is_some_and(|parent| parent.draft().settled < block.header.draft.settled);
@@ -401,7 +402,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let resting = may_rest.then(|| self.choose_resting(ballot)).flatten().unwrap_or_default();
         let mut proposal =
             Proposal { ballot: ballot.clone(), block, hubs, more, resting, signature: Signature([0; 64]), quorums };
-        proposal.sign(&self.config.network, &self.config.secret);
+        proposal.sign(&self.cx.config.network, &self.cx.config.secret);
         let proposal = Arc::new(proposal);
 
         if !ballot.is_joint() {
@@ -443,15 +444,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Bypasses the hubs when a ballot is stuck: asks again for reports, or repeats the last proposal to everyone.
     fn retry(&mut self, ballot: &Ballot) {
         let Some(lead) = self.leads.get(ballot) else { return };
-        let (now, first) = (self.now.monotonic, ballot.sets[0].ledger);
+        let (now, first) = (self.cx.now.monotonic, ballot.sets[0].ledger);
         let patience = (self.timeout(first) * 3 / 5).min(self.patience() * RETRY_TIMEOUTS_MAX);
         if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + patience {
             return;
         }
         self.prove_sealed();
         let Some(lead) = self.leads.get(ballot) else { return };
-        let others =
-            self.placement(ballot).members().filter(|member| *member != self.me).collect::<Vec<_>>().into_iter();
+        let others = self
+            .cx
+            .members
+            .placement(ballot)
+            .members()
+            .filter(|member| *member != self.cx.me)
+            .collect::<Vec<_>>()
+            .into_iter();
         match lead.last.clone() {
             None => self.send_status(others.filter(|member| !lead.reports.contains(member)).collect::<Vec<_>>(), true),
             Some(last)
@@ -462,8 +469,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     resting: Signers::default(),
                     ..Proposal::clone(&last)
                 };
-                proposal.sign(&self.config.network, &self.config.secret);
-                self.send(others, Message::Proposal(Arc::new(proposal)));
+                proposal.sign(&self.cx.config.network, &self.cx.config.secret);
+                self.outbox.send(others, Message::Proposal(Arc::new(proposal)));
                 self.leads
                     .entry(ballot.clone())
                     .and_modify(|lead| lead.retried_height = last.block.header.draft.height);

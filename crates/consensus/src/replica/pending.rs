@@ -237,7 +237,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     ///
     /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        let hash = self.enqueue(self.me, entry, Role::Own, Duration::ZERO)?;
+        let hash = self.enqueue(self.cx.me, entry, Role::Own, Duration::ZERO)?;
         self.offer(&hash);
         Ok(hash)
     }
@@ -247,7 +247,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
         let delay = self.turns().delay(&entry.hash(), entry.size());
         let hash =
-            self.enqueue(self.me, entry, Role::Own, if self.leads.is_empty() { delay } else { Duration::ZERO })?;
+            self.enqueue(self.cx.me, entry, Role::Own, if self.leads.is_empty() { delay } else { Duration::ZERO })?;
         if let Some(item) = self.pending.get_mut(&hash) {
             item.carried = true;
         }
@@ -255,7 +255,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn turns(&self) -> Turns {
-        Turns { carrier: self.me, validators: self.validators.len() }
+        Turns { carrier: self.cx.me, validators: self.cx.members.validator_count() }
     }
 
     pub(super) fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
@@ -265,7 +265,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             _ => self.app.admit(entry)?,
         };
         let fits =
-            admission.work <= BLOCK_WORK_MAX && admission.owner.is_none_or(|owner| self.ledgers.contains(&owner));
+            admission.work <= BLOCK_WORK_MAX && admission.owner.is_none_or(|owner| self.cx.ledgers().contains(&owner));
         match admission.owner {
             _ if !fits => Err(Rejection::Invalid),
             Some(owner) if !admission.vital && self.is_thrifty(owner) => Err(Rejection::Early),
@@ -274,7 +274,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn enqueue(&mut self, sender: Identity, entry: Entry, role: Role, delay: Duration) -> Result<Hash, Refusal> {
-        let (hash, bytes, now) = (entry.hash(), entry.size(), self.now.monotonic);
+        let (hash, bytes, now) = (entry.hash(), entry.size(), self.cx.now.monotonic);
         if let Some(item) = self.pending.get_mut(&hash) {
             if item.role == Role::Queued || role == Role::Own {
                 item.role = role;
@@ -322,7 +322,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_submit(&mut self, from: Identity, entry: Entry) {
         if self.leads.is_empty() {
             self.prompt(from);
-            if !self.ledgers.iter().any(|&ledger| self.successor(&self.ballot_of(ledger)) == self.me) {
+            if !self.cx.ledgers().iter().any(|&ledger| self.cx.members.successor(&self.ballot_of(ledger)) == self.cx.me)
+            {
                 return;
             }
         }
@@ -333,20 +334,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_complaint(&mut self, from: Identity, entry: Entry) {
         let hash = entry.hash();
         // A follower may only have missed a change of leader. One in several validators is enough to tell it.
-        let tells = usize::from(hash.0[0] ^ self.me.0[0]).is_multiple_of(self.validators.len().isqrt().max(1));
+        let tells =
+            usize::from(hash.0[0] ^ self.cx.me.0[0]).is_multiple_of(self.cx.members.validator_count().isqrt().max(1));
         if tells && !self.is_validator(&from) {
             self.prompt(from);
         }
-        let until = self.now.monotonic + RAISED_TIMEOUTS * self.patience();
+        let until = self.cx.now.monotonic + RAISED_TIMEOUTS * self.patience();
         let watched = self.pending.get_mut(&hash).is_some_and(|item| {
             item.raised_until.get_or_insert(until);
             item.role != Role::Queued
         });
-        let unheard = self.mine.is_empty() || watched || self.pending.watched_for(&from) >= WATCHED_PER_SENDER_MAX;
+        let unheard = self.cx.mine().is_empty() || watched || self.pending.watched_for(&from) >= WATCHED_PER_SENDER_MAX;
         if unheard || self.enqueue(from, entry, Role::Watched, Duration::ZERO).is_err() {
             return;
         }
-        let ledger = self.pending.get_mut(&hash).and_then(|item| item.owner()).unwrap_or(self.ledgers[0]);
+        let ledger = self.pending.get_mut(&hash).and_then(|item| item.owner()).unwrap_or(self.cx.ledgers()[0]);
         let side = &self.sides[&ledger];
         let proposed = side.proposed.iter().flat_map(|mark| self.tree.chain(ledger, &mark.block));
         let holder =
@@ -360,35 +362,35 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Sends an entry to the leader that can order it, if there is one.
     fn offer(&mut self, hash: &Hash) {
         let Some(owner) = self.pending.get_mut(hash).and_then(|item| item.admission).map(|a| a.owner) else { return };
-        let ballot = self.ballot_of(owner.unwrap_or(self.ledgers[0]));
+        let ballot = self.ballot_of(owner.unwrap_or(self.cx.ledgers()[0]));
         if owner.is_none() && !(ballot.is_joint() && self.is_current(&ballot)) {
             return;
         }
-        let (leader, now) = (self.leader(&ballot), self.now.monotonic);
+        let (leader, now) = (self.cx.members.leader(&ballot), self.cx.now.monotonic);
         let mut to: Vec<_> =
-            [leader].into_iter().chain(self.is_down(&leader).then(|| self.successor(&ballot))).collect();
+            [leader].into_iter().chain(self.is_down(&leader).then(|| self.cx.members.successor(&ballot))).collect();
         let again_at = now + self.timeout(ballot.sets[0].ledger) / 2 + self.patience() / 4;
-        let turns = (!self.mine.is_empty()).then(|| self.turns());
+        let turns = (!self.cx.mine().is_empty()).then(|| self.turns());
         let Some(item) = self.pending.get_mut(hash) else { return };
         item.offered_at.get_or_insert(now);
         item.offer_at = again_at + turns.map_or(Duration::ZERO, |turns| (turns.spread(item.bytes) - CARRY_SPREAD) / 4);
         let entry = item.entry.clone();
-        to.retain(|peer| *peer != self.me);
-        self.send(to, Message::Submit(entry));
+        to.retain(|peer| *peer != self.cx.me);
+        self.outbox.send(to, Message::Submit(entry));
     }
 
     /// What was on its way to a leader that is now down can be waiting for the next one when its term begins.
     pub(super) fn offer_to_successor(&mut self, down: &Identity) {
         if self.is_leading(down) {
             let offered = self.pending.items.values_mut().filter(|item| item.offered_at.is_some());
-            offered.for_each(|item| item.offer_at = self.now.monotonic);
+            offered.for_each(|item| item.offer_at = self.cx.now.monotonic);
         }
     }
 
     /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
     /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
     pub(super) fn reoffer_pending(&mut self, ledgers: &[LedgerId]) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let (leads, turns) = (!self.leads.is_empty(), self.turns());
         for item in self.pending.items.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
             let offer_at = if item.carried && !leads { now + turns.delay(&item.hash, item.bytes) } else { now };
@@ -399,13 +401,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores us.
     pub(super) fn chase_pending(&mut self) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let mut due = Vec::new();
-        let lagging: Vec<_> = self.ledgers.iter().copied().filter(|&ledger| !self.has_caught_up(ledger)).collect();
-        let tips: BTreeMap<_, _> = self.ledgers.iter().filter_map(|&l| Some((l, self.living_proposal(l)?))).collect();
-        let thrifty: Vec<_> = self.ledgers.iter().filter(|&&ledger| self.is_thrifty(ledger)).copied().collect();
+        let lagging: Vec<_> = self.cx.ledgers().iter().copied().filter(|&ledger| !self.has_caught_up(ledger)).collect();
+        let tips: BTreeMap<_, _> =
+            self.cx.ledgers().iter().filter_map(|&l| Some((l, self.living_proposal(l)?))).collect();
+        let thrifty: Vec<_> = self.cx.ledgers().iter().filter(|&&ledger| self.is_thrifty(ledger)).copied().collect();
         for item in self.pending.items.values_mut() {
-            let ledger = item.owner().unwrap_or(self.ledgers[0]);
+            let ledger = item.owner().unwrap_or(self.cx.ledgers()[0]);
             if item.admission.take_if(|a| !a.vital && a.owner.is_some_and(|owner| thrifty.contains(&owner))).is_some() {
                 (item.offered_at, item.included_in) = (None, None);
             }
@@ -452,7 +455,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn review(&mut self, hash: Hash, entry: &Entry, role: Role) {
         let (verdict, joint) = (self.admit(entry), self.is_joint());
-        let later = self.now.monotonic + self.config.timing.timeout / 5;
+        let later = self.cx.now.monotonic + self.cx.config.timing.timeout / 5;
         let Some(item) = self.pending.get_mut(&hash) else { return };
         item.offer_at = later;
         match verdict {
@@ -467,7 +470,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Err(_) => {
                 self.pending.remove(&hash);
                 if role == Role::Own {
-                    self.emit(Output::Dropped(hash));
+                    self.outbox.emit(Output::Dropped(hash));
                 }
             }
         }
@@ -475,13 +478,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Shows every validator the oldest entry that each leader has ignored.
     fn complain(&mut self) {
-        let (now, timeout) = (self.now.monotonic, self.patience());
+        let (now, timeout) = (self.cx.now.monotonic, self.patience());
         if now < self.pending.complained_at + timeout {
             return;
         }
         let mut oldest = BTreeMap::new();
         for item in self.pending.items.values().filter(|item| item.role == Role::Own && self.is_ignored(item)) {
-            let ballot = self.ballot_of(item.owner().unwrap_or(self.ledgers[0]));
+            let ballot = self.ballot_of(item.owner().unwrap_or(self.cx.ledgers()[0]));
             oldest.entry((ballot, item.owner())).or_insert(item.hash);
         }
         for ((ballot, _), hash) in oldest {
@@ -492,8 +495,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             item.raised_until = Some(now + (now - item.born_at).min(2 * RAISED_TIMEOUTS * timeout) / 2);
             let entry = item.entry.clone();
             self.pending.complained_at = now;
-            let members: Vec<_> = self.placement(&ballot).members().filter(|member| *member != self.me).collect();
-            self.send(members, Message::Complain(entry));
+            let members: Vec<_> =
+                self.cx.members.placement(&ballot).members().filter(|member| *member != self.cx.me).collect();
+            self.outbox.send(members, Message::Complain(entry));
         }
     }
 
@@ -502,14 +506,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         else {
             return false;
         };
-        let ledger = item.owner().unwrap_or(self.ledgers[0]);
-        let waited = self.now.monotonic.saturating_sub(offered_at + self.lag(ledger));
+        let ledger = item.owner().unwrap_or(self.cx.ledgers()[0]);
+        let waited = self.cx.now.monotonic.saturating_sub(offered_at + self.lag(ledger));
         // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
         // They take turns, since each complaint goes to all.
         let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
-        if item.owner().is_some() && !self.mine.is_empty() && !rejoins {
+        if item.owner().is_some() && !self.cx.mine().is_empty() && !rejoins {
             return waited >= 3 * self.patience() + self.turns().delay(&item.hash, item.bytes);
         }
-        waited >= self.patience() || self.is_down(&self.leader(&self.ballot_of(ledger)))
+        waited >= self.patience() || self.is_down(&self.cx.members.leader(&self.ballot_of(ledger)))
     }
 }

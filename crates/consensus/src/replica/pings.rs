@@ -52,22 +52,22 @@ impl Ambient {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// How long to wait for anything before any ballot has failed.
     pub(super) fn patience(&self) -> Duration {
-        self.config.timing.timeout + TRIPS_PER_TIMEOUT * self.ambient.delay
+        self.cx.config.timing.timeout + TRIPS_PER_TIMEOUT * self.ambient.delay
     }
 
     pub(super) fn ping(&mut self, peers: impl IntoIterator<Item = Identity>) {
-        self.send(peers, Message::Ping { sent_us: self.now.monotonic.as_micros() as u64 });
+        self.outbox.send(peers, Message::Ping { sent_us: self.cx.now.monotonic.as_micros() as u64 });
     }
 
     pub(super) fn on_pong(&mut self, from: Identity, sent_us: u64) {
-        let (sent, now, everyone) = (Duration::from_micros(sent_us), self.now.monotonic, self.everyone());
+        let (sent, now, everyone) = (Duration::from_micros(sent_us), self.cx.now.monotonic, self.cx.members.everyone());
         let connected = self.peers[&from].connected_at.is_some_and(|at| at <= sent);
-        let Some(region) = everyone.region_of(&from).filter(|_| connected && from != self.me) else { return };
+        let Some(region) = everyone.region_of(&from).filter(|_| connected && from != self.cx.me) else { return };
         let lateness = now.saturating_sub(sent + self.round_trip_to(&everyone.regions[region].name));
         self.ambient.record(from, lateness, now);
-        for ledger in self.mine.clone() {
-            if self.leader(&self.ballot_of(ledger)) == from {
-                let slow = lateness > SLOW_BY + (self.timeout(ledger) - self.config.timing.timeout);
+        for ledger in self.cx.mine().to_vec() {
+            if self.cx.members.leader(&self.ballot_of(ledger)) == from {
+                let slow = lateness > SLOW_BY + (self.timeout(ledger) - self.cx.config.timing.timeout);
                 let pace = &mut self.side_mut(ledger).pace;
                 pace.slow_pongs = if slow { pace.slow_pongs + 1 } else { 0 };
             }
@@ -76,7 +76,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Pings a peer that may soon lead.
     pub(super) fn hail(&mut self, peer: Identity) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let state = self.peers.entry(peer).or_default();
         let unbroken = now < std::mem::replace(&mut state.last_hailed_at, now) + HAIL_MEMORY;
         state.hailed_at = Some(state.hailed_at.filter(|_| unbroken).unwrap_or(now));
@@ -90,11 +90,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The same, if it could not have answered before `since`.
     pub(super) fn ignores_hail_since(&self, ledger: LedgerId, member: &Identity, since: Duration) -> bool {
-        let placement = self.everyone();
+        let placement = self.cx.members.everyone();
         let Some((peer, region)) = self.peers.get(member).zip(placement.region_of(member)) else { return false };
         let trips = if peer.connected_at.is_some() { 1 } else { COLD_TRIPS };
         let patience = trips * self.round_trip_to(&placement.regions[region].name) + self.timeout(ledger) / 4;
-        peer.hailed_at.is_some_and(|at| self.now.monotonic >= at.max(since) + patience)
+        peer.hailed_at.is_some_and(|at| self.cx.now.monotonic >= at.max(since) + patience)
     }
 
     /// Whether a validator is fit to be chosen as a leader or a hub, as far as this replica knows.
@@ -110,16 +110,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// While there is work, pings the leaders, and others to compare them with.
     pub(super) fn sound_out(&mut self) {
-        self.ambient.revise(self.now.monotonic);
-        let busy = !self.pending.is_empty() || self.reads.is_recent(self.now.monotonic);
+        self.ambient.revise(self.cx.now.monotonic);
+        let busy = !self.pending.is_empty() || self.reads.is_recent(self.cx.now.monotonic);
         let mut peers = Vec::new();
-        for &ledger in self.ledgers.iter().filter(|&&ledger| busy || self.awaits_progress(ledger)) {
+        for &ledger in self.cx.ledgers().iter().filter(|&&ledger| busy || self.awaits_progress(ledger)) {
             let (ballot, hubs) = (self.ballot_of(ledger), &self.sides[&ledger].hubs);
-            peers.extend([self.leader(&ballot), self.successor(&ballot)]);
-            let turn = (self.now.wall_ms / 1_000) as usize + usize::from(self.me.0[0]);
+            peers.extend([self.cx.members.leader(&ballot), self.cx.members.successor(&ballot)]);
+            let turn = (self.cx.now.wall_ms / 1_000) as usize + usize::from(self.cx.me.0[0]);
             peers.extend(hubs.get(1 + turn % hubs.len().saturating_sub(1).max(1)));
         }
-        peers.retain(|peer| *peer != self.me);
+        peers.retain(|peer| *peer != self.cx.me);
         self.ping(peers);
     }
 }

@@ -24,11 +24,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 return self.prompt(from);
             }
         }
-        if proposal.resting.0.len() > self.placement(ballot).committee.members().len().div_ceil(8) {
+        if proposal.resting.0.len() > self.cx.members.placement(ballot).committee.members().len().div_ceil(8) {
             return;
         }
         self.on_copy(from, &proposal);
-        let leader = self.leader(ballot);
+        let leader = self.cx.members.leader(ballot);
         let statement = Self::statement_of(&proposal);
         let first = ballot.sets[0].ledger;
         let mark = Mark::of(&statement, first);
@@ -45,7 +45,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             return;
         }
-        if proposal.hubs.first() != Some(&leader) || !proposal.is_signed_by(&self.config.network, &leader) {
+        if proposal.hubs.first() != Some(&leader) || !proposal.is_signed_by(&self.cx.config.network, &leader) {
             return;
         }
         let Some(whole) = Whole::check(proposal.block.clone()) else { return };
@@ -70,7 +70,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.execute_wanted();
         if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
             node.followed = proposal.more;
-            self.fetching.fed = Some((node.height(), self.now.monotonic));
+            self.fetching.fed = Some((node.height(), self.cx.now.monotonic));
         }
         if !proposal.ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
@@ -88,9 +88,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let mut moved = false;
-        let rests = self.rests(&proposal.ballot, &self.me, &proposal.resting, &proposal.hubs);
+        let rests = self.rests(&proposal.ballot, &self.cx.me, &proposal.resting, &proposal.hubs);
         for ledger in proposal.ballot.ledgers() {
             self.note_false_alarm(ledger);
             let side = self.side_mut(ledger);

@@ -82,8 +82,8 @@ impl Reads {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
     pub fn begin_read(&mut self) -> u64 {
-        let idle = !self.reads.is_recent(self.now.monotonic);
-        self.reads.begun_at = Some(self.now.monotonic);
+        let idle = !self.reads.is_recent(self.cx.now.monotonic);
+        self.reads.begun_at = Some(self.cx.now.monotonic);
         self.reads.needed = self.reads.asked + 1;
         if idle {
             self.subscribe();
@@ -93,7 +93,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Keeps asking for reads that were begun long ago, which would otherwise be given up.
     pub fn renew_reads(&mut self) {
-        if !self.reads.is_active(self.now.monotonic) {
+        if !self.reads.is_active(self.cx.now.monotonic) {
             self.begin_read();
         }
     }
@@ -108,7 +108,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// still recovering is heard from, but gives no such answer.
     pub fn last_answer_of(&self, validator: &Identity, ledger: LedgerId) -> Option<Duration> {
         let peer = self.peers.get(validator).filter(|peer| peer.broke_at.is_none())?;
-        peer.answered_at.get(&ledger).map(|&at| self.now.monotonic.saturating_sub(at))
+        peer.answered_at.get(&ledger).map(|&at| self.cx.now.monotonic.saturating_sub(at))
     }
 
     /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
@@ -117,19 +117,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn next_ask_at(&self) -> Option<Duration> {
-        let (reads, timing) = (&self.reads, &self.config.timing);
+        let (reads, timing) = (&self.reads, &self.cx.config.timing);
         if reads.needed > reads.asked {
             // A leader slows down when validators are short of time, and rounds then slow down with its blocks.
             let awaits_block = |side: &super::Side| side.pace.owed_since.is_some_and(|since| since <= reads.asked_at);
             let intervals = if self.sides.values().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
             return Some(reads.asked_at + timing.read_interval * intervals + self.ambient.delay);
         }
-        let waiting = self.ledgers.iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
-        (waiting && reads.is_active(self.now.monotonic)).then_some(reads.asked_at + self.patience())
+        let waiting = self.cx.ledgers().iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
+        (waiting && reads.is_active(self.cx.now.monotonic)).then_some(reads.asked_at + self.patience())
     }
 
     pub(super) fn advance_reads(&mut self) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         if self.next_ask_at().is_some_and(|at| at <= now) {
             let asked = self.whom_to_ask();
             let reads = &mut self.reads;
@@ -146,11 +146,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             for peer in &asked {
                 self.peers.entry(*peer).or_default().unanswered_since.get_or_insert(now);
             }
-            self.send(asked, Message::Ask { round: self.reads.asked });
+            self.outbox.send(asked, Message::Ask { round: self.reads.asked });
         }
         if !self.reads.rounds.is_empty() {
-            self.ledgers.clone().into_iter().for_each(|ledger| self.count_answers(ledger));
-            let done = self.ledgers.iter().map(|ledger| self.reads.fresh.get(ledger).copied()).min().flatten();
+            self.cx.ledgers().to_vec().into_iter().for_each(|ledger| self.count_answers(ledger));
+            let done = self.cx.ledgers().iter().map(|ledger| self.reads.fresh.get(ledger).copied()).min().flatten();
             self.reads.rounds.retain(|round| Some(round.id) > done && now < round.asked_at + ACTIVE_FOR);
         }
     }
@@ -158,7 +158,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The fewest validators that make a quorum soonest, with some to spare. Now and then all of a ledger's are asked,
     /// if those who answer aren't enough or a round is repeated.
     fn whom_to_ask(&mut self) -> Vec<Identity> {
-        let (everyone, now) = (self.everyone().clone(), self.now.monotonic);
+        let (everyone, now) = (self.cx.members.everyone().clone(), self.cx.now.monotonic);
         if std::mem::take(&mut self.reads.roll_call) {
             return everyone.members().collect();
         }
@@ -166,7 +166,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let repeated = self.reads.needed <= self.reads.asked;
         let may_widen = now >= self.reads.widened_at + WIDEN_TIMEOUTS * self.patience();
         let (mut seats, mut recall_interval) = (Vec::new(), RECALL_INTERVAL);
-        for (slot, &ledger) in self.ledgers.iter().enumerate() {
+        for (slot, &ledger) in self.cx.ledgers().iter().enumerate() {
             if repeated && self.read_is_fresh(self.reads.needed, ledger) {
                 continue;
             }
@@ -193,9 +193,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The seats of those who have been answering in time, each with its round trip.
     fn responsive(&self) -> Vec<(Duration, usize)> {
         let mut seats = Vec::new();
-        for region in &self.everyone().regions {
+        for region in &self.cx.members.everyone().regions {
             let round_trip = self.round_trip_to(&region.name);
-            let late_since = self.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * self.ambient.delay);
+            let late_since = self.cx.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * self.ambient.delay);
             let answers = |(_, member): &(&usize, &Identity)| {
                 let since = self.peers.get(member).and_then(|peer| peer.unanswered_since);
                 !self.is_down(member) && since.is_none_or(|since| since > late_since)
@@ -206,12 +206,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn count_answers(&mut self, ledger: LedgerId) {
-        let (decided, now) = (self.sides[&ledger].decided.0, self.now.monotonic);
+        let (decided, now) = (self.sides[&ledger].decided.0, self.cx.now.monotonic);
         // A new set answers only for the blocks after its handover, which its members may not even have heard of.
-        if self.sets.handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
+        if self.cx.sets().handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
             return;
         }
-        let quorum = self.everyone().committee.quorum_of(ledger);
+        let quorum = self.cx.members.everyone().committee.quorum_of(ledger);
         let (mut fresh, mut stuck) = (self.reads.fresh.get(&ledger).copied(), false);
         let (before, patience) = (fresh, self.patience());
         for round in self.reads.rounds.iter_mut().filter(|round| Some(round.id) > before) {
@@ -226,9 +226,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if let Some(fresh) = fresh.filter(|_| fresh != before) {
             self.reads.fresh.insert(ledger, fresh);
-            self.emit(Output::ReadsFresh);
+            self.outbox.emit(Output::ReadsFresh);
             if before.is_none() {
-                self.emit(Output::Changed);
+                self.outbox.emit(Output::Changed);
             }
         }
         // A lock that will never be decided is replaced only by a new block. All readers ask for the same one.
@@ -246,34 +246,36 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_ask(&mut self, from: Identity, round: u64) {
         let height = |&ledger: &LedgerId| {
             let locked = self.acceptor.votes(ledger).lock.map_or(0, |lock| lock.height);
-            let handed_over = self.sets.handovers(ledger).last().map_or(0, |handover| handover.header.draft.height);
+            let handed_over =
+                self.cx.sets().handovers(ledger).last().map_or(0, |handover| handover.header.draft.height);
             (ledger, locked.max(self.sides[&ledger].decided.0).max(handed_over))
         };
         // A retired validator answers too, with the height of a handover that the asker has yet to learn of.
-        let ready = self.ledgers.iter().filter(|ledger| self.sides[ledger].standing == Standing::Ready);
+        let ready = self.cx.ledgers().iter().filter(|ledger| self.sides[ledger].standing == Standing::Ready);
         let heights = ready.map(height).collect();
-        self.send([from], Message::Answer { round, heights });
+        self.outbox.send([from], Message::Answer { round, heights });
     }
 
     pub(super) fn on_answer(&mut self, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
-        let committee = self.everyone().committee.clone();
+        let committee = self.cx.members.everyone().committee.clone();
         let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return };
         if self
-            .ledgers
+            .cx
+            .ledgers()
             .iter()
             .zip(&member.weights)
             .all(|(l, &weight)| weight == 0 || heights.iter().any(|(of, _)| of == l))
         {
             self.peers.entry(from).or_default().unanswered_since = None;
         }
-        let answered = self.ledgers.iter().filter(|ledger| heights.iter().any(|(of, _)| of == *ledger));
+        let answered = self.cx.ledgers().iter().filter(|ledger| heights.iter().any(|(of, _)| of == *ledger));
         self.peers.entry(from).or_default().answered_at =
-            answered.map(|&ledger| (ledger, self.now.monotonic)).collect();
+            answered.map(|&ledger| (ledger, self.cx.now.monotonic)).collect();
         let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };
         if !round.answered.insert(from) {
             return;
         }
-        for (ledger, &weight) in self.ledgers.iter().zip(&member.weights).filter(|(_, weight)| **weight > 0) {
+        for (ledger, &weight) in self.cx.ledgers().iter().zip(&member.weights).filter(|(_, weight)| **weight > 0) {
             if let Some(&(_, height)) = heights.iter().find(|(answered, _)| answered == ledger) {
                 round.counts.entry(*ledger).or_default().ahead.push((height, weight.into()));
             }

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, SetId, Sets, Statement,
+    Application, Block, Disk, Entry, Hash, Identity, Kind, LedgerId, Position, Quorum, SetId, Statement,
 };
 
 use super::reads::Reads;
 use super::{Replica, Side};
 use crate::acceptor::{Acceptor, Mark};
+use crate::context::Context;
 use crate::orphans::Whole;
 use crate::tree::Tree;
 use crate::{Config, Manifest, Note, Now, Output, Record, SideStatus, Standing, Status};
@@ -88,22 +89,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             _ => Standing::Lost,
         };
         let mut replica = Replica {
-            me: config.secret.identity(),
+            outbox: Default::default(),
             app,
             disk,
-            sets: Sets::new(network.clone(), partition),
-            rivals: survey.rivals.clone(),
             sides: ledgers
                 .iter()
                 .map(|&ledger| (ledger, Side::new(network.origin(partition), standing(ledger))))
                 .collect(),
-            ledgers,
-            mine: Vec::new(),
-            validators: BTreeSet::new(),
-            placements: BTreeMap::new(),
-            now,
             next_step: now.monotonic,
-            outputs: Vec::new(),
             replaying: Some(0),
             acceptor: survey.acceptor.clone(),
             tree: Tree::at_origin(&network, partition),
@@ -124,9 +117,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),
             start: Start { since: now.monotonic, ..Start::default() },
-            config,
+            cx: Context::new(config, now),
         };
+        replica.outbox.mute(true);
         replica.replay(survey);
+        replica.outbox.mute(false);
         replica.replaying = None;
         replica.log(Record::Lost(replica.lost_ledgers()));
         replica.report_start();
@@ -134,11 +129,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn replay(&mut self, survey: Survey) {
-        for handover in &survey.handovers {
-            // One that doesn't follow comes again from a peer.
-            let _ = self.sets.adopt(handover);
-        }
-        self.take_stock_of_sets();
+        self.cx.members.restore(&survey.handovers, survey.rivals);
         for (ledger, side) in &mut self.sides {
             side.sealed = survey.sealed.get(ledger).cloned();
         }
@@ -178,7 +169,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     }
                 }
                 Some(Record::Quorum(quorum)) => {
-                    if let Ok(ledgers) = self.sets.weigh(&quorum) {
+                    if let Ok(ledgers) = self.cx.sets().weigh(&quorum) {
                         self.learn(quorum, ledgers);
                     }
                     self.learning.reported = self.learning.prunable;
@@ -192,14 +183,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
     fn report_start(&mut self) {
-        for ledger in self.ledgers.clone() {
+        for ledger in self.cx.ledgers().to_vec() {
             let hash = self.sides[&ledger].decided.1;
             if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
-                self.emit(Output::Decided { ledger, hash, block });
+                self.outbox.emit(Output::Decided { ledger, hash, block });
             }
             self.side_mut(ledger).pace = Default::default();
         }
-        self.on_new_ballots(&self.ledgers.clone());
+        let ledgers = self.cx.ledgers().to_vec();
+        self.on_new_ballots(&ledgers);
         self.start_snapshot();
     }
 
@@ -210,7 +202,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
     pub fn has_started(&self, ledger: LedgerId) -> bool {
         let fresh = self.reads.has_been_fresh(ledger);
-        match self.mine.contains(&ledger) {
+        match self.cx.mine().contains(&ledger) {
             true => self.sides[&ledger].standing == Standing::Ready && (fresh || !self.start.trusted.contains(&ledger)),
             false => fresh,
         }
@@ -219,7 +211,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_witness(&mut self, from: Identity, sides: &[SideStatus]) {
         for side in sides {
             let starting = self.sides.get(&side.set.ledger).is_some_and(|own| own.standing == Standing::Starting);
-            if starting && side.set == self.sets.latest(side.set.ledger).id {
+            if starting && side.set == self.cx.sets().latest(side.set.ledger).id {
                 self.start.witnesses.entry(side.set).or_default().insert(from, side.standing);
             }
         }
@@ -228,11 +220,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Looks in a peer's status for a vote of this key that the log doesn't have.
     pub(super) fn check_for_rollback(&mut self, status: &Status) {
         let unsure = |&ledger: &LedgerId| self.sides[&ledger].standing == Standing::Starting;
-        let starting: Vec<_> = self.ledgers.iter().copied().filter(unsure).collect();
+        let starting: Vec<_> = self.cx.ledgers().iter().copied().filter(unsure).collect();
         let unlogged = |statement: &Statement| {
             starting.iter().any(|&ledger| {
                 let member = |set: &SetId| {
-                    set.ledger == ledger && self.sets.get(*set).is_none_or(|set| set.weight_of(&self.me) > 0)
+                    set.ledger == ledger && self.cx.sets().get(*set).is_none_or(|set| set.weight_of(&self.cx.me) > 0)
                 };
                 let votes = self.acceptor.votes(ledger);
                 let logged = match statement.kind {
@@ -243,51 +235,53 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 statement.ballot.sets.iter().any(member) && Mark::of(statement, ledger) > logged
             })
         };
-        let (network, key) = (&self.config.network, self.config.secret.vote_key());
+        let (network, key) = (&self.cx.config.network, self.cx.config.secret.vote_key());
         let signed = |quorum: &Quorum| {
-            let me = self.sets.signatories(quorum).ok().and_then(|voters| voters.index_of(&self.me));
-            me.is_some_and(|me| quorum.signers.contains(me)) && self.sets.verify(quorum).is_ok()
+            let me = self.cx.sets().signatories(quorum).ok().and_then(|voters| voters.index_of(&self.cx.me));
+            me.is_some_and(|me| quorum.signers.contains(me)) && self.cx.sets().verify(quorum).is_ok()
         };
         let shown = status
             .your_vote
             .iter()
-            .any(|vote| unlogged(&vote.statement) && vote.signed_by(&key, network, self.config.partition))
+            .any(|vote| unlogged(&vote.statement) && vote.signed_by(&key, network, self.cx.config.partition))
             || status.quorums.iter().any(|quorum| unlogged(&quorum.statement) && signed(quorum));
         if shown {
             starting.iter().for_each(|&ledger| self.side_mut(ledger).standing = Standing::Lost);
             self.log(Record::Lost(self.lost_ledgers()));
-            self.note(Note::RolledBack);
-            self.emit(Output::Changed);
+            self.outbox.note(Note::RolledBack);
+            self.outbox.emit(Output::Changed);
         }
     }
 
     fn marker(&self, ledger: LedgerId) -> Entry {
-        Entry::Marker { ledger, nonce: self.config.nonce, rejoin: true }
+        Entry::Marker { ledger, nonce: self.cx.config.nonce, rejoin: true }
     }
 
     pub(super) fn look_for_nonce(&mut self, ledger: LedgerId, block: &Block) {
         let side = &self.sides[&ledger];
         if side.standing != Standing::Ready && side.resume_at.is_none() && block.entries.contains(&self.marker(ledger))
         {
-            self.side_mut(ledger).resume_at = Some(block.header.draft.height + self.config.timing.window);
+            self.side_mut(ledger).resume_at = Some(block.header.draft.height + self.cx.config.timing.window);
         }
     }
 
     pub(super) fn advance_start(&mut self) {
-        if self.ledgers.iter().all(|&ledger| self.has_started(ledger)) {
+        if self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger)) {
             return;
         }
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let query = now >= self.start.query_at;
         if query {
             self.start.query_at = now + QUERY_INTERVAL;
         }
         let mut unheard = Vec::new();
-        for ledger in self.ledgers.clone().into_iter().filter(|&ledger| !self.has_started(ledger)).collect::<Vec<_>>() {
+        for ledger in
+            self.cx.ledgers().to_vec().into_iter().filter(|&ledger| !self.has_started(ledger)).collect::<Vec<_>>()
+        {
             let side = &self.sides[&ledger];
-            let votes = self.mine.contains(&ledger);
+            let votes = self.cx.mine().contains(&ledger);
             if !votes || side.standing == Standing::Ready {
-                if query && (votes || self.mine.is_empty() || self.reads.is_active(now)) {
+                if query && (votes || self.cx.mine().is_empty() || self.reads.is_active(now)) {
                     self.begin_read();
                 }
             } else if side.resume_at.is_some_and(|height| side.decided.0 >= height) {
@@ -296,15 +290,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     self.acceptor.advance_to(ledger, decision);
                     self.log(Record::Votes(self.acceptor.clone()));
                 }
-                self.note(Note::Rejoined(ledger));
+                self.outbox.note(Note::Rejoined(ledger));
                 self.resume(ledger);
             } else if side.standing == Standing::Starting && self.may_trust_log(ledger) {
                 self.start.trusted.insert(ledger);
                 self.resume(ledger);
                 self.begin_read();
             } else if query {
-                let heard = self.start.witnesses.get(&self.sets.latest(ledger).id);
-                let members = self.sets.latest(ledger).validators.iter().map(|validator| validator.card.identity);
+                let heard = self.start.witnesses.get(&self.cx.sets().latest(ledger).id);
+                let members = self.cx.sets().latest(ledger).validators.iter().map(|validator| validator.card.identity);
                 let asks = side.standing == Standing::Starting && side.resume_at.is_none();
                 unheard.extend(members.filter(|member| asks && heard.is_none_or(|heard| !heard.contains_key(member))));
                 self.ask_to_rejoin(ledger);
@@ -316,12 +310,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn ask_to_rejoin(&mut self, ledger: LedgerId) {
         let side = &self.sides[&ledger];
         // A leader that takes over after the marker may not know to pad, and is asked again.
-        let padding = side.resume_at.is_some() && self.now.monotonic < side.pace.progressed_at + PATIENCE / 3;
+        let padding = side.resume_at.is_some() && self.cx.now.monotonic < side.pace.progressed_at + PATIENCE / 3;
         let offered = self.start.markers.get(&ledger).is_some_and(|marker| self.pending.contains(marker));
         // When a whole set starts together, nobody needs a marker.
         let early = side.standing == Standing::Starting
             && self.acceptor.votes(ledger).voted.is_none()
-            && self.now.monotonic < self.start.since + QUERY_INTERVAL;
+            && self.cx.now.monotonic < self.start.since + QUERY_INTERVAL;
         if !(padding || early || offered)
             && self.has_caught_up(ledger)
             && let Ok(hash) = self.submit(self.marker(ledger))
@@ -331,15 +325,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn may_trust_log(&self, ledger: LedgerId) -> bool {
-        let witness = |member: &Identity| self.start.witnesses.get(&self.sets.latest(ledger).id)?.get(member);
-        let placement = &self.placements[&vec![self.sets.latest(ledger).id]];
+        let witness = |member: &Identity| self.start.witnesses.get(&self.cx.sets().latest(ledger).id)?.get(member);
+        let placement = self.cx.members.placement_of(&[self.cx.sets().latest(ledger).id]).expect("it is the latest");
         let is_quorum = |counts: &dyn Fn(&Identity) -> bool| {
             let members = placement.members().enumerate().filter(|(_, member)| counts(member));
             !placement.committee.quorate(members.map(|(index, _)| index)).is_empty()
         };
-        let heard = is_quorum(&|member| *member == self.me || witness(member).is_some_and(|s| *s != Standing::Lost));
-        let needed = !is_quorum(&|member| *member != self.me && witness(member).is_none_or(|s| *s == Standing::Ready));
-        let stalled = self.now.monotonic >= self.start.since.max(self.sides[&ledger].pace.progressed_at) + PATIENCE;
+        let heard = is_quorum(&|member| *member == self.cx.me || witness(member).is_some_and(|s| *s != Standing::Lost));
+        let needed =
+            !is_quorum(&|member| *member != self.cx.me && witness(member).is_none_or(|s| *s == Standing::Ready));
+        let stalled = self.cx.now.monotonic >= self.start.since.max(self.sides[&ledger].pace.progressed_at) + PATIENCE;
         heard && self.has_caught_up(ledger) && (needed || stalled)
     }
 
@@ -350,6 +345,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.pending.remove(&marker);
         }
         self.log(Record::Lost(self.lost_ledgers()));
-        self.emit(Output::Changed);
+        self.outbox.emit(Output::Changed);
     }
 }

@@ -88,28 +88,28 @@ impl RelayTree {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Passes a proposal on, before executing it: down the tree or to this hub's region, to further hubs, and to subscribers.
     pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) {
-        let placement = self.placement(&proposal.ballot);
-        let mut to = placement.audience(&proposal.hubs, &self.me);
-        let tree = RelayTree::of(placement, &proposal.hubs, &self.config.region);
-        if let Some((place, tree)) = tree.and_then(|tree| Some((tree.place_of(&self.me)?, tree))) {
+        let placement = self.cx.members.placement(&proposal.ballot);
+        let mut to = placement.audience(&proposal.hubs, &self.cx.me);
+        let tree = RelayTree::of(placement, &proposal.hubs, &self.cx.config.region);
+        if let Some((place, tree)) = tree.and_then(|tree| Some((tree.place_of(&self.cx.me)?, tree))) {
             to.retain(|member| !tree.members.contains(member));
             to.extend(tree.fed_by(place, &|member| !self.seems_alive(proposal.ballot.sets[0].ledger, member)));
         } else if !to.is_empty() {
             self.hold_back(proposal, &mut to);
         }
-        if proposal.hubs.contains(&self.me) {
-            let (placement, hubs) = (self.placement(&proposal.ballot), &proposal.hubs);
-            to.extend(hubs.iter().filter(|hub| self.feeder_of(placement, hubs, hub) == Some(self.me)));
+        if proposal.hubs.contains(&self.cx.me) {
+            let (placement, hubs) = (self.cx.members.placement(&proposal.ballot), &proposal.hubs);
+            to.extend(hubs.iter().filter(|hub| self.feeder_of(placement, hubs, hub) == Some(self.cx.me)));
         }
         self.relaying.feeds_others = !to.is_empty();
         to.extend(self.gossip.subscribers(true));
-        self.send(to, Message::Proposal(proposal.clone()));
+        self.outbox.send(to, Message::Proposal(proposal.clone()));
     }
 
     /// The hub that lies on the way from the leader to `hub`, if any does, and so passes proposals on to it.
     pub(super) fn feeder_of(&self, placement: &Placement, hubs: &[Identity], hub: &Identity) -> Option<Identity> {
         let region = |member| Some(&placement.regions[placement.region_of(member)?].name);
-        let trip = |from, to| self.config.network.round_trip_ms(region(from)?, region(to)?).map(u64::from);
+        let trip = |from, to| self.cx.config.network.round_trip_ms(region(from)?, region(to)?).map(u64::from);
         let (leader, others) = hubs.split_first().filter(|_| !placement.on_one_host)?;
         let direct = trip(leader, hub)?;
         let through = |other| Some((trip(leader, other).filter(|&first| first < direct)? + trip(other, hub)?, *other));
@@ -119,30 +119,30 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whom to ask for the proposals of a ballot whose hubs are `hubs`, if anyone. A voter is sent them unasked.
     pub(super) fn block_source(&self, placement: &Placement, hubs: &[Identity], hub: Identity) -> Option<Identity> {
-        let bypassing = self.now.monotonic < self.relaying.bypass_until;
-        let tree = RelayTree::of(placement, hubs, &self.config.region);
-        if placement.committee.index_of(&self.me).is_some() {
-            let below_a_relay = |tree: RelayTree| tree.place_of(&self.me) > Some(tree.trunks);
+        let bypassing = self.cx.now.monotonic < self.relaying.bypass_until;
+        let tree = RelayTree::of(placement, hubs, &self.cx.config.region);
+        if placement.committee.index_of(&self.cx.me).is_some() {
+            let below_a_relay = |tree: RelayTree| tree.place_of(&self.cx.me) > Some(tree.trunks);
             return (bypassing && tree.is_some_and(below_a_relay)).then_some(hub);
         }
-        let leaf = tree.and_then(|tree| tree.leaf_for(&self.me));
+        let leaf = tree.and_then(|tree| tree.leaf_for(&self.cx.me));
         Some(leaf.filter(|leaf| !bypassing && !self.is_down(leaf)).unwrap_or(hub))
     }
 
     pub(super) fn note_sources(&mut self, proposal: &Proposal) {
-        let placement = self.placement(&proposal.ballot);
+        let placement = self.cx.members.placement(&proposal.ballot);
         let is_near = |hub: &&Identity| {
-            placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.config.region)
+            placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.cx.config.region)
         };
         let sources: Vec<_> = proposal.hubs.iter().take(1).chain(proposal.hubs.iter().find(is_near)).copied().collect();
         if sources != self.relaying.sources.0 {
-            self.relaying.sources = (sources, self.now.monotonic);
+            self.relaying.sources = (sources, self.cx.now.monotonic);
         }
     }
 
     /// A block had to be fetched. Just after a change of leader or hub the whole region does that, and no relay is at fault.
     pub(super) fn bypass_relays(&mut self) {
-        let (relaying, now) = (&mut self.relaying, self.now.monotonic);
+        let (relaying, now) = (&mut self.relaying, self.cx.now.monotonic);
         if now >= relaying.bypass_until.max(relaying.sources.1 + BYPASS_MIN) {
             let relapsed = now < relaying.bypass_until + 2 * relaying.bypass;
             relaying.bypass = if relapsed { (2 * relaying.bypass).min(BYPASS_MAX) } else { BYPASS_MIN };
@@ -152,10 +152,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Keeps a voter's bypass going for as long as the hub's copies are the only ones.
     pub(super) fn on_copy(&mut self, from: Identity, proposal: &Proposal) {
-        let (relaying, now) = (&mut self.relaying, self.now.monotonic);
+        let (relaying, now) = (&mut self.relaying, self.cx.now.monotonic);
         if !proposal.hubs.contains(&from) {
             relaying.served_at = now;
-        } else if !self.mine.is_empty() && now < relaying.bypass_until && now > relaying.served_at + SILENCE {
+        } else if !self.cx.mine().is_empty() && now < relaying.bypass_until && now > relaying.served_at + SILENCE {
             relaying.bypass_until = relaying.bypass_until.max(now + BYPASS_MIN);
         }
     }

@@ -27,22 +27,22 @@ pub(super) type Backlogs = BTreeMap<Identity, Backlog>;
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn rests(&self, ballot: &Ballot, member: &Identity, resting: &Signers, hubs: &[Identity]) -> bool {
-        self.placement(ballot).rests(member, resting) && !hubs.contains(member)
+        self.cx.members.placement(ballot).rests(member, resting) && !hubs.contains(member)
     }
 
     /// How late this validator may be sent a ledger's blocks. It is zero unless it rests.
     pub(super) fn lag(&self, ledger: LedgerId) -> Duration {
         let side = &self.sides[&ledger];
         let rests =
-            !side.resting.is_empty() && self.rests(&self.ballot_of(ledger), &self.me, &side.resting, &side.hubs);
+            !side.resting.is_empty() && self.rests(&self.ballot_of(ledger), &self.cx.me, &side.resting, &side.hubs);
         HOLD * u32::from(rests)
     }
 
     /// The reserves that may rest, given the weight that is down or late, unless all are needed.
     pub(super) fn choose_resting(&self, ballot: &Ballot) -> Option<Signers> {
-        let (placement, lead) = (self.placement(ballot), &self.leads[ballot]);
+        let (placement, lead) = (self.cx.members.placement(ballot), &self.leads[ballot]);
         let mut room = placement.room.clone();
-        let heard = |member: &Identity, time| *member == self.me || self.heard_within(member, time);
+        let heard = |member: &Identity, time| *member == self.cx.me || self.heard_within(member, time);
         let absent = |member: &Identity| !heard(member, ABSENT_AFTER_TIMEOUTS * self.patience());
         for region in placement.regions.iter().filter(|_| !placement.reserves.is_empty()) {
             let due = self.due_from(ballot, &region.name);
@@ -71,15 +71,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Takes out of `to` those whose copy can wait, and sends what was waiting to the others.
     pub(super) fn hold_back(&mut self, proposal: &Arc<Proposal>, to: &mut Vec<Identity>) {
-        let (placement, now) = (self.placement(&proposal.ballot).clone(), self.now.monotonic);
+        let (placement, now) = (self.cx.members.placement(&proposal.ballot).clone(), self.cx.now.monotonic);
         let bytes = proposal.block.size();
-        let heir = self.successor(&proposal.ballot);
+        let heir = self.cx.members.successor(&proposal.ballot);
         let can_wait = |member: &mut Identity| {
             placement.rests(member, &proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)
         };
         for member in to.extract_if(.., can_wait) {
             // Each member has its own phase, so that they don't all work at once.
-            let phase = HOLD * u32::from(member.0[0] ^ self.me.0[0]) / 256;
+            let phase = HOLD * u32::from(member.0[0] ^ self.cx.me.0[0]) / 256;
             let due = now + HOLD - Duration::from_nanos(((now + phase).as_nanos() % HOLD.as_nanos()) as u64);
             let backlog = self.backlogs.entry(member).or_insert(Backlog { due, bytes: 0, proposals: Vec::new() });
             backlog.proposals.push(proposal.clone());
@@ -90,12 +90,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Sends the backlogs that are due or full, and those of `at_once`.
     pub(super) fn send_backlogs(&mut self, at_once: &[Identity]) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let goes = |member: &Identity, backlog: &mut Backlog| {
             backlog.due <= now || backlog.bytes >= HELD_BYTES_MAX || at_once.contains(member)
         };
         for (member, backlog) in self.backlogs.extract_if(.., goes).collect::<Vec<_>>() {
-            backlog.proposals.into_iter().for_each(|proposal| self.send([member], Message::Proposal(proposal)));
+            backlog.proposals.into_iter().for_each(|proposal| self.outbox.send([member], Message::Proposal(proposal)));
         }
     }
 }

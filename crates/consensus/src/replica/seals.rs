@@ -14,32 +14,33 @@ use crate::{Message, Record};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     fn seal_keys<'a>(&self, placement: &'a Placement) -> &'a [Option<SealKeys>] {
-        let keys = |peer: Identity| SealKeys::new(self.config.network.scheme(), &self.config.secret, &peer);
+        let keys = |peer: Identity| SealKeys::new(self.cx.config.network.scheme(), &self.cx.config.secret, &peer);
         placement.seal_keys.get_or_init(|| placement.members().map(keys).collect())
     }
 
     /// This validator's seals on a 1b, for the members of a hub's region in their order.
     pub(super) fn seals_for(&self, hub: &Identity, statement: &Statement) -> Vec<Seal> {
-        let placement = self.placements.get(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
+        let placement = self.cx.members.placement_of(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
         let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(hub)?))) else { return Vec::new() };
-        let (keys, digest) = (self.seal_keys(placement), statement.digest(&self.config.network, self.config.partition));
+        let (keys, digest) =
+            (self.seal_keys(placement), statement.digest(&self.cx.config.network, self.cx.config.partition));
         let seal = |&seat: &usize| keys[seat].as_ref().map_or(Seal::default(), |keys| keys.make(&digest));
         placement.regions[rank].seats.iter().map(seal).collect()
     }
 
     /// How many seals a vote for this hub must have.
     pub(super) fn seals_expected(&self, statement: &Statement) -> Option<usize> {
-        let placement = self.placements.get(&statement.ballot.sets)?;
-        Some(placement.regions[placement.region_of(&self.me)?].members.len())
+        let placement = self.cx.members.placement_of(&statement.ballot.sets)?;
+        Some(placement.regions[placement.region_of(&self.cx.me)?].members.len())
     }
 
     /// Sends a polka to each of `to` that this hub has seals for, and leaves the others in `to`.
     pub(super) fn send_sealed(&mut self, polka: &Quorum, to: &mut Vec<Identity>) {
-        let Some(placement) = self.placements.get(&polka.statement.ballot.sets).cloned() else { return };
-        let Some((rank, seals)) = placement.region_of(&self.me).zip(self.tallies.seals(polka)) else { return };
+        let Some(placement) = self.cx.members.placement_of(&polka.statement.ballot.sets).cloned() else { return };
+        let Some((rank, seals)) = placement.region_of(&self.cx.me).zip(self.tallies.seals(polka)) else { return };
         for (member, seal) in placement.regions[rank].members.iter().zip(seals) {
             if let Some(place) = to.iter().position(|peer| peer == member) {
-                self.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });
+                self.outbox.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });
             }
         }
     }
@@ -54,7 +55,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Locks on a polka whose signers did vote, though its signature may be wrong.
     pub(super) fn believe(&mut self, polka: Quorum) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         for ledger in polka.statement.ballot.ledgers() {
             let side = self.side_mut(ledger);
             let mark = |quorum: &Quorum| Mark::of(&quorum.statement, ledger);
@@ -63,7 +64,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             // The provable polka below this lock must outlast a restart too.
             let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
-            if let Some(best) = self.sides[&ledger].best.as_ref().filter(|_| first && self.mine.contains(&ledger)) {
+            if let Some(best) = self.sides[&ledger].best.as_ref().filter(|_| first && self.cx.mine().contains(&ledger))
+            {
                 self.log(Record::Quorum(best.clone()));
             }
         }
@@ -86,20 +88,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn is_sealed(&self, polka: &Quorum, seal: Seal) -> bool {
         let ballot = &polka.statement.ballot;
-        if !self.sets.weigh(polka).is_ok_and(|ledgers| ledgers.len() == ballot.sets.len()) {
+        if !self.cx.sets().weigh(polka).is_ok_and(|ledgers| ledgers.len() == ballot.sets.len()) {
             return false;
         }
-        let keys = self.seal_keys(self.placement(ballot));
-        let digest = polka.statement.digest(&self.config.network, self.config.partition);
+        let keys = self.seal_keys(self.cx.members.placement(ballot));
+        let digest = polka.statement.digest(&self.cx.config.network, self.cx.config.partition);
         let add = |sum: Seal, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
         polka.signers.iter().try_fold(Seal::default(), add) == Some(seal)
     }
 
     /// Verifies the highest sealed polkas, so that they can be reported.
     pub(super) fn prove_sealed(&mut self) {
-        for ledger in self.ledgers.clone() {
+        for ledger in self.cx.ledgers().to_vec() {
             if let Some(polka) = self.side_mut(ledger).sealed.take() {
-                self.on_quorum(self.me, polka);
+                self.on_quorum(self.cx.me, polka);
             }
         }
     }

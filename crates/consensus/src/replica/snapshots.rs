@@ -87,20 +87,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn start_snapshot(&mut self) {
         if let Some(job) = self.snapshots.due.take_if(|_| !self.snapshots.writing && self.replaying.is_none()) {
             self.snapshots.writing = true;
-            self.emit(Output::Snapshot(job));
+            self.outbox.emit(Output::Snapshot(job));
         }
     }
 
     /// Takes the result of a [`SnapshotJob`], whose pieces are all durable.
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
-        self.now = now;
+        self.cx.now = now;
         self.snapshots.writing = false;
         let statement = manifest.statement();
         if self.snapshots.written.as_ref().is_none_or(|old| old.header.draft.height < statement.height) {
             self.log(Record::Snapshot(manifest.clone()));
             self.app.snapshot_stored(&manifest.pieces);
             self.snapshots.written = Some(manifest);
-            if self.sets.voters(&statement.ballot).is_ok_and(|voters| voters.index_of(&self.me).is_some()) {
+            if self.cx.sets().voters(&statement.ballot).is_ok_and(|voters| voters.index_of(&self.cx.me).is_some()) {
                 self.send_vote(statement);
             }
             self.certify_snapshot();
@@ -113,9 +113,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !quorum.statement.ballot.is_joint() || !self.snapshots.is_news(&quorum.statement) {
             return;
         }
-        let mut to = self.everyone().audience(&self.sides[&self.ledgers[0]].hubs, &self.me);
+        let mut to = self.cx.members.everyone().audience(&self.sides[&self.cx.ledgers()[0]].hubs, &self.cx.me);
         to.extend(self.gossip.subscribers(false));
-        self.send(to, Message::Quorum(quorum.clone()));
+        self.outbox.send(to, Message::Quorum(quorum.clone()));
         self.snapshots.quorum = Some(quorum);
         if self.replaying.is_none() {
             self.certify_snapshot();
@@ -138,8 +138,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // All that outlives blocks is written again, behind the records that may go.
         let restated = self.log(Record::Snapshot(manifest));
         let tickets = distinct(self.sides.values().flat_map(|side| [&side.ticket, &side.best]).flatten());
-        let rivals: Vec<_> = self.rivals.values().cloned().map(Record::Rival).collect();
-        let handovers = self.sets.history().into_iter().map(Record::Handover).chain(rivals);
+        let rivals: Vec<_> = self.cx.members.rivals().cloned().map(Record::Rival).collect();
+        let handovers = self.cx.sets().history().into_iter().map(Record::Handover).chain(rivals);
         let votes = [Record::Votes(self.acceptor.clone()), Record::Lost(self.lost_ledgers()), Record::Quorum(quorum)];
         for record in handovers.chain(tickets.into_iter().map(Record::Quorum)).chain(votes) {
             self.log(record);
@@ -164,7 +164,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_fetch_piece(&mut self, from: Identity, hash: Hash) {
         // The asker's snapshot may be too old.
         if let Some(message) = self.disk.piece(&hash).map(Message::Piece).or_else(|| self.snapshots.offer()) {
-            self.send([from], message);
+            self.outbox.send([from], message);
         }
     }
 
@@ -178,13 +178,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         if self.tree.contains(&manifest.header.hash()) {
-            return self.fetching.skip_to(from, height, self.now.monotonic);
+            return self.fetching.skip_to(from, height, self.cx.now.monotonic);
         }
-        if self.unwrap_enclosed(&mut quorum) && self.is_of_every_ledger(&quorum) && self.sets.verify(&quorum).is_ok() {
+        if self.cx.members.unwrap_enclosed(&mut quorum)
+            && self.is_of_every_ledger(&quorum)
+            && self.cx.sets().verify(&quorum).is_ok()
+        {
             // A piece that can be read may be about to be dropped, and one that is there may be damaged.
             let lacks = |hash: &Hash| !self.disk.has_piece(hash) || self.disk.piece(hash).is_none();
             let missing = manifest.pieces.iter().copied().filter(lacks).collect();
-            let progressed_at = self.now.monotonic;
+            let progressed_at = self.cx.now.monotonic;
             self.snapshots.download =
                 Some(Download { manifest, quorum, missing, asked: BTreeMap::new(), progressed_at });
             self.download_pieces();
@@ -196,7 +199,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let hash = Hash::of_bulk(&piece);
         if download.missing.remove(&hash) {
             download.asked.remove(&hash);
-            download.progressed_at = self.now.monotonic;
+            download.progressed_at = self.cx.now.monotonic;
             self.disk.put_piece(hash, piece);
             self.ask_for_piece(Some(from));
             self.download_pieces();
@@ -209,13 +212,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.snapshots.download.as_ref().filter(|download| download.asked.len() < PIECES_IN_FLIGHT_MAX)?;
         let hash = *download.missing.iter().find(|hash| !download.asked.contains_key(hash))?;
         let peer = peer.unwrap_or_else(|| self.next_peer());
-        self.snapshots.download.as_mut()?.asked.insert(hash, (peer, self.now.monotonic));
-        self.send([peer], Message::FetchPiece(hash));
+        self.snapshots.download.as_mut()?.asked.insert(hash, (peer, self.cx.now.monotonic));
+        self.outbox.send([peer], Message::FetchPiece(hash));
         Some(())
     }
 
     pub(super) fn download_pieces(&mut self) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let Some(download) = &mut self.snapshots.download else { return };
         for (_, (peer, _)) in download.asked.extract_if(.., |_, (_, at)| now >= *at + PIECE_TIMEOUT) {
             self.fetching.pass_over(peer);
@@ -229,11 +232,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ahead =
             manifest.header.draft.height > self.tree.root().height() && !self.tree.contains(&manifest.header.hash());
         if missing.is_empty() && ahead && self.restore(&manifest) {
-            self.emit(Output::Restored);
+            self.outbox.emit(Output::Restored);
             self.snapshots.quorum = Some(quorum);
             self.certify_snapshot();
             self.fetching.finish();
-            self.reoffer_pending(&self.ledgers.clone());
+            let ledgers = self.cx.ledgers().to_vec();
+            self.reoffer_pending(&ledgers);
         }
     }
 
@@ -244,7 +248,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let restored = self.app.restore(&manifest.header, &mut pieces);
         drop(pieces);
         if let Err(problem) = restored {
-            self.note(Note::BadSnapshot(format!("after {read} of {} pieces: {problem}", manifest.pieces.len())));
+            self.outbox.note(Note::BadSnapshot(format!("after {read} of {} pieces: {problem}", manifest.pieces.len())));
             return false;
         }
         let (height, root) = (manifest.header.draft.height, manifest.header.hash());

@@ -35,30 +35,30 @@ pub struct LedgerStatus {
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub fn is_joint(&self) -> bool {
-        let first = self.sides[&self.ledgers[0]].view;
+        let first = self.sides[&self.cx.ledgers()[0]].view;
         first.1 == 0 && self.sides.values().all(|side| side.view == first)
     }
 
     /// Whether this replica was a validator of the partition, and is none now. Its peers soon stop answering it.
     pub fn has_left(&self) -> bool {
         let earlier =
-            |latest: SetId| (0..latest.epoch).filter_map(move |epoch| self.sets.get(SetId { epoch, ..latest }));
-        self.mine.is_empty()
-            && self.sets.latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.me) > 0)
+            |latest: SetId| (0..latest.epoch).filter_map(move |epoch| self.cx.sets().get(SetId { epoch, ..latest }));
+        self.cx.mine().is_empty()
+            && self.cx.sets().latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.cx.me) > 0)
     }
 
     pub fn status(&self) -> PartitionStatus {
         let ledger_status = |&ledger: &LedgerId| {
             let (ballot, side) = (self.ballot_of(ledger), &self.sides[&ledger]);
-            let committee = &self.placement(&ballot).committee;
-            let leader = committee.index_of(&self.leader(&ballot)).unwrap_or(0);
+            let committee = &self.cx.members.placement(&ballot).committee;
+            let leader = committee.index_of(&self.cx.members.leader(&ballot)).unwrap_or(0);
             LedgerStatus {
-                set: self.sets.latest(ledger).id,
+                set: self.cx.sets().latest(ledger).id,
                 term: ballot.term,
                 round: ballot.round,
                 leader: committee.members()[leader].card.clone(),
                 decided: side.decided.0,
-                standing: self.mine.contains(&ledger).then_some(side.standing),
+                standing: self.cx.mine().contains(&ledger).then_some(side.standing),
                 ready: self.has_started(ledger),
             }
         };
@@ -66,15 +66,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
             joint: self.is_joint(),
             committed: self.learning.committed,
             behind: self.is_behind(),
-            oldest_pending: self.pending.oldest_own().map(|since| self.now.monotonic.saturating_sub(since)),
-            ledgers: self.ledgers.iter().map(ledger_status).collect(),
+            oldest_pending: self.pending.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
+            ledgers: self.cx.ledgers().iter().map(ledger_status).collect(),
         }
     }
 
     /// How long ago a peer was last heard, unless its connection has broken since.
     pub(super) fn silence_of(&self, peer: &Identity) -> Option<Duration> {
         let peer = self.peers.get(peer).filter(|peer| peer.broke_at.is_none())?;
-        peer.heard_at.map(|at| self.now.monotonic.saturating_sub(at))
+        peer.heard_at.map(|at| self.cx.now.monotonic.saturating_sub(at))
     }
 
     pub(super) fn heard_within(&self, peer: &Identity, time: Duration) -> bool {

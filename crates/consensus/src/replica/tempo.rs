@@ -82,16 +82,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.leads.contains_key(&polka.ballot) {
             return;
         }
-        let (enough, direct) = (self.quorum_round_trip(&polka.ballot), self.placement(&polka.ballot).on_one_host);
+        let (enough, direct) =
+            (self.quorum_round_trip(&polka.ballot), self.cx.members.placement(&polka.ballot).on_one_host);
         if let Some(lead) = self.leads.get_mut(&polka.ballot) {
             lead.tempo.time_per_byte = if direct { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
-            lead.tempo.on_polka(polka.height, enough, self.now.monotonic);
+            lead.tempo.on_polka(polka.height, enough, self.cx.now.monotonic);
         }
     }
 
     /// The round trip within which a quorum of those who are voting lies.
     fn quorum_round_trip(&self, ballot: &Ballot) -> Duration {
-        let (placement, hubs) = (self.placement(ballot), &self.leads[ballot].hubs);
+        let (placement, hubs) = (self.cx.members.placement(ballot), &self.leads[ballot].hubs);
         let mut voters = Vec::new();
         for region in &placement.regions {
             let (round_trip, due) = (self.round_trip_to(&region.name), self.due_from(ballot, &region.name));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Hash, Identity, LedgerId, Quorum, Signers};
+use chimera_types::{Application, Ballot, Block, Disk, Hash, LedgerId, Quorum, Signers};
 
 use super::leading::SETTLE_INTERVAL;
 use super::pings::SLOW_PONGS;
@@ -85,13 +85,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A quorum of `ledgers` has signed something in a ballot, so they have entered it.
     pub(super) fn enter_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
-        let (ballot, now) = (&quorum.statement.ballot, self.now.monotonic);
+        let (ballot, now) = (&quorum.statement.ballot, self.cx.now.monotonic);
         let view = (ballot.term, ballot.round);
         let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
         let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
         // A ticket that this validator's solo ledger isn't asking for was made of wishes from before the outage.
         let ends_outage = |(ledger, side): (_, &super::Side)| {
-            side.view.1 > 0 && (side.pace.wishes.is_wishing() || !self.mine.contains(ledger))
+            side.view.1 > 0 && (side.pace.wishes.is_wishing() || !self.cx.mine().contains(ledger))
         };
         let after_outage = view.1 == 0 && self.sides.iter().any(ends_outage);
         for &ledger in &entering {
@@ -99,7 +99,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let follows = view.1 == 0 && view.0 <= self.sides[&ledger].view.0.saturating_add(JOINT_CANDIDATES);
             let bequest = self.bequest(ledger).filter(|_| follows);
             // A leader that is gone says nothing about the timeout. One that has proposed may only be starved.
-            let (old, leader) = (&self.sides[&ledger], self.leader(&self.ballot_of(ledger)));
+            let (old, leader) = (&self.sides[&ledger], self.cx.members.leader(&self.ballot_of(ledger)));
             let gone = self.is_down(&leader) || (old.proposed.is_none() && self.ignores_hail(ledger, &leader));
             let absent = gone && old.pace.failures <= 2;
             let side = self.side_mut(ledger);
@@ -132,21 +132,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if !entering.is_empty() {
             self.log(Record::Quorum(quorum.clone()));
-            self.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
+            self.outbox.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
             self.on_new_ballots(&entering);
         }
     }
 
     fn bequest(&self, ledger: LedgerId) -> Option<Hash> {
         let side = &self.sides[&ledger];
-        let stopped =
-            self.has_owed_for(ledger, self.patience() / 2) || self.is_down(&self.leader(&self.ballot_of(ledger)));
+        let stopped = self.has_owed_for(ledger, self.patience() / 2)
+            || self.is_down(&self.cx.members.leader(&self.ballot_of(ledger)));
         side.proposed.filter(|_| stopped && side.view.1 == 0 && side.pace.fruitful).map(|last| last.block)
     }
 
     /// Whether the leader has owed a proposal for this long.
     pub(super) fn has_owed_for(&self, ledger: LedgerId, time: Duration) -> bool {
-        self.sides[&ledger].pace.owed_since.is_some_and(|since| self.now.monotonic >= since + time)
+        self.sides[&ledger].pace.owed_since.is_some_and(|since| self.cx.now.monotonic >= since + time)
     }
 
     fn is_leader_silent(&self, ledger: LedgerId) -> bool {
@@ -154,7 +154,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let timeout = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience());
         let allowed = match side.pace.fruitful && side.proposed.is_some() {
             true => (timeout * SILENT_FIFTHS / 5)
-                .max(self.patience() * (SILENT_FIFTHS << side.pace.false_alarms(self.now.monotonic)) / 5),
+                .max(self.patience() * (SILENT_FIFTHS << side.pace.false_alarms(self.cx.now.monotonic)) / 5),
             false => timeout,
         };
         self.has_owed_for(ledger, allowed + self.lag(ledger))
@@ -163,7 +163,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A proposal has come. On starved machines every validator's blocks are late now and then, and their wishes would
     /// add up to a ticket against each leader in turn.
     pub(super) fn note_false_alarm(&mut self, ledger: LedgerId) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         if self.is_leader_silent(ledger) && self.sides[&ledger].pace.fruitful {
             let pace = &mut self.side_mut(ledger).pace;
             pace.false_alarms = (FALSE_ALARMS_MAX.min(pace.false_alarms(now) + 1), now + FALSE_ALARM_MEMORY);
@@ -179,7 +179,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:
     /// those who followed its ticket in time would wait for the rest for ever.
     fn is_credible(&self, ballot: &Ballot, ledger: LedgerId) -> bool {
-        let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(self.sets.handovers(ledger).last()) else {
+        let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(self.cx.sets().handovers(ledger).last())
+        else {
             return true;
         };
         let last = &handover.decision.statement.ballot;
@@ -196,8 +197,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.prove_sealed();
         self.send_backlogs(&self.backlogs.keys().copied().collect::<Vec<_>>());
         self.review_leads();
-        let mine = ledgers.iter().filter(|ledger| self.mine.contains(ledger));
-        let leaders: Vec<_> = mine.map(|&ledger| self.leader(&self.ballot_of(ledger))).collect();
+        let mine = ledgers.iter().filter(|ledger| self.cx.mine().contains(ledger));
+        let leaders: Vec<_> = mine.map(|&ledger| self.cx.members.leader(&self.ballot_of(ledger))).collect();
         for &leader in &leaders {
             if !self.heard_within(&leader, HEARD_LATELY) {
                 self.hail(leader);
@@ -206,17 +207,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.send_status(leaders, false);
         self.subscribe();
         self.reoffer_pending(ledgers);
-        self.emit(Output::Changed);
+        self.outbox.emit(Output::Changed);
     }
 
     pub(super) fn on_progress(&mut self, ledger: LedgerId, block: &Block, committed: bool) {
-        let now = self.now.monotonic;
+        let now = self.cx.now.monotonic;
         let starving = self.pending.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.patience());
         let solo = self.sides[&ledger].view.1 > 0;
         let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
-        let ledgers = if committed && !solo { self.ledgers.clone() } else { vec![ledger] };
+        let ledgers = if committed && !solo { self.cx.ledgers().to_vec() } else { vec![ledger] };
         for ledger in ledgers {
-            let calm = CALM_TIMEOUTS * self.config.timing.timeout;
+            let calm = CALM_TIMEOUTS * self.cx.config.timing.timeout;
             let pace = &mut self.side_mut(ledger).pace;
             pace.progressed_at = now;
             if fruit {
@@ -248,7 +249,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let lately = side
                 .pace
                 .owed_since
-                .is_some_and(|since| self.now.monotonic < since + self.patience() / 2 + self.lag(ledger));
+                .is_some_and(|since| self.cx.now.monotonic < since + self.patience() / 2 + self.lag(ledger));
             lately
                 && side
                     .proposed
@@ -278,17 +279,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
         let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
         let lag = self.lag(ledger);
-        let expired = |since: Duration| self.now.monotonic >= since + self.timeout(ledger) + lag;
+        let expired = |since: Duration| self.cx.now.monotonic >= since + self.timeout(ledger) + lag;
         let ignored = self.pending.watched_since(ledger, ballot.is_joint());
         // One that rests sees no polkas, only the decisions that proposals bring now and then.
         let side = &self.sides[&ledger];
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         let opened_at =
             if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let leader = self.leader(&ballot);
+        let leader = self.cx.members.leader(&ballot);
         // The leader of a term that ends an outage may have been in it, and so has missed earlier hails.
         let reachable_at = if ballot.is_joint() && pace.solo_spells > 0 { pace.entered_at } else { Duration::ZERO };
-        let mourned = |peer: &Peer| peer.heard_at.is_some() && self.now.monotonic >= peer.down_since + IDLE_MOURNING;
+        let mourned = |peer: &Peer| peer.heard_at.is_some() && self.cx.now.monotonic >= peer.down_since + IDLE_MOURNING;
         let missed =
             pace.owed_since.or(pace.busy_since).or(ignored).is_some() || self.peers.get(&leader).is_some_and(mourned);
         [
@@ -312,29 +313,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Why a new term would be better than this working ballot, if it would.
     pub(super) fn preference(&self, ledger: LedgerId) -> Option<&'static str> {
-        let (side, ballot, now) = (&self.sides[&ledger], self.ballot_of(ledger), self.now.monotonic);
+        let (side, ballot, now) = (&self.sides[&ledger], self.ballot_of(ledger), self.cx.now.monotonic);
         let age = now.saturating_sub(side.pace.entered_at);
         if !ballot.is_joint() {
-            let back_off = self.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
+            let back_off = self.cx.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
             let back_off = back_off * self.reluctance(ledger);
             let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
             // After a restart nothing shows what the round has done, and an idle leader owes nothing.
             let idle = !self.awaits_progress(ledger) && age >= CALM_TIMEOUTS * self.timeout(ledger);
-            return ((side.pace.fruitful || idle) && age >= back_off && drained && self.rivals.is_empty())
+            return ((side.pace.fruitful || idle) && age >= back_off && drained && !self.cx.members.has_rivals())
                 .then_some("partners may be back");
         }
-        let (placement, next) = (self.placement(&ballot), self.successor(&ballot));
-        let alive = next == self.me
+        let (placement, next) = (self.cx.members.placement(&ballot), self.cx.members.successor(&ballot));
+        let alive = next == self.cx.me
             || self.peers.get(&next).and_then(|peer| peer.heard_at).is_some_and(|at| now < at + TENURE_MIN / 2);
-        let placed = !self.config.network.genesis().round_trips_ms.is_empty();
-        let better = placed && placement.region_of(&next) < placement.region_of(&self.leader(&ballot));
+        let placed = !self.cx.config.network.genesis().round_trips_ms.is_empty();
+        let better = placed && placement.region_of(&next) < placement.region_of(&self.cx.members.leader(&ballot));
         (side.pace.slow_pongs >= SLOW_PONGS)
             .then_some("the leader is slow")
             .or((better && alive && age >= TENURE_MIN).then_some("a better placed leader is up"))
-    }
-
-    /// Who leads the ballot that follows when this one's leader fails.
-    pub(super) fn successor(&self, ballot: &Ballot) -> Identity {
-        self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
     }
 }

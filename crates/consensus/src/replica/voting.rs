@@ -13,9 +13,9 @@ const CLOCK_TOLERANCE_MS: i128 = 30_000;
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The ballot's ledgers that this validator belongs to, or none unless it may vote for them all.
     fn voting_for(&self, ballot: &Ballot) -> Vec<LedgerId> {
-        let member = |id: &&chimera_types::SetId| match self.sets.latest(id.ledger).id == **id {
-            true => self.mine.contains(&id.ledger),
-            false => self.sets.get(**id).is_some_and(|set| set.weight_of(&self.me) > 0),
+        let member = |id: &&chimera_types::SetId| match self.cx.sets().latest(id.ledger).id == **id {
+            true => self.cx.mine().contains(&id.ledger),
+            false => self.cx.sets().get(**id).is_some_and(|set| set.weight_of(&self.cx.me) > 0),
         };
         let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
         let ready = mine.iter().all(|ledger| self.sides[ledger].standing == Standing::Ready);
@@ -24,7 +24,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.
     pub(super) fn vote_on_offers(&mut self) {
-        for ledger in self.ledgers.clone() {
+        for ledger in self.cx.ledgers().to_vec() {
             let mut waiting = std::collections::VecDeque::new();
             let mut offers = std::mem::take(&mut self.side_mut(ledger).offers);
             while let Some(offer) = offers.pop_front() {
@@ -32,7 +32,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     waiting.extend(Some(offer).filter(|offer| offer.height > self.tree.root().height()));
                     continue;
                 };
-                if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.mine.contains(&l)) {
+                if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.cx.mine().contains(&l)) {
                     continue;
                 }
                 // A vote on an empty block's child covers it too.
@@ -45,7 +45,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 }
                 let mine = self.voting_for(&offer.ballot);
                 let side = &self.sides[&ledger];
-                if !self.rests(&offer.ballot, &self.me, &side.resting, &side.hubs)
+                if !self.rests(&offer.ballot, &self.cx.me, &side.resting, &side.hubs)
                     && self.may_endorse(node, &offer.ballot)
                     && self.acceptor.one_b(&offer, &mine, &Knowledge(&self.tree, &self.sides))
                 {
@@ -62,7 +62,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The conditions for a 1b that depend on what this replica has seen decided.
     fn may_endorse(&self, node: &Node, ballot: &Ballot) -> bool {
         let draft = node.draft();
-        let joint_block = draft.links.len() == self.ledgers.len();
+        let joint_block = draft.links.len() == self.cx.ledgers().len();
         let on_every_chain = ballot.sets.iter().all(|set| {
             let (ledger, side) = (set.ledger, &self.sides[&set.ledger]);
             let (decided_height, decided) = side.decided;
@@ -71,7 +71,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             };
             let mut undecided = self.tree.chain(ledger, &node.hash).take_while(|step| step.height() > decided_height);
             let handed_over =
-                self.sets.handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
+                self.cx.sets().handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
             let voted = self.acceptor.votes(ledger).voted;
             let endorsed = |node: &Node| voted.is_some_and(|voted| self.tree.extends(ledger, &voted.block, &node.hash));
             // A vote decides the block's ancestors too, so those that nothing vouches for need the same checks.
@@ -84,7 +84,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && handed_over
                 && self.tree.extends(ledger, &node.hash, &decided)
                 && (ballot.is_joint() || !draft.is_merge() || has_polka(node))
-                && (draft.is_merge() || draft.height <= decided_height + self.config.timing.window || has_polka(node))
+                && (draft.is_merge() || draft.height <= decided_height + self.cx.config.timing.window || has_polka(node))
                 // A merge that a later polka has passed over may have a parent that others have pruned.
                 && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
         });
@@ -130,7 +130,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// How far a block's time is ahead of what this validator would have given it.
     fn clock_lead_ms(&self, node: &Node) -> i128 {
         let parents = node.draft().links.iter().filter_map(|link| self.tree.get(&link.parent));
-        let ours = parents.map(|parent| parent.draft().time_ms).fold(self.now.wall_ms, u64::max);
+        let ours = parents.map(|parent| parent.draft().time_ms).fold(self.cx.now.wall_ms, u64::max);
         i128::from(node.draft().time_ms) - i128::from(ours)
     }
 
@@ -154,10 +154,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let statement = &polka.statement;
         let verified = self.tree.get(&statement.block).and_then(|node| node.joint_polka.clone());
         if let Some(polka) = verified.filter(|known| known.statement == *statement)
-            && self.mine.iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
+            && self.cx.mine().iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
             && self.lock_on(statement, Record::Quorum(polka))
         {
-            self.note(Note::LateTwoA);
+            self.outbox.note(Note::LateTwoA);
         }
     }
 
@@ -191,19 +191,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut hubs = Vec::new();
         for ledger in statement.ballot.ledgers() {
             hubs.extend(&self.sides[&ledger].hubs);
-            hubs.push(self.leader(&self.ballot_of(ledger)));
+            hubs.push(self.cx.members.leader(&self.ballot_of(ledger)));
         }
         let vote = self.sign(statement);
         hubs.sort_unstable();
         hubs.dedup();
         for hub in hubs {
-            self.post([hub], Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement)), true);
+            self.outbox.send_durable([hub], Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement)));
         }
     }
 
     pub(super) fn sign(&self, statement: Statement) -> Vote {
-        let network = &self.config.network;
-        let share = self.config.secret.share(network.scheme(), &statement.digest(network, self.config.partition));
+        let network = &self.cx.config.network;
+        let share = self.cx.config.secret.share(network.scheme(), &statement.digest(network, self.cx.config.partition));
         Vote { statement, share }
     }
 }

@@ -46,7 +46,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(above) = self.vouchers(&target).into_iter().max_by_key(|vouched| vouched.signers.len()) else {
             return target;
         };
-        let below_joint = above.below_joint || line.iter().any(|draft| draft.links.len() == self.ledgers.len());
+        let below_joint = above.below_joint || line.iter().any(|draft| draft.links.len() == self.cx.ledgers().len());
         let waypoint = Vouched { height: last.block.header.draft.height, block: last.hash, below_joint, ..above };
         let waypoints = &mut self.learning.waypoints;
         waypoints.retain(|other| other.block != waypoint.block || other.signers != waypoint.signers);

@@ -51,7 +51,7 @@ struct Wishing {
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn watch_ballots(&mut self) {
         let (mut wishes, mut needs_solo) = (Vec::new(), false);
-        for ledger in self.mine.clone() {
+        for ledger in self.cx.mine().to_vec() {
             needs_solo |= self.watch_ballot(ledger, &mut wishes);
         }
         // A joint wish counts for all of this validator's ledgers, so one of them must not end another's solo work.
@@ -63,7 +63,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Adds the ballots that a ledger wishes for now, each with its attempt. Returns whether it needs to be solo.
     fn watch_ballot(&mut self, ledger: LedgerId, wishes: &mut Vec<(Ballot, usize)>) -> bool {
-        let (now, undecided) = (self.now.monotonic, self.has_undecided(ledger));
+        let (now, undecided) = (self.cx.now.monotonic, self.has_undecided(ledger));
         let pace = &mut self.side_mut(ledger).pace;
         pace.busy_since = undecided.then(|| pace.busy_since.unwrap_or(now));
         let earlier = pace.wishes.own.take();
@@ -77,7 +77,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if grievance.is_none() {
             wishing.since = now;
         }
-        let (may_go_solo, given_up) = (self.ledgers.len() > 1 && grievance.is_some(), self.has_given_up(ledger));
+        let (may_go_solo, given_up) = (self.cx.ledgers().len() > 1 && grievance.is_some(), self.has_given_up(ledger));
         // Once there is something to merge anyway, going solo again costs little.
         let forbearance = if self.sides[&ledger].pace.solo_spells > 0 { self.patience() } else { timeout };
         let solo = may_go_solo && (round > 0 || given_up || now >= wishing.since + forbearance);
@@ -103,11 +103,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             wishes.extend(ballots.into_iter().map(|ballot| (ballot, attempt)));
             if attempt == 0 {
-                self.note(Note::Wished(reason));
+                self.outbox.note(Note::Wished(reason));
             }
             // Most wishes for a term get their ticket before the second attempt.
             if attempt == usize::from(round == 0) && may_go_solo {
-                self.solo_candidates(ledger).iter().for_each(|next| self.hail(self.leader(next)));
+                self.solo_candidates(ledger).iter().for_each(|next| self.hail(self.cx.members.leader(next)));
             }
         }
         self.side_mut(ledger).pace.wishes.own = Some(wishing);
@@ -124,40 +124,44 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn has_solo_handover_open(&self, ledger: LedgerId) -> bool {
         let best = self.best(ledger).filter(|best| best.height > self.sides[&ledger].decided.0);
         best.and_then(|best| self.tree.get(&best.block))
-            .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.ledgers.len())
+            .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.cx.ledgers().len())
     }
 
     fn solo_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
         let (term, round) = self.sides[&ledger].view;
-        (1..=SOLO_CANDIDATES).map(|step| self.ballot_at(ledger, (term, round.saturating_add(step)))).collect()
+        (1..=SOLO_CANDIDATES)
+            .map(|step| self.cx.members.ballot_at(ledger, (term, round.saturating_add(step))))
+            .collect()
     }
 
     pub(super) fn joint_candidates(&self, ledger: LedgerId) -> Vec<Ballot> {
-        (0..JOINT_CANDIDATES).map(|step| self.ballot_at(ledger, (self.next_term().saturating_add(step), 0))).collect()
+        (0..JOINT_CANDIDATES)
+            .map(|step| self.cx.members.ballot_at(ledger, (self.next_term().saturating_add(step), 0)))
+            .collect()
     }
 
     fn hail_leaders(&mut self, ledger: LedgerId, failing: bool) {
-        let (now, patience) = (self.now.monotonic, self.patience());
+        let (now, patience) = (self.cx.now.monotonic, self.patience());
         let pace = &mut self.side_mut(ledger).pace;
         // Answers from before the leader's last block show nothing about its failure.
         let outdated = |at: Duration| now >= at + 2 * patience || (failing && Some(at) < pace.owed_since);
         if pace.wishes.hailed_at.is_none_or(outdated) {
             pace.wishes.hailed_at = Some(now);
             let ballots = [self.ballot_of(ledger)].into_iter().chain(self.joint_candidates(ledger));
-            ballots.for_each(|ballot| self.hail(self.leader(&ballot)));
+            ballots.for_each(|ballot| self.hail(self.cx.members.leader(&ballot)));
         }
     }
 
     /// Whether the leader may be cut off, and it is too soon to tell whether the next one is.
     fn awaits_successor(&self, ledger: LedgerId) -> bool {
-        let next = self.leader(&self.first_alive(ledger, &self.joint_candidates(ledger)));
-        !self.is_down(&self.leader(&self.ballot_of(ledger)))
+        let next = self.cx.members.leader(&self.first_alive(ledger, &self.joint_candidates(ledger)));
+        !self.is_down(&self.cx.members.leader(&self.ballot_of(ledger)))
             && self.peers.get(&next).is_some_and(|peer| peer.hailed_at.is_some())
             && !self.ignores_hail(ledger, &next)
     }
 
     fn first_alive(&self, ledger: LedgerId, candidates: &[Ballot]) -> Ballot {
-        let alive = |ballot: &&Ballot| self.seems_alive(ledger, &self.leader(ballot));
+        let alive = |ballot: &&Ballot| self.seems_alive(ledger, &self.cx.members.leader(ballot));
         candidates.iter().find(alive).unwrap_or(&candidates[0]).clone()
     }
 
@@ -170,40 +174,40 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A joint wish counts for all of this validator's ledgers, so a Byzantine one must not take the others far.
     fn next_term(&self) -> u32 {
-        let ledgers = if self.mine.is_empty() { &self.ledgers } else { &self.mine };
+        let ledgers = if self.cx.mine().is_empty() { &self.cx.ledgers() } else { &self.cx.mine() };
         ledgers.iter().map(|ledger| self.sides[ledger].view.0).min().unwrap_or(0).saturating_add(1)
     }
 
     fn wish(&mut self, ballot: Ballot, attempt: usize) {
         if attempt == 0 {
-            self.hail(self.leader(&ballot));
+            self.hail(self.cx.members.leader(&ballot));
         }
-        let placement = self.placement(&ballot);
-        let mut to = vec![self.leader(&ballot), self.successor(&ballot)];
+        let placement = self.cx.members.placement(&ballot);
+        let mut to = vec![self.cx.members.leader(&ballot), self.cx.members.successor(&ballot)];
         to.extend(ballot.ledgers().flat_map(|ledger| &self.sides[&ledger].hubs));
         // Those who rest hear of blocks too late to judge the leader in time.
         let side = &self.sides[&ballot.sets[0].ledger];
-        let region = self.everyone().audience(&side.hubs, &self.me);
-        to.extend(region.into_iter().filter(|member| self.everyone().rests(member, &side.resting)));
+        let region = self.cx.members.everyone().audience(&side.hubs, &self.cx.me);
+        to.extend(region.into_iter().filter(|member| self.cx.members.everyone().rests(member, &side.resting)));
         if attempt > 0 {
             // Wishers don't count attempts in step, but the clock gives them the same collectors for a while.
-            let turn = (self.now.wall_ms / 2_000) as usize;
+            let turn = (self.cx.now.wall_ms / 2_000) as usize;
             to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(turn * COLLECTORS_PER_ATTEMPT + i)));
             to.extend((0..COLLECTORS_PER_ATTEMPT).map(|i| placement.member(attempt * COLLECTORS_PER_ATTEMPT + i)));
         }
         let vote = self.sign(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO });
-        self.send(to, Message::Vote(vote, Vec::new()));
+        self.outbox.send(to, Message::Vote(vote, Vec::new()));
     }
 
     /// One that rests joins its hub's wish. The reserves are too light to make a ticket, even with every faulty validator.
     pub(super) fn echo_wish(&mut self, hub: Identity, ballot: &Ballot) {
-        let Some(&ledger) = self.mine.iter().find(|&&ledger| ballot.rank(ledger).is_some()) else { return };
-        let near = self.everyone().region_of(&hub) == self.everyone().region_of(&self.me);
+        let Some(&ledger) = self.cx.mine().iter().find(|&&ledger| ballot.rank(ledger).is_some()) else { return };
+        let near = self.cx.members.everyone().region_of(&hub) == self.cx.members.everyone().region_of(&self.cx.me);
         if self.lag(ledger).is_zero() || !near || !self.sides[&ledger].hubs.contains(&hub) {
             return;
         }
         let next = self.joint_candidates(ledger).contains(ballot) || self.solo_candidates(ledger).contains(ballot);
-        let (now, view) = (self.now.monotonic, (ballot.term, ballot.round));
+        let (now, view) = (self.cx.now.monotonic, (ballot.term, ballot.round));
         let echoes = &mut self.side_mut(ledger).pace.wishes.echoes;
         if next && echoes.get(&view).is_none_or(|&at| now >= at) {
             echoes.insert(view, now + WISH_INTERVAL_MIN / 2);

@@ -1,0 +1,178 @@
+//! Who validates, who leads, and whether a ledger has signed two validator sets under one number.
+//!
+//! A quorum's signers are places in the union of its ballot's sets, so replicas that took different sets can't read each
+//! other's joint quorums. Statuses show that two lines of handovers differ, and the peers compare them downward until
+//! one holds a *rival*: a second handover by the same old set. From then on no joint ballot gets a vote, and each joint
+//! quorum travels with the sets that make it readable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Network, PartitionId, Quorum, SetId, Sets};
+
+use crate::outbox::Outbox;
+use crate::placement::Placement;
+use crate::{Message, SideStatus};
+
+pub(crate) struct Membership {
+    me: Identity,
+    sets: Sets,
+    /// The proof against each ledger that has signed two sets under one number.
+    rivals: BTreeMap<LedgerId, Arc<Handover>>,
+    mine: Vec<LedgerId>,
+    /// The validators of each ledger's latest set, and of the one before.
+    validators: BTreeSet<Identity>,
+    /// For each ledger's latest set alone, and for all of them together.
+    placements: BTreeMap<Vec<SetId>, Arc<Placement>>,
+    everyone: Arc<Placement>,
+}
+
+fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
+    let committee = sets.committee(ids).expect("the latest sets are known");
+    Arc::new(Placement::new(sets.network(), sets.partition(), committee))
+}
+
+impl Membership {
+    pub fn new(network: Arc<Network>, partition: PartitionId, me: Identity) -> Membership {
+        Membership::of(me, Sets::new(network, partition), BTreeMap::new())
+    }
+
+    fn of(me: Identity, sets: Sets, rivals: BTreeMap<LedgerId, Arc<Handover>>) -> Membership {
+        let ids = sets.latest_ids();
+        let mine = sets.ledgers().iter().copied().filter(|&ledger| sets.latest(ledger).weight_of(&me) > 0).collect();
+        let recent = ids.iter().flat_map(|&id| [id, SetId { epoch: id.epoch.saturating_sub(1), ..id }]);
+        let validators = recent.filter_map(|id| sets.get(id)).flat_map(|set| &set.validators);
+        let validators = validators.map(|validator| validator.card.identity).collect();
+        let everyone = place(&sets, &ids);
+        let alone = ids.iter().filter(|_| ids.len() > 1).map(|&id| (vec![id], place(&sets, &[id])));
+        let placements = alone.chain([(ids.clone(), everyone.clone())]).collect();
+        Membership { me, sets, rivals, mine, validators, placements, everyone }
+    }
+
+    /// Takes what a log has recorded. A handover that doesn't follow comes again from a peer.
+    pub fn restore(&mut self, handovers: &[Arc<Handover>], rivals: BTreeMap<LedgerId, Arc<Handover>>) {
+        let mut sets = self.sets.clone();
+        handovers.iter().for_each(|handover| _ = sets.adopt(handover));
+        *self = Membership::of(self.me, sets, rivals);
+    }
+
+    /// Moves a ledger to its next set. Returns whether the handover was valid and new.
+    pub fn adopt(&mut self, handover: &Arc<Handover>) -> bool {
+        let adopted = self.sets.adopt(handover) == Ok(true);
+        if adopted {
+            *self = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
+        }
+        adopted
+    }
+
+    pub fn sets(&self) -> &Sets {
+        &self.sets
+    }
+
+    pub fn mine(&self) -> &[LedgerId] {
+        &self.mine
+    }
+
+    /// Whether `peer` is in a ledger's latest set, or the one before.
+    pub fn is_validator(&self, peer: &Identity) -> bool {
+        self.validators.contains(peer)
+    }
+
+    pub fn validator_count(&self) -> usize {
+        self.validators.len()
+    }
+
+    /// The ballot at a view of one ledger, under the latest sets.
+    pub fn ballot_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Ballot {
+        let sets = if round == 0 { self.sets.latest_ids() } else { vec![self.sets.latest(ledger).id] };
+        Ballot { term, round, sets }
+    }
+
+    /// `None` unless these are one ledger's latest set, or every ledger's.
+    pub fn placement_of(&self, sets: &[SetId]) -> Option<&Arc<Placement>> {
+        self.placements.get(sets)
+    }
+
+    /// The placement for a ballot under the latest sets.
+    pub fn placement(&self, ballot: &Ballot) -> &Arc<Placement> {
+        &self.placements[&ballot.sets]
+    }
+
+    pub fn everyone(&self) -> &Arc<Placement> {
+        &self.everyone
+    }
+
+    pub fn leader(&self, ballot: &Ballot) -> Identity {
+        self.placement(ballot).leader(ballot.term, ballot.round)
+    }
+
+    /// Who leads the ballot that follows when this one's leader fails.
+    pub fn successor(&self, ballot: &Ballot) -> Identity {
+        self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
+    }
+
+    pub fn has_rivals(&self) -> bool {
+        !self.rivals.is_empty()
+    }
+
+    pub fn is_disputed(&self, ledger: LedgerId) -> bool {
+        self.rivals.contains_key(&ledger)
+    }
+
+    pub fn rivals(&self) -> impl Iterator<Item = &Arc<Handover>> {
+        self.rivals.values()
+    }
+
+    /// Keeps a handover for which [`Sets::is_rival`] holds. Returns whether it is the first against a partner.
+    pub fn add_rival(&mut self, rival: &Arc<Handover>) -> bool {
+        let first = self.sets.ledgers().len() > 1 && !self.is_disputed(rival.set.id.ledger);
+        self.rivals.extend(first.then(|| (rival.set.id.ledger, rival.clone())));
+        first
+    }
+
+    /// Shows a peer the rivals that it doesn't know of, and asks about any line of handovers that isn't ours.
+    pub fn compare_lines(&self, peer: Identity, sides: &[SideStatus], outbox: &mut Outbox) {
+        for side in sides.iter().filter(|_| self.sets.ledgers().len() > 1) {
+            match self.rivals.get(&side.set.ledger) {
+                Some(_) if side.disputed => continue,
+                Some(rival) => {
+                    let both = self.sets.handover(rival.set.id).into_iter().chain([rival]);
+                    outbox.send([peer], Message::Handovers(both.cloned().collect()));
+                }
+                None => {}
+            }
+            if self.sets.line(side.set).is_some_and(|line| line != side.line) {
+                outbox.send([peer], Message::FetchLine(side.set));
+            }
+        }
+    }
+
+    pub fn on_fetch_line(&self, from: Identity, id: SetId, outbox: &mut Outbox) {
+        if let Some((handover, line)) = self.sets.handover(id).cloned().zip(self.sets.line(id)) {
+            outbox.send([from], Message::Line { handover, line });
+        }
+    }
+
+    /// Returns whether the peer's handover is a rival. If its line only differs, it is asked for the one before.
+    pub fn on_line(&self, from: Identity, handover: &Handover, line: Hash, outbox: &mut Outbox) -> bool {
+        let id = handover.set.id;
+        let Some(own) = self.sets.handover(id).filter(|_| self.sets.line(id) != Some(line)) else { return false };
+        let is_rival = self.sets.is_rival(handover);
+        let earlier = SetId { epoch: id.epoch - 1, ..id };
+        outbox.send([from], if is_rival { Message::Handovers(vec![own.clone()]) } else { Message::FetchLine(earlier) });
+        is_rival
+    }
+
+    /// Takes out the enclosed sets that are known here. Returns whether the rest are of ledgers with rivals: otherwise
+    /// one faulty validator could make up a partner's consent.
+    pub fn unwrap_enclosed(&self, quorum: &mut Quorum) -> bool {
+        quorum.enclosed.retain(|set| self.sets.get(set.id) != Some(set));
+        quorum.enclosed.iter().all(|set| self.is_disputed(set.id.ledger))
+    }
+
+    pub fn enclose_disputed_sets(&self, message: &mut Message) {
+        if self.has_rivals() {
+            message.for_each_quorum(|quorum| self.sets.enclose(quorum, |ledger| self.is_disputed(ledger)));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Where every module leaves what the driver must do.
+
+use chimera_types::Identity;
+
+use crate::{Message, Note, Output};
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    outputs: Vec<Output>,
+    muted: bool,
+}
+
+impl Outbox {
+    /// While the log is replayed, only notes get out: all else was done before the restart.
+    pub fn mute(&mut self, muted: bool) {
+        self.muted = muted;
+    }
+
+    /// Each of `to` gets one copy, however often it is named.
+    pub fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
+        self.post(to.into_iter().collect(), message, false);
+    }
+
+    /// The same, once all that has been logged so far is synced.
+    pub fn send_durable(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
+        self.post(to.into_iter().collect(), message, true);
+    }
+
+    fn post(&mut self, mut to: Vec<Identity>, message: Message, durable: bool) {
+        to.sort_unstable();
+        to.dedup();
+        if !to.is_empty() {
+            self.emit(Output::Send { to, message, durable });
+        }
+    }
+
+    pub fn emit(&mut self, output: Output) {
+        if !self.muted {
+            self.outputs.push(output);
+        }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.outputs.push(Output::Noted(note));
+    }
+
+    pub fn take(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Takes the messages, each once for each of its recipients, and drops the rest.
+    #[cfg(test)]
+    pub fn take_messages(&mut self) -> Vec<(Identity, Message)> {
+        let sent = |output| if let Output::Send { to, message, .. } = output { Some((to, message)) } else { None };
+        let copies = |(to, message): (Vec<_>, Message)| to.into_iter().map(move |peer| (peer, message.clone()));
+        self.take().into_iter().filter_map(sent).flat_map(copies).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_gets_one_copy_and_a_replay_sends_nothing() {
+        let (mut outbox, one, other) = (Outbox::default(), Identity([1; 32]), Identity([2; 32]));
+        outbox.send([other, one, other], Message::Unknown);
+        assert_eq!(outbox.take_messages(), [(one, Message::Unknown), (other, Message::Unknown)]);
+        outbox.mute(true);
+        outbox.send([one], Message::Unknown);
+        outbox.note(Note::RolledBack);
+        assert!(matches!(outbox.take()[..], [Output::Noted(Note::RolledBack)]));
+    }
+}
