@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use chimera_node::{Handle, Refused, SharedReplica};
+use chimera_node::{Connected, Handle, Refused, SharedReplica};
 use chimera_ops::OpError;
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
@@ -76,6 +76,10 @@ impl Office {
     pub fn counter(&self, partition: PartitionId, owner: Option<LedgerId>) -> Result<&Counter, OpError> {
         let counter = self.door(partition).counters.get(&owner);
         counter.filter(|counter| counter.ready.load(Relaxed)).ok_or_else(|| self.not_ready(partition))
+    }
+
+    pub fn connected(&self) -> Connected {
+        self.node.get().map(|node| node.connected().clone()).unwrap_or_default()
     }
 
     pub fn running(&self) -> Vec<PartitionId> {

@@ -11,7 +11,7 @@ use rustix::net::sockopt;
 use crate::peer::Outbox;
 use crate::poller::Time;
 use crate::tls::Tls;
-use crate::wire::{self, Decoder, Frame, Preamble};
+use crate::wire::{self, Decoder, Frame, Greeting, Preamble};
 use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, SILENCE_MAX};
 
 /// How much is encrypted for one write.
@@ -33,7 +33,7 @@ pub(crate) struct Connection {
     /// Whom this side dialed, or who proved its key.
     pub peer: Option<Identity>,
     /// The peer's first frame.
-    pub incarnation: Option<Bytes>,
+    pub greeting: Option<Greeting>,
     /// When the connection breaks unless it has moved on.
     pub deadline: Option<Time>,
     pub last_used: Time,
@@ -76,7 +76,7 @@ impl Connection {
             stage: Stage::Handshaking,
             dialed: false,
             peer: None,
-            incarnation: None,
+            greeting: None,
             deadline: Some(now + HANDSHAKE_TIME_MAX),
             last_used: now,
             readable: false,
@@ -90,7 +90,7 @@ impl Connection {
     }
 
     /// If the handshake has just finished, checks who answered, greets it and returns it.
-    pub fn open(&mut self, tls: &Tls, incarnation: &[u8]) -> io::Result<Option<Identity>> {
+    pub fn open(&mut self, tls: &Tls, own: &Greeting) -> io::Result<Option<Identity>> {
         if self.stage != Stage::Handshaking || self.session.is_handshaking() {
             return Ok(None);
         }
@@ -98,10 +98,9 @@ impl Connection {
         if *self.peer.get_or_insert(peer) != peer {
             return Err(io::Error::other(format!("another key answered: {peer}")));
         }
-        let mut greeting = Vec::new();
-        wire::put_header(&mut greeting, incarnation.len(), Time::ZERO);
-        greeting.extend_from_slice(incarnation);
-        self.session.writer().write_all(&greeting)?;
+        let (mut header, greeting) = (Vec::new(), own.encode());
+        wire::put_header(&mut header, greeting.len(), Time::ZERO);
+        self.session.writer().write_all(&[header, greeting].concat())?;
         (self.stage, self.deadline) = (Stage::Open, None);
         Ok(Some(peer))
     }

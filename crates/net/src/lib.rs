@@ -20,7 +20,7 @@ mod wire;
 
 pub use acceptor::Acceptor;
 pub use conditions::{Conditions, Process};
-pub use endpoint::{Endpoint, Event, Traffic};
+pub use endpoint::{Census, Endpoint, Event, Traffic};
 pub use limits::*;
 pub use poller::Waker;
-pub use transport::{Settings, Transport};
+pub use transport::{Settings, Transport, VERSION};

@@ -14,11 +14,15 @@ use crate::acceptor::Acceptor;
 use crate::mailbox::Mailbox;
 use crate::{Conditions, Endpoint, IDLE_TIME_DEFAULT};
 
+/// This program's version.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 const CONDITIONS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Settings {
     pub network: Hash,
     pub secret: Secret,
+    /// What peers are told of this program.
+    pub version: String,
     /// A [`Conditions`] file to obey, and to watch for changes.
     pub conditions: Option<PathBuf>,
     /// A connection that carries nothing for this long is closed, if either side can dial the other again.
@@ -27,7 +31,7 @@ pub struct Settings {
 
 impl Settings {
     pub fn new(network: Hash, secret: Secret) -> Settings {
-        Settings { network, secret, conditions: None, idle_time: IDLE_TIME_DEFAULT }
+        Settings { network, secret, version: VERSION.into(), conditions: None, idle_time: IDLE_TIME_DEFAULT }
     }
 }
 

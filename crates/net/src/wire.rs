@@ -1,4 +1,4 @@
-//! The wire format, version 1. Integers are little-endian.
+//! The wire format, version 2. Integers are little-endian.
 //!
 //! ```text
 //! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | partition: u16
@@ -6,9 +6,8 @@
 //! frames, both ways               length: u32 | stamp: u64 | payload
 //! ```
 //!
-//! Each side's first frame is its *incarnation*, eight bytes that differ after a restart. The stamp is the sender's
-//! monotonic clock in nanoseconds while delay is injected, and zero otherwise. TLS's `close_notify` ends an idle
-//! connection; any other end is a break.
+//! Each side's first frame is its [`Greeting`]. The stamp is the sender's monotonic clock in nanoseconds while delay
+//! is injected, and zero otherwise. TLS's `close_notify` ends an idle connection; any other end is a break.
 
 use std::io;
 use std::time::Duration;
@@ -18,9 +17,10 @@ use chimera_types::{Hash, PartitionId};
 
 use crate::{FRAME_BYTES_MAX, STRANGER_BYTES_MAX};
 
-const MAGIC: &[u8; 8] = b"CHIMERA\x01";
+const MAGIC: &[u8; 8] = b"CHIMERA\x02";
 pub(crate) const PREAMBLE_BYTES: usize = 42;
 const HEADER_BYTES: usize = 12;
+const VERSION_BYTES_MAX: usize = 32;
 
 pub(crate) type Preamble = [u8; PREAMBLE_BYTES];
 
@@ -36,6 +36,29 @@ pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
 pub(crate) fn partition_in(bytes: &Preamble, network: &Hash) -> Option<PartitionId> {
     let partition = PartitionId::from_le_bytes([bytes[40], bytes[41]]);
     (*bytes == preamble(network, partition)).then_some(partition)
+}
+
+/// On the wire it is the incarnation and then the version's text.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Greeting {
+    /// It differs after a restart.
+    pub incarnation: [u8; 8],
+    /// The program's, such as `0.2.0`.
+    pub version: String,
+}
+
+impl Greeting {
+    pub fn encode(&self) -> Vec<u8> {
+        [&self.incarnation, self.version.as_bytes()].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Greeting> {
+        let (&incarnation, version) = bytes.split_first_chunk()?;
+        // The version ends up in logs and in metrics' labels.
+        let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b".+-".contains(byte);
+        ((1..=VERSION_BYTES_MAX).contains(&version.len()) && version.iter().all(is_plain))
+            .then(|| Greeting { incarnation, version: String::from_utf8_lossy(version).into() })
+    }
 }
 
 pub(crate) fn put_header(out: &mut Vec<u8>, length: usize, stamp: Duration) {

@@ -33,6 +33,21 @@ fn a_process_that_only_dials_is_answered_and_may_use_a_host_name() {
 }
 
 #[test]
+fn known_peers_state_their_versions_and_one_that_is_no_plain_text_is_refused() {
+    let running = |number, version: &str| Host::with(Settings { version: version.into(), ..settings(number) }, true);
+    let (mut a, mut b) = acquainted(Host::new(1), running(2, "7.1.0-rc.1"));
+    let (mut stranger, mut odd) = (running(3, "9.0.0"), running(4, "1\"} evil"));
+    stranger.know(&a);
+    odd.know(&a);
+    deliver(&mut b, &mut a, "one");
+    deliver(&mut stranger, &mut a, "two");
+    odd.send(&a, "three");
+    run_until([&mut a, &mut odd], |[a, odd]| odd.saw_down(a.identity));
+    assert_eq!(a.endpoint.census().versions, [(b.identity, "7.1.0-rc.1".into())].into());
+    assert_eq!(a.frames_from(odd.identity), [""; 0]);
+}
+
+#[test]
 fn a_dead_peer_is_reported_after_its_last_frame_and_reached_after_its_restart() {
     let (mut a, mut b) = acquainted(Host::new(1), Host::new(2));
     deliver(&mut a, &mut b, "one");

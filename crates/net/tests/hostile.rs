@@ -55,7 +55,7 @@ impl ServerCertVerifier for Trusting {
 }
 
 fn preamble(partition: u16) -> Vec<u8> {
-    [&b"CHIMERA\x01"[..], &NETWORK.0, &partition.to_le_bytes()].concat()
+    [&b"CHIMERA\x02"[..], &NETWORK.0, &partition.to_le_bytes()].concat()
 }
 
 fn header(length: usize) -> Vec<u8> {
@@ -81,7 +81,7 @@ fn connect_as(host: &mut Host, claimed: u8, held: u8, alpn: Vec<Vec<u8>>) -> Raw
     config.alpn_protocols = alpn;
     let session = ClientConnection::new(Arc::new(config), host.address.ip().into()).unwrap();
     let mut raw = StreamOwned::new(session, socket(host, &preamble(0)));
-    raw.conn.writer().write_all(&frame(b"12345678")).unwrap();
+    raw.conn.writer().write_all(&frame(b"123456780.2.0")).unwrap();
     run_until([host], |_| match raw.conn.complete_io(&mut raw.sock) {
         Err(error) if error.kind() != ErrorKind::WouldBlock => true,
         _ => !raw.conn.is_handshaking() && !raw.conn.wants_write(),
@@ -116,7 +116,7 @@ fn still_serves(host: &mut Host) {
 fn garbage_ends_a_connection_at_every_stage() {
     let mut host = Host::new(1);
     let mut other_version = preamble(0);
-    other_version[7] = 2;
+    other_version[7] = 1;
     for first in [vec![b'x'; 100], other_version, preamble(9), [preamble(0), vec![0xff; 100]].concat()] {
         let socket = socket(&host, &first);
         run_until([&mut host], |_| is_closed(&socket));

@@ -9,6 +9,7 @@ use chimera_net::Waker;
 use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
+use crate::Connected;
 use crate::fate::Fate;
 use crate::metrics::Metrics;
 
@@ -29,6 +30,7 @@ pub(crate) struct Shared<R> {
     pub network: Arc<Network>,
     pub identity: Identity,
     pub metrics: Metrics,
+    pub connected: Connected,
     pub fate: Arc<Fate>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
@@ -68,8 +70,13 @@ impl<R> Handle<R> {
         self.0.identity
     }
 
+    pub fn connected(&self) -> &Connected {
+        &self.0.connected
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
+        registry.register_collector(Box::new(self.0.connected.clone()));
     }
 
     /// Blocks until the node is told to stop, or fails. After a failure the process should exit.

@@ -4,6 +4,7 @@
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
 //! parcels of their [`Courier`]s.
 
+mod census;
 mod config;
 mod courier;
 mod data_dir;
@@ -20,7 +21,9 @@ mod rations;
 mod report;
 mod storage;
 
+pub use census::Connected;
 pub use chimera_consensus::{Now, Output};
+pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};

@@ -87,8 +87,8 @@ impl<R: Send + 'static> Node<R> {
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         claim(&data, validates)?;
 
-        let (fate, doors) = Default::default();
-        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), fate, doors });
+        let (connected, fate, doors) = Default::default();
+        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), connected, fate, doors });
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,

@@ -105,7 +105,7 @@ impl<H: Hook> Partition<H> {
             endpoint,
             courier: launcher.validates().then(|| Courier::new(shared.identity)),
             requests,
-            report: Report::new(meters),
+            report: Report::new(meters, id, shared.connected.clone()),
             own_messages: Vec::new(),
             launcher,
         })

@@ -4,22 +4,27 @@ use std::time::Duration;
 
 use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus};
 use chimera_net::Endpoint;
+use chimera_types::PartitionId;
 use tracing::{error, info, warn};
 
-use crate::Replica;
 use crate::metrics::Meters;
+use crate::{Connected, Replica};
 
 const PERIOD: Duration = Duration::from_millis(200);
+const CENSUS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Report {
     pub meters: Meters,
+    partition: PartitionId,
+    connected: Connected,
+    next_census: Duration,
     last: Option<PartitionStatus>,
     next_at: Duration,
 }
 
 impl Report {
-    pub fn new(meters: Meters) -> Report {
-        Report { meters, last: None, next_at: Duration::ZERO }
+    pub fn new(meters: Meters, partition: PartitionId, connected: Connected) -> Report {
+        Report { meters, partition, connected, next_census: Duration::ZERO, last: None, next_at: Duration::ZERO }
     }
 
     pub fn observe(&mut self, replica: &Replica, output: &Output) {
@@ -63,6 +68,10 @@ impl Report {
             return;
         }
         self.next_at = now + PERIOD;
+        if now >= self.next_census {
+            self.next_census = now + CENSUS_PERIOD;
+            self.connected.record(self.partition, endpoint.census());
+        }
         let (status, traffic, meters) = (replica.status(), endpoint.traffic(), &self.meters);
         meters.committed_height.set(status.committed as i64);
         meters.joint.set(status.joint.into());

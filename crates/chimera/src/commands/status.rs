@@ -126,6 +126,8 @@ fn print(status: &Status) {
     if status.moves.is_empty() && status.handovers.is_empty() {
         println!("No unfinished moves or handovers.");
     }
+    let peers = status.peer_versions.iter().map(|(version, count)| format!(", {count} of its peers {version}"));
+    println!("{}.", printable(&format!("This node runs version {}{}", status.version, peers.collect::<String>())));
     status.warnings.iter().for_each(|warning| println!("Warning: {}", printable(warning)));
 }
 

@@ -50,8 +50,11 @@ pub async fn gather(office: &Office, roll_call: bool) -> Status {
     let running = office.running();
     let reports = reports(office, &running, roll_call).await;
     let picture = Picture::new(&office.network, &reports);
+    let connected = office.connected();
     let mut status = Status {
         role: if office.authority.is_gateway() { Role::Gateway } else { Role::Validator },
+        version: chimera_node::VERSION.into(),
+        peer_versions: connected.versions(),
         ready: !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready)),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, office)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),

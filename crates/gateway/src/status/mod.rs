@@ -2,6 +2,7 @@
 
 mod gather;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{Epoch, Height, ValidatorSet};
@@ -14,6 +15,10 @@ use utoipa::ToSchema;
 #[schema(as = NetworkStatus)]
 pub struct Status {
     pub role: Role,
+    /// The version of this node's program.
+    pub version: String,
+    /// How many of the peers that it is connected to run each version.
+    pub peer_versions: BTreeMap<String, u32>,
     /// Whether the node has caught up with all its partitions.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,

@@ -83,6 +83,8 @@ fn the_hotel_goes_on_while_rail_is_dark() {
     assert_eq!((status.ledgers[1].reachable_weight, &status.ledgers[1].missing[..]), (Some(3), &["r".into()][..]));
     let metrics = cluster.call("gateway", "", "/metrics", None).into_body();
     assert!(metrics.contains("chimera_status_spare_weight{ledger=\"rail\"} -1"), "{metrics}");
+    assert_eq!(Vec::from_iter(status.peer_versions.keys()), [&status.version]);
+    assert!(metrics.contains(&format!("chimera_peers{{version=\"{}\"}}", status.version)), "{metrics}");
 
     let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "count": 4, "from": SHARED, "to": "hotel"});
     cluster.commit(HOTEL, &home);

@@ -95,8 +95,8 @@ impl Endpoint {
 
     /// The peer has named its incarnation. Connections to an earlier one are dead, though no packet may say so.
     pub(super) fn greeted(&mut self, token: Token, identity: Identity) {
-        let current = self.connections.get(&token).and_then(|connection| connection.incarnation.clone());
-        self.supersede(identity, |other| other.incarnation.is_some() && other.incarnation != current);
+        let current = self.connections.get(&token).and_then(|connection| connection.greeting.clone());
+        self.supersede(identity, |other| other.greeting.is_some() && other.greeting != current);
         let peer = self.peer(identity);
         (peer.backoff, peer.dial_after) = (Duration::ZERO, Time::ZERO);
     }

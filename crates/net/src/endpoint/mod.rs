@@ -21,6 +21,7 @@ use crate::peer::Peer;
 use crate::poller::{self, Poller, Readiness, Time};
 use crate::tls::Tls;
 use crate::transport::Shared;
+use crate::wire::Greeting;
 use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, READ_BYTES, Waker, wire};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,11 +43,18 @@ pub struct Traffic {
     pub waits: u64,
 }
 
+/// What an endpoint knows of the known peers that it is connected to.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Census {
+    /// The version of each one's program, as it stated.
+    pub versions: BTreeMap<Identity, String>,
+}
+
 pub struct Endpoint {
     shared: Arc<Shared>,
     partition: PartitionId,
     tls: Tls,
-    incarnation: [u8; 8],
+    greeting: Greeting,
     conditions: Arc<Conditions>,
     poller: Poller,
     mailbox: Mailbox,
@@ -84,11 +92,12 @@ impl Endpoint {
             state.mailboxes.insert(partition, mailbox.clone());
             state.conditions.clone()
         };
+        let incarnation = RandomState::new().hash_one(poller::now()).to_le_bytes();
         Ok(Endpoint {
+            greeting: Greeting { incarnation, version: shared.settings.version.clone() },
             shared,
             partition,
             tls,
-            incarnation: RandomState::new().hash_one(poller::now()).to_le_bytes(),
             conditions,
             poller,
             mailbox,
@@ -114,6 +123,16 @@ impl Endpoint {
 
     pub fn traffic(&self) -> Traffic {
         self.traffic
+    }
+
+    pub fn census(&self) -> Census {
+        let mut census = Census::default();
+        for connection in self.connections.values() {
+            let peer = connection.peer.filter(|peer| self.knows(peer));
+            let Some((peer, greeting)) = peer.zip(connection.greeting.as_ref()) else { continue };
+            census.versions.insert(peer, greeting.version.clone());
+        }
+        census
     }
 
     pub fn connection_count(&self) -> usize {

@@ -9,6 +9,7 @@ use super::Endpoint;
 use crate::connection::Stage;
 use crate::peer::Outbox;
 use crate::poller::{self, Time};
+use crate::wire::Greeting;
 use crate::{BYTES_PER_TURN_MAX, READ_BYTES, STRANGER_BYTES_MAX, STRANGER_GRACE};
 
 impl Endpoint {
@@ -65,7 +66,7 @@ impl Endpoint {
         self.frames.clear();
         let outcome = connection.read(&mut self.read_buffer, &mut self.frames);
         connection.last_used = now;
-        let opened = connection.open(&self.tls, &self.incarnation)?;
+        let opened = connection.open(&self.tls, &self.greeting)?;
         if connection.has_unsent() {
             self.to_write.insert(token);
         }
@@ -88,12 +89,9 @@ impl Endpoint {
     fn take_frames(&mut self, token: Token, now: Time) -> io::Result<()> {
         let connection = self.connections.get_mut(&token).filter(|_| !self.frames.is_empty());
         let Some((identity, connection)) = connection.and_then(|c| Some((c.peer?, c))) else { return Ok(()) };
-        if connection.incarnation.is_none() {
-            let greeting = self.frames.remove(0).payload;
-            if greeting.len() != self.incarnation.len() {
-                return Err(io::Error::other("its greeting is malformed"));
-            }
-            connection.incarnation = Some(greeting);
+        if connection.greeting.is_none() {
+            let greeting = Greeting::decode(&self.frames.remove(0).payload);
+            connection.greeting = Some(greeting.ok_or_else(|| io::Error::other("its greeting is malformed"))?);
             self.greeted(token, identity);
         }
         if let Some(peer) = self.peers.get_mut(&identity) {

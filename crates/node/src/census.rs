@@ -1,0 +1,45 @@
+//! What the partitions' endpoints know of their peers, for the status and the metrics.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use chimera_net::{Census, VERSION};
+use chimera_types::PartitionId;
+use parking_lot::Mutex;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+
+/// Each partition's latest census.
+#[derive(Debug, Clone, Default)]
+pub struct Connected(Arc<Mutex<BTreeMap<PartitionId, Census>>>);
+
+impl Connected {
+    pub(crate) fn record(&self, partition: PartitionId, census: Census) {
+        self.0.lock().insert(partition, census);
+    }
+
+    /// How many peers run each version of the program.
+    pub fn versions(&self) -> BTreeMap<String, u32> {
+        let (censuses, mut counts) = (self.0.lock(), BTreeMap::new());
+        let peers: BTreeMap<_, _> = censuses.values().flat_map(|census| &census.versions).collect();
+        peers.into_values().for_each(|version| *counts.entry(version.clone()).or_default() += 1);
+        counts
+    }
+}
+
+impl Collector for Connected {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, help, counts) in [
+            ("chimera_version", "1 for this program's version.", [(VERSION.to_owned(), 1)].into()),
+            ("chimera_peers", "Connected peers, by the version that they stated.", self.versions()),
+        ] {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for (version, count) in counts {
+                family.encode_family(&[("version", version)])?.encode_gauge(&count)?;
+            }
+        }
+        Ok(())
+    }
+}
