@@ -11,6 +11,7 @@ use bytes::Bytes;
 use chimera_ops::Lot;
 use chimera_ops::codec::append;
 use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
+use chimera_ops::wire::Body;
 use chimera_types::{Hash, Header, Identity, LedgerId, Network, PartitionId, Rules, Sets};
 
 use crate::side::Account;
@@ -20,9 +21,12 @@ const TRANSFER_ITEMS_MAX: u32 = 1_024;
 const TRANSFER_BYTES_FULL: usize = 128 << 10;
 /// It bears on execution, so it must not follow the compiler's layout.
 const TRANSFER_OVERHEAD_BYTES: usize = 104;
-/// An operator's batches wait while an outbox is beyond either of these.
+/// An outbox beyond either of these is congested, and the operations that would add to it wait.
 const OUTBOX_TRANSFERS_MAX: usize = 4_096;
 const OUTBOX_BYTES_MAX: usize = 64 << 20;
+/// Changes of keys and accounts go on up to this many times as much, so that a dark partner can't keep an operator from
+/// shutting out a thief. An import's digests of later transfers then still leave room for its own in a block.
+const POLICY_HEADROOM: usize = 4;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -44,6 +48,18 @@ impl Item {
             }
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
+        }
+    }
+
+    /// Whether only a base chain makes such items. No other partition's validators may then speak for them.
+    pub fn is_policy(&self) -> bool {
+        !matches!(self, Item::Units(_) | Item::Withdrawn(_))
+    }
+
+    /// Leaves out the keys for which anybody can sign. A transfer that was sent under older rules may have some.
+    pub fn drop_weak_keys(&mut self) {
+        if let Item::Account(_, Account { identities, .. }) | Item::Operators(identities) = self {
+            identities.retain(|key| !key.is_weak());
         }
     }
 }
@@ -114,7 +130,7 @@ pub struct Channel {
     pub head: ChannelHead,
     /// The transfers that the peer hasn't acknowledged. The last is number `sent - 1`.
     pub outbox: Arc<VecDeque<Transfer>>,
-    /// The peer's validator sets, as far as its proofs have needed them.
+    /// The peer's validator sets: all of this ledger's, and its partners' as far as proofs have needed them.
     pub peer_sets: Arc<Sets>,
 }
 
@@ -128,8 +144,22 @@ impl Channel {
         self.head.sent - self.outbox.len() as u64
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.outbox.len() > OUTBOX_TRANSFERS_MAX || self.outbox_bytes() > OUTBOX_BYTES_MAX
+    /// Whether the outbox holds more than `times` its limit.
+    pub fn is_beyond(&self, times: usize) -> bool {
+        self.outbox.len() > times * OUTBOX_TRANSFERS_MAX || self.outbox_bytes() > times * OUTBOX_BYTES_MAX
+    }
+
+    /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.
+    pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
+        match body {
+            Body::SetValidators { .. } => false,
+            Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. } => {
+                *to == self.peer_sets.partition() && self.is_beyond(1)
+            }
+            Body::Withdraw { .. } => to_base && self.is_beyond(1),
+            Body::Retire { .. } => self.is_beyond(1),
+            _ => self.is_beyond(POLICY_HEADROOM),
+        }
     }
 
     pub fn outbox_bytes(&self) -> usize {

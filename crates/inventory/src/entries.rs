@@ -7,7 +7,7 @@ use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
-    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection,
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
@@ -83,7 +83,7 @@ impl<'a> Opened<'a> {
     fn is_news(&self, side: &SideSummary) -> bool {
         match self {
             Opened::Import(import) => {
-                side.channels.get(&import.source()).is_some_and(|channel| import.is_news(channel))
+                side.channels.get(&import.source()).is_some_and(|channel| import.is_news(channel, Rules::LATEST))
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
@@ -199,19 +199,33 @@ impl Inventory {
         match head.author {
             Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
             Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
-            Author::Account(_) => {}
-            Author::Operator(ledger) => {
-                if self.side(ledger).is_some_and(|side| side.state.summary.is_congested()) {
-                    return Err(Rejection::Early);
-                }
-            }
+            _ => {}
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
         let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
+        if let Author::Operator(ledger) = head.author {
+            if self.names_weak_key() {
+                return Err(Rejection::Invalid);
+            }
+            if self.commands.iter().any(|command| self.congested_for(ledger, &command.body).is_some()) {
+                return Err(Rejection::Early);
+            }
+        }
         if !self.has_numbered_pools() {
             return Err(Rejection::Early);
         }
         Ok(BLOCK_WORK_MAX.min(work + self.release_work(&head.author)))
+    }
+
+    /// The partition whose channel an operator's operation must wait for, because too much is unacknowledged there.
+    pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
+        let (channels, base) = (&self.side(ledger)?.state.summary.channels, self.network.base_chain(ledger));
+        channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == base)).map(|(&peer, _)| peer)
+    }
+
+    /// Whether the batch just decoded would give authority to a key for which anybody can sign.
+    pub(crate) fn names_weak_key(&self) -> bool {
+        self.commands.iter().any(|command| command.body.names_weak_key())
     }
 
     /// The work of giving back the units of the bookings that the batch just decoded refers to. A short cancellation

@@ -70,7 +70,7 @@ impl Inventory {
             opened.push(open(entry)?);
         }
         let checked = if checks == Checks::All { &opened[..] } else { &[] };
-        let result = self.signatures.check_block(self.network.scheme(), checked).and_then(|()| {
+        let result = self.signatures.check_block(self.network.scheme(), rules, checked).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
             for entry in opened {
@@ -197,7 +197,7 @@ impl Inventory {
         let side = &mut self.sides[*slot].state;
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
-            Opened::Import(import) => side.import(*import, checks),
+            Opened::Import(import) => side.import(&self.network, *import, checks),
             Opened::PeerHandover(carried) => drop(side.learn(&carried.handover)),
             Opened::Handover(handover) => {
                 if next_set.is_none() && handover.set.id.epoch == side.summary.set.id.epoch + 1 && side.learn(handover)
@@ -229,6 +229,9 @@ impl Inventory {
                 let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };
                 market.run(&standing, &mut self.commands, &mut self.scratch, &mut run.leaves);
             }
+            return Ok(());
+        }
+        if run.rules.refuses_weak_keys() && self.names_weak_key() {
             return Ok(());
         }
         let can_be_voided = self.sides.len() > 1;

@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, PartitionId, Proof, Quorum, Sets, encode};
+use chimera_types::{
+    BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets,
+    encode,
+};
 
 use crate::Inventory;
 use crate::business::ACCOUNTS_MAX;
@@ -34,7 +37,7 @@ pub struct Export {
     sets: Arc<Sets>,
 }
 
-/// A handover of another partition, which this one needs to check that partition's proofs.
+/// A handover of another partition, which this one needs to check that partition's proofs, and to stop trusting the old set.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct PeerHandover {
     pub ledger: LedgerId,
@@ -95,10 +98,11 @@ impl Import {
         self.transfers.iter().flatten().any(|item| matches!(item, Item::Units(_)))
     }
 
-    /// Whether it has a transfer or an acknowledgement that the channel lacks.
-    pub fn is_news(&self, channel: &Channel) -> bool {
-        self.head.received.min(channel.head.sent) > channel.acknowledged()
-            || (!self.transfers.is_empty() && self.first + self.transfers.len() as u64 > channel.head.received)
+    /// Whether it has a transfer or an acknowledgement that the channel lacks, on the word of a set that still counts.
+    pub fn is_news(&self, channel: &Channel, rules: Rules) -> bool {
+        let adds = self.head.received.min(channel.head.sent) > channel.acknowledged()
+            || (!self.transfers.is_empty() && self.first + self.transfers.len() as u64 > channel.head.received);
+        adds && !(rules.distrusts_retired_sets() && is_outdated(&self.proof, self.ledger, &channel.peer_sets))
     }
 
     /// Whether the channel has the transfers before these, and the sets that signed the proof.
@@ -112,10 +116,23 @@ impl Import {
     }
 }
 
+/// Whether a proof rests on a set of `ledger` that has handed over, for anything but the block in which it did so.
+///
+/// That block's header commits to all that was sent before, so no other word of the old set is ever needed. Nor are the
+/// old set's keys or the handovers before the last one.
+fn is_outdated(proof: &Proof, ledger: LedgerId, sets: &Sets) -> bool {
+    proof.quorums.iter().any(|Quorum { statement, .. }| {
+        let own = statement.ballot.sets.iter().find(|set| set.ledger == ledger);
+        let successor = own.and_then(|&set| sets.handover(SetId { epoch: set.epoch.saturating_add(1), ..set }));
+        successor.is_some_and(|handover| handover.header.hash() != statement.block)
+    })
+}
+
 impl Side {
-    pub fn import(&mut self, import: Import, checks: Checks) {
+    pub fn import(&mut self, network: &Network, import: Import, checks: Checks) {
+        let (rules, from_base) = (self.summary.rules, import.source() == network.base_chain(self.ledger));
         let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
-        if !(import.is_news(channel) && import.is_ready(channel)) {
+        if !(import.is_news(channel, rules) && import.is_ready(channel)) {
             return;
         }
         if checks == Checks::All && !import.is_proven(channel) {
@@ -125,7 +142,14 @@ impl Side {
         channel.acknowledge(import.head.received);
         let known = channel.head.received.saturating_sub(import.first) as usize;
         channel.head.received += import.transfers.len().saturating_sub(known) as u64;
-        import.transfers.into_iter().skip(known).flatten().for_each(|item| self.receive(item));
+        for mut item in import.transfers.into_iter().skip(known).flatten() {
+            if rules.refuses_weak_keys() {
+                item.drop_weak_keys();
+            }
+            if from_base || !(item.is_policy() && rules.distrusts_retired_sets()) {
+                self.receive(item);
+            }
+        }
     }
 
     /// Applies an item, whether it came through a channel or is for this very partition.
@@ -189,8 +213,9 @@ fn entry(tag: u8, value: &impl BorshSerialize) -> Entry {
 impl Inventory {
     /// Grows whenever the ledger's decided state has more to tell other partitions. It is 0 while there is nothing.
     pub fn channel_version(&self, ledger: LedgerId) -> u64 {
-        let channels = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.values());
-        channels.map(|channel| channel.head.sent + channel.head.received).sum()
+        let Some(summary) = self.side(ledger).map(|side| &side.decided().summary) else { return 0 };
+        let transfers: u64 = summary.channels.values().map(|channel| channel.head.sent + channel.head.received).sum();
+        transfers + u64::from(summary.set.id.epoch)
     }
 
     /// What `proof` shows to each of the ledger's other partitions. `sets` are this partition's.
@@ -206,7 +231,10 @@ impl Inventory {
         let (mut proof, sets) = (proof.clone(), Arc::new(sets.clone()));
         let own = |quorum: &Quorum| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
         proof.quorums.retain(|quorum| quorum.statement.kind == Kind::TwoA && own(quorum));
-        let used = mark.summary.channels.iter().filter(|(_, channel)| channel.head.sent + channel.head.received > 0);
+        // An idle channel needs the handovers too, or its other end would go on trusting the old keys.
+        let handed_over = !sets.handovers(ledger).is_empty();
+        let has_news = |channel: &Channel| handed_over || channel.head.sent + channel.head.received > 0;
+        let used = mark.summary.channels.iter().filter(|(_, channel)| has_news(channel));
         let export = |(&to, channel): (&PartitionId, &Channel)| Export {
             ledger,
             from: self.partition,
@@ -236,7 +264,10 @@ impl Inventory {
         let channel = self.channel_for(export);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
         let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
-        if missing == 0 && head.received <= channel.acknowledged() {
+        // An outdated proof has a successor, which this validator exports once it has executed the handover.
+        let proves = (missing > 0 || head.received > channel.acknowledged())
+            && !(is_outdated(proof, *ledger, sets) || is_outdated(proof, *ledger, &channel.peer_sets));
+        if !proves && channel.peer_sets.get(sets.latest(*ledger).id).is_some() {
             return Vec::new();
         }
         // A partner that signed two sets under one number may have shown this partition the other.
@@ -248,6 +279,9 @@ impl Inventory {
                 sets.enclose(&mut Arc::make_mut(&mut handover).decision, disputed);
                 entries.push(entry(PEER_HANDOVER_TAG, &PeerHandover { ledger: *ledger, handover }));
             }
+        }
+        if !proves {
+            return entries;
         }
         let mut proof = proof.clone();
         proof.quorums.iter_mut().for_each(|quorum| sets.enclose(quorum, disputed));

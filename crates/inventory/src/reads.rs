@@ -10,7 +10,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Author, Booking, BookingState, Held, Hold, Place, PoolCounts, Search};
-use chimera_types::{Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
+use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
 use crate::records::{Name, head_of};
 use crate::side::{Side, SideMark};
@@ -37,6 +37,8 @@ pub struct Counts {
     pub received: u64,
     /// Sent, and not yet known here to have arrived.
     pub unacknowledged: u64,
+    /// The ledger's epoch in the other partition, as recorded here. Earlier sets can prove nothing new to this one.
+    pub peer_epoch: Epoch,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -109,6 +111,7 @@ impl Inventory {
             sent: channel.head.sent,
             received: channel.head.received,
             unacknowledged: channel.outbox.len() as u64,
+            peer_epoch: channel.peer_sets.latest(ledger).id.epoch,
         })
     }
 

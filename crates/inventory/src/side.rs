@@ -78,13 +78,20 @@ pub struct Side {
     pub sending: BTreeMap<PartitionId, OpenTransfer>,
 }
 
+impl Authority {
+    pub fn drop_weak_keys(&mut self) {
+        let lists = self.accounts.values_mut().map(|account| &mut account.identities).chain([&mut self.operators]);
+        lists.for_each(|keys| keys.retain(|key| !key.is_weak()));
+    }
+}
+
 impl SideSummary {
     pub fn admits(&self, account: &str, signer: &Identity) -> bool {
         self.authority.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
     }
 
     pub fn is_congested(&self) -> bool {
-        self.channels.values().any(Channel::is_congested)
+        self.channels.values().any(|channel| channel.is_beyond(1))
     }
 
     /// Where in the journal the unsettled blocks above `height` start, if there are any.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use chimera_ops::Batch;
-use chimera_types::{Hash, Identity, Scheme, Signature};
+use chimera_types::{Hash, Identity, Rules, Scheme, Signature};
 
 use crate::entries::Opened;
 
@@ -41,11 +41,12 @@ impl Signatures {
     }
 
     /// Checks, all at once, the signatures of the batches that no later batch of the same signer vouches for.
-    pub fn check_block(&self, scheme: Scheme, entries: &[Opened]) -> Result<(), String> {
+    pub fn check_block(&self, scheme: Scheme, rules: Rules, entries: &[Opened]) -> Result<(), String> {
         let (mut vouched, mut claims) = (BTreeSet::new(), Vec::new());
         for entry in entries.iter().rev() {
             let Opened::Batch(batch) = entry else { continue };
-            if !(vouched.contains(&(batch.digest, batch.head.signer)) || self.is_known(&batch.claim())) {
+            let name = if rules.links_signatures() { batch.link() } else { batch.digest };
+            if !(vouched.contains(&(name, batch.head.signer)) || self.is_known(&batch.claim())) {
                 claims.push(batch.claim());
             }
             vouched.insert((batch.head.previous, batch.head.signer));

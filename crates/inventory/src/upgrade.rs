@@ -3,6 +3,8 @@
 //! Each side is upgraded by its own chain, solo or not, and the book by a joint block. An upgrade is undone with its
 //! block, so it may change only the summaries and what is journalled.
 
+use std::sync::Arc;
+
 use chimera_types::Rules;
 
 use crate::book::Book;
@@ -13,7 +15,10 @@ impl Side {
         if rules < self.summary.rules {
             return Err("the block has older rules than a parent".into());
         }
-        self.summary.rules = rules;
+        let old = std::mem::replace(&mut self.summary.rules, rules);
+        if rules.refuses_weak_keys() && !old.refuses_weak_keys() {
+            Arc::make_mut(&mut self.summary.authority).drop_weak_keys();
+        }
         Ok(())
     }
 }

@@ -82,7 +82,7 @@ impl Tls {
 
 fn identity_in(raw_key: &[u8]) -> Result<Identity, Error> {
     let key = raw_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-    key.map(Identity).ok_or(CertificateError::BadEncoding.into())
+    key.map(Identity).filter(|identity| !identity.is_weak()).ok_or(CertificateError::BadEncoding.into())
 }
 
 /// Accepts every Ed25519 key whose holder signs the handshake.

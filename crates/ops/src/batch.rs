@@ -1,4 +1,4 @@
-//! Signed batches of commands. Each names the digest of the one before, so that a signature covers those too.
+//! Signed batches of commands. Each names the one before, with its signature, so that a signature covers those too.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl Author {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct BatchHead {
     pub signer: Identity,
-    /// The digest of the signer's previous batch, or zero.
+    /// The [`Batch::link`] of the signer's previous batch, or zero.
     pub previous: Hash,
     pub author: Author,
     /// An account's batch has no effect in another era. An operator's ignores this.
@@ -57,6 +57,10 @@ fn digest(network: &Network, partition: PartitionId, signed: &[u8]) -> Hash {
     Hash::of("chimera/1/batch", &(network.id(), partition, Hash::of_bulk(signed)))
 }
 
+fn link(digest: &Hash, signature: &Signature) -> Hash {
+    Hash::of("chimera/2/batch-link", &(digest, signature))
+}
+
 impl<'a> Batch<'a> {
     pub fn open(network: &Network, partition: PartitionId, entry: &'a [u8]) -> Option<Batch<'a>> {
         let (signature, signed) = entry.strip_prefix(&[BATCH_TAG])?.split_first_chunk()?;
@@ -69,6 +73,11 @@ impl<'a> Batch<'a> {
             signature: Signature(*signature),
             commands,
         })
+    }
+
+    /// What the signer's next batch names. It covers every byte, so nobody can pass off an altered copy under it.
+    pub fn link(&self) -> Hash {
+        link(&self.digest, &self.signature)
     }
 
     /// What [`chimera_types::Scheme::all_signed`] checks.
@@ -146,8 +155,10 @@ impl BatchSigner {
             }
             count += 1;
         }
-        self.previous = digest(&self.network, self.partition, &signed);
-        let bytes = [&[BATCH_TAG][..], &self.network.scheme().sign(&self.secret, &self.previous).0, &signed].concat();
+        let digest = digest(&self.network, self.partition, &signed);
+        let signature = self.network.scheme().sign(&self.secret, &digest);
+        self.previous = link(&digest, &signature);
+        let bytes = [&[BATCH_TAG][..], &signature.0, &signed].concat();
         (Entry::Application(bytes.into()), count)
     }
 }

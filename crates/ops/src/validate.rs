@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
+use chimera_types::Identity;
+
 use crate::limits::*;
 use crate::wire::Amount;
 use crate::*;
@@ -30,11 +32,15 @@ impl Operation {
             Operation::Retire(op) => distinct_pools(&op.pools),
             Operation::AdmitAccount(op) => {
                 short_text("account", &op.account)?;
-                within("identities", op.identities.len(), 0..=IDENTITIES_MAX, "keys")
+                within("identities", op.identities.len(), 0..=IDENTITIES_MAX, "keys")?;
+                strong_keys(&op.identities)
             }
             Operation::LimitAccount(LimitAccount { account, .. })
             | Operation::SuspendAccount(SuspendAccount { account, .. }) => short_text("account", account),
-            Operation::RotateOperator(op) => within("identities", op.identities.len(), 1..=IDENTITIES_MAX, "keys"),
+            Operation::RotateOperator(op) => {
+                within("identities", op.identities.len(), 1..=IDENTITIES_MAX, "keys")?;
+                strong_keys(&op.identities)
+            }
             Operation::SetValidators(op) => check_validators(op),
             Operation::ReadPool(read) => pool_name("pool", &read.pool),
             Operation::ReadBooking(read) => short_text("booking", &read.booking),
@@ -84,6 +90,13 @@ fn other_key(field: &str, key: &str, own: &str) -> Checked {
     } else {
         short_text(field, key)
     }
+}
+
+const WEAK_KEY: &str = "is a key of small order, for which anybody can sign";
+
+fn strong_keys(identities: &[Identity]) -> Checked {
+    let weak = identities.iter().position(Identity::is_weak);
+    weak.map_or(Ok(()), |index| Err(OpError::invalid(format_args!("identities[{index}]"), WEAK_KEY)))
 }
 
 fn page_size(limit: Option<u32>) -> Checked {
@@ -165,6 +178,10 @@ fn check_validators(op: &SetValidators) -> Checked {
     op.min_margin.map_or(Ok(()), |margin| {
         within("min_margin", margin as usize, 1..=MARGIN_MAX as usize, "hundredths of a percent")
     })?;
+    if let Some(index) = op.validators.iter().position(|v| v.card.as_ref().is_some_and(|card| card.identity.is_weak()))
+    {
+        return Err(OpError::invalid(format_args!("validators[{index}].card.identity"), WEAK_KEY));
+    }
     match op.validators.iter().position(|v| v.card.as_ref().is_some_and(|card| card.name != v.name)) {
         Some(index) => Err(OpError::invalid(format_args!("validators[{index}].card"), "is another validator's")),
         None => Ok(()),

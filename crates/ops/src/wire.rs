@@ -306,6 +306,19 @@ impl Body {
         }
     }
 
+    /// Whether it would give authority to a key for which anybody can sign.
+    pub fn names_weak_key(&self) -> bool {
+        match self {
+            Body::AdmitAccount { identities, .. } | Body::RotateOperator { identities } => {
+                identities.iter().any(Identity::is_weak)
+            }
+            Body::SetValidators { changes, .. } => {
+                changes.iter().flat_map(|change| &change.card).any(|card| card.identity.is_weak())
+            }
+            _ => false,
+        }
+    }
+
     /// The operation's digest, if every pool in it is a digest. `scratch` only saves an allocation.
     pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
         scratch.clear();

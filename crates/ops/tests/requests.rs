@@ -81,6 +81,7 @@ fn an_error_names_its_field() {
         (cancel("assurance", json!("some")), "assurance"),
         (cancel("after", json!([])), "after"),
         (twice, "pools[1]"),
+        (json!({"op": "rotate_operator", "key": "k", "ledger": "l", "identities": ["00".repeat(32)]}), "identities[0]"),
         (json!({"op": "move", "key": "k", "ledger": "l", "all": true, "from": "x", "to": "x"}), "to"),
         (json!({"op": "feed", "partition": "x", "cursor": "start"}), "cursor"),
     ] {

@@ -43,10 +43,14 @@ pub struct Network {
 }
 
 impl Genesis {
-    /// Checks every card's signatures, at a pairing each. Whoever is given a genesis does this once.
+    /// Checks every key, and every card's signatures at a pairing each. Whoever is given a genesis does this once.
     pub fn check_cards(&self) -> Result<(), String> {
         let mut checked = BTreeSet::new();
         let cards = self.ledgers.iter().flat_map(|ledger| &ledger.set.validators).map(|v| &v.card);
+        let authors = self.ledgers.iter().flat_map(|ledger| ledger.accounts.values().chain([&ledger.operator]));
+        if let Some(weak) = authors.chain(cards.clone().map(|card| &card.identity)).find(|key| key.is_weak()) {
+            return Err(format!("anybody can sign for the key {weak}"));
+        }
         cards.filter(|card| checked.insert(crate::encode(card))).try_for_each(|card| card.check(Scheme::Bls))
     }
 

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use crate::{Hash, byte_string};
 
@@ -38,6 +39,11 @@ byte_string!(
 );
 
 impl Identity {
+    /// Whether it is a point of small order, such as 64 zeros. Anybody can sign for such a key, so none may be admitted.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
+    }
+
     /// Checks a signature by the rules of ZIP 215.
     pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
         ed25519_zebra::VerificationKey::try_from(self.0)

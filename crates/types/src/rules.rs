@@ -52,6 +52,23 @@ impl Rules {
 
     // Channels, keys and validator sets.
 
+    /// Whether a batch vouches for the one before together with its signature. Under `V1` it named only the digest, so a
+    /// leader could overwrite that signature.
+    pub fn links_signatures(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether keys for which anybody can sign are without authority. `V1` admitted them.
+    pub fn refuses_weak_keys(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether a set that has handed over proves only what leads to its handover, and only a base chain sends policy.
+    /// `V1` took any item on the word of any set that had ever served.
+    pub fn distrusts_retired_sets(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Units, keys of operations, and their answers.
 
     // Holds and bookings.

@@ -30,14 +30,15 @@ pub struct SealKeys {
 }
 
 impl SealKeys {
-    /// Agrees on keys by X25519 between the two identities, with no message. Fails if the peer's is no curve point.
+    /// Agrees on keys by X25519 between the two identities, with no message. Fails if the peer's is no curve point,
+    /// or one for which anybody could work the keys out.
     pub fn new(scheme: Scheme, secret: &Secret, peer: &Identity) -> Option<SealKeys> {
         let shared = match scheme {
             Scheme::Bls => {
                 // An Ed25519 key's scalar is the first half of the SHA-512 of its seed, clamped.
                 let expanded = Sha512::digest(secret.seed());
-                let point = CompressedEdwardsY(peer.0).decompress()?.to_montgomery();
-                point.mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes()
+                let point = CompressedEdwardsY(peer.0).decompress().filter(|point| !point.is_small_order())?;
+                point.to_montgomery().mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes()
             }
             Scheme::Simulated => [0; 32],
         };

@@ -1,4 +1,5 @@
-use chimera_types::{Hash, Scheme, Secret};
+use chimera_types::{Hash, Identity, Scheme, SealKeys, Secret};
+use curve25519_dalek::constants::EIGHT_TORSION;
 
 #[test]
 fn signatures_checked_together_pass_only_if_each_would() {
@@ -21,4 +22,18 @@ fn signatures_checked_together_pass_only_if_each_would() {
     swapped[0].2.0[32..].copy_from_slice(&good[1].2.0[32..]);
     swapped[1].2.0[32..].copy_from_slice(&good[0].2.0[32..]);
     assert!(!Scheme::Bls.all_signed(&swapped));
+}
+
+#[test]
+fn every_spelling_of_a_point_of_small_order_is_a_weak_key() {
+    let secret = Secret::from_seed([1; 32]);
+    // The last two are 0 and 1, plus the field's prime.
+    let unreduced = [0xed, 0xee].map(|low| std::array::from_fn(|at| if at == 0 { low } else { 0xff }));
+    for mut bytes in EIGHT_TORSION.map(|point| point.compress().0).into_iter().chain(unreduced) {
+        for _sign in 0..2 {
+            assert!(Identity(bytes).is_weak() && SealKeys::new(Scheme::Bls, &secret, &Identity(bytes)).is_none());
+            bytes[31] ^= 0x80;
+        }
+    }
+    assert!(!secret.identity().is_weak());
 }

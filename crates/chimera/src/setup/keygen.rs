@@ -140,6 +140,7 @@ impl PublicCard {
     }
 
     fn check(&self) -> Result<()> {
+        ensure!(!self.identity().is_weak(), "anybody can sign for the key {}", self.identity());
         match self {
             PublicCard::Validator(card) => card.check(Scheme::Bls).map_err(anyhow::Error::msg),
             _ => Ok(()),

@@ -31,7 +31,7 @@ pub(super) struct Lane {
     gate: Arc<Gate>,
     throttle: Throttle,
     queued: Writes,
-    /// By the bytes of their entries.
+    /// By the bytes of their entries. No valid block has an altered copy of one; see [`chimera_ops::Batch::link`].
     batches: BTreeMap<Bytes, Batch>,
     /// The executed blocks that hold some of the batches.
     placements: BTreeMap<Hash, Placement>,
@@ -98,6 +98,10 @@ impl Lane {
             && app.read_booking(account, &write.command.key.to_string()).state == BookingState::Unknown
         {
             return fail(vec![write], &job::lacks_overlap(), context);
+        }
+        // It would hold up the others in its batch, and its permit would be missed by those for other channels.
+        if let Some(peer) = self.operator().and_then(|ledger| app.congested_for(ledger, &write.command.body)) {
+            return fail(vec![write], &congested(context.office.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
         self.queued.push(write);
@@ -316,6 +320,10 @@ impl Batch {
 
 fn key_not_accepted() -> OpError {
     OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
+}
+
+fn congested(peer: &str) -> OpError {
+    OpError::new(ErrorCode::Overloaded, format!("{peer} has yet to take in too much of what was sent to it before"))
 }
 
 fn fail(writes: Writes, error: &OpError, context: &mut Context) {

@@ -62,11 +62,13 @@ fn a_signature_covers_earlier_batches_of_its_own_chain_only() {
     for entries in [
         vec![flip(&first, last_byte), second.clone()],
         vec![flip(&first, signature), third],
+        // The gateway would miss this copy of its batch, and answer that nothing has changed.
+        vec![flip(&first, signature), second.clone()],
         vec![first.clone(), flip(&second, signature)],
     ] {
         assert!(chain.try_extend(&[HOTEL, RAIL], entries).is_err());
     }
-    chain.commit(vec![flip(&first, signature), second]);
+    chain.commit(vec![first, second]);
     assert_eq!(chain.pool(HOTEL, "room")[1], "0-1");
 }
 
