@@ -64,11 +64,23 @@ struct Story {
     /// When a cancel or swap was first sent that got no answer.
     doubt_ms: f64,
     is_confirmed: bool,
+    /// When a confirm was first sent that got no answer.
+    confirm_doubt_ms: f64,
+    /// Whether it was `cancelled`, `expired` or `replaced`, if that is known.
+    ending: Option<&'static str>,
 }
 
 impl Default for Story {
     fn default() -> Self {
-        Self { state: State::Opaque, write: None, changed_by: None, doubt_ms: f64::INFINITY, is_confirmed: false }
+        Self {
+            state: State::Opaque,
+            write: None,
+            changed_by: None,
+            doubt_ms: f64::INFINITY,
+            is_confirmed: false,
+            confirm_doubt_ms: f64::INFINITY,
+            ending: None,
+        }
     }
 }
 
@@ -147,6 +159,10 @@ impl<'a> Stories<'a> {
                 (story.state, story.write) = (State::NotYetMade, Some(number));
             }
         }
+        if let Some(key) = op.booking.as_deref().filter(|_| op.op == Kind::Confirm && write.is_unresolved) {
+            let story = self.story(partition, key);
+            story.confirm_doubt_ms = story.confirm_doubt_ms.min(write.sent_ms);
+        }
         let ends = if op.op == Kind::Cancel { &op.booking } else { &op.replaces };
         if let Some(key) = ends.as_deref().filter(|_| write.is_unresolved) {
             let story = self.story(partition, key);
@@ -162,13 +178,17 @@ impl<'a> Stories<'a> {
         let is_committed = outcome.status == Status::Committed;
         if let Some(key) = op.booking.as_deref().or(op.replaces.as_deref()) {
             match claim_of(op.op, outcome) {
-                Some(claim) => self.hear(partition, key, claim, by),
+                Some(claim) => {
+                    self.hear_state(partition, key, state_in(outcome), by);
+                    self.hear(partition, key, claim, by);
+                }
                 None if op.op == Kind::Book || outcome.reason() == "account_suspended" => {}
                 None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
             }
             match op.op {
                 Kind::Confirm if is_committed => self.story(partition, key).is_confirmed = true,
-                Kind::Cancel | Kind::Book if is_committed => self.end(partition, key, by),
+                Kind::Cancel if is_committed => self.end(partition, key, "cancelled", by),
+                Kind::Book if is_committed => self.end(partition, key, "replaced", by),
                 _ => {}
             }
         }
@@ -195,9 +215,12 @@ impl<'a> Stories<'a> {
     }
 
     /// A committed cancel or swap leaves nothing live.
-    fn end(&mut self, partition: Name, key: &'a str, by: Witness) {
+    fn end(&mut self, partition: Name, key: &'a str, ending: &'static str, by: Witness) {
         let story = self.story(partition, key);
         let (was, number) = (story.state, story.write);
+        if was == State::Live {
+            story.ending = Some(ending);
+        }
         story.state = match was {
             State::Live => State::Ended,
             State::NotYetMade => State::Preempted,
@@ -219,6 +242,7 @@ impl<'a> Stories<'a> {
             _ => return self.report.cannot_judge("reads of a booking whose verdict was pending"),
         };
         let by = Witness { line: read.line, place: Place::end_of(read.height), done_ms: read.done_ms, write: None };
+        self.hear_state(read.chain.partition, key, booking.state.as_str(), by);
         self.hear(read.chain.partition, key, claim, by);
         let story = self.story(read.chain.partition, key);
         let (write, changed_by) = (story.write, story.changed_by);
@@ -231,7 +255,33 @@ impl<'a> Stories<'a> {
     fn glimpse(&mut self, glimpse: &'a Glimpse) {
         let Glimpse { partition, key, height, has_expired, line, done_ms } = *glimpse;
         let by = Witness { line, place: Place::end_of(height), done_ms, write: None };
+        self.hear_state(partition, key, if has_expired { "expired" } else { "held" }, by);
         self.hear(partition, key, if has_expired { Claim::Ended } else { Claim::Live }, by);
+    }
+
+    /// Checks the very state that an answer names: held or booked, and how the booking ended.
+    fn hear_state(&mut self, partition: Name, key: &'a str, named: &'static str, by: Witness) {
+        let story = self.stories.entry((partition, key)).or_default();
+        let booking = story.write.map(|number| &self.writes[number]).filter(|write| write.committed().is_some());
+        let Some(booking) = booking.filter(|_| matches!(story.state, State::Live | State::Ended)) else { return };
+        let is_hold = booking.op.hold_ms.is_some() && !story.is_confirmed;
+        let is_possible = match (named, story.ending) {
+            ("held", _) => is_hold,
+            ("booked", _) => !is_hold || story.confirm_doubt_ms <= by.done_ms,
+            ("cancelled" | "expired" | "replaced", Some(ending)) => named == ending,
+            ("expired", None) => is_hold,
+            ("cancelled" | "replaced", None) => story.doubt_ms <= by.done_ms,
+            _ => return,
+        };
+        let promise = if by.write.is_some() { Promise::BookingLifecycle } else { Promise::TrueReads };
+        self.report.require(promise, is_possible, by.line, || {
+            format!("at {} booking {key:?} is said to be {named}, which nothing in the history has made it", by.place)
+        });
+        match named {
+            "booked" => story.is_confirmed |= is_possible,
+            "held" => {}
+            _ => story.ending = story.ending.or(Some(named).filter(|_| is_possible)),
+        }
     }
 
     /// Checks a claim against the story so far, and adds to the story what the claim reveals.
@@ -280,6 +330,16 @@ fn was_cancelled(story: &Story, writes: &[Write]) -> bool {
     story.write.and_then(|number| writes[number].outcome).is_some_and(|outcome| outcome.reason() == "cancelled")
 }
 
+/// The state in which a cancel, a confirm or a swap found the booking that it names, or else nothing.
+fn state_in(outcome: &Outcome) -> &'static str {
+    match (outcome.effect(), outcome.reason()) {
+        ("confirmed", _) => "held",
+        ("already_confirmed", _) => "booked",
+        (_, reason @ ("cancelled" | "expired" | "replaced")) => reason,
+        (effect, _) => effect.strip_prefix("already_").unwrap_or_default(),
+    }
+}
+
 /// What a cancel, a confirm or a swap says of the booking that it names.
 fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
     Some(match (kind, outcome.status, outcome.effect.map_or(outcome.reason(), Name::as_str)) {
@@ -299,6 +359,10 @@ fn check_holds(read: &Read, booking: &Booking, write: &Write, report: &mut Repor
     let Some(outcome) = write.committed() else { return };
     let is_same =
         booking.holds.len() == outcome.holds.len() && outcome.holds.iter().all(|hold| booking.holds.contains(hold));
+    let keeps_its_deadline = booking.expires_ms.is_none_or(|expires_ms| Some(expires_ms) == outcome.expires_ms);
+    report.require(Promise::ExactExpiry, keeps_its_deadline, read.line, || {
+        format!("booking {:?} is read with another expires_ms than line {} gave it", write.op.key, write.line)
+    });
     report.require(Promise::WholeBundles, is_same, read.line, || {
         format!("booking {:?} is read with other holds than line {} gave it", write.op.key, write.line)
     });

@@ -24,9 +24,11 @@ pub struct Args {
     pub json: bool,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    let inventory = args.inventory.as_deref().map(|path| load(path, Inventory::read)).transpose()?;
-    let history = load(&args.history, History::read)?;
+/// `read_inventory` is the import's own reader, so that both take the same files.
+pub fn run(args: Args, read_inventory: fn(&Path) -> Result<Inventory>) -> Result<ExitCode> {
+    let inventory = args.inventory.as_deref().map(read_inventory).transpose()?;
+    let history = File::open(&args.history).map_err(Into::into).and_then(History::read);
+    let history = history.with_context(|| format!("cannot read {}", args.history.display()))?;
     ensure!(history.lines > 0, "{} is empty", args.history.display());
     let report = crate::check(&history, &inventory.unwrap_or_default(), args.scope);
     if args.json {
@@ -37,8 +39,4 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Freeing millions of small allocations would take longer than judging them did.
     std::mem::forget(history);
     Ok(if report.violations() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn load<T>(path: &Path, read: impl FnOnce(File) -> Result<T>) -> Result<T> {
-    File::open(path).map_err(Into::into).and_then(read).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -66,10 +66,7 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     let (mut least_ms, mut most_ms) = (f64::NEG_INFINITY, f64::INFINITY);
     for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
         let Some((outcome, hold_ms)) = write.committed().zip(write.op.hold_ms) else { continue };
-        let Some(expires_ms) = outcome.expires_ms else {
-            report.cannot_judge("holds whose answer has no expires_ms");
-            continue;
-        };
+        let Some(expires_ms) = outcome.expires_ms else { continue };
         let time_ms = expires_ms.saturating_sub(hold_ms);
         deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
         clocks.entry(write.chain.partition).or_default().insert(write.place.height, time_ms);

@@ -189,12 +189,28 @@ fn flaw(Line { op, outcome, sent_ms, done_ms, .. }: &Line) -> Option<&'static st
         status if op.op.is_read() != (status == Status::Ok) => "the status doesn't fit the operation",
         _ if outcome.height.is_none() => "the answer has no height",
         Status::Ok if !has_view => "the read shows nothing",
-        Status::Ok => return None,
+        Status::Ok => return outcome.booking.as_deref().and_then(booking_flaw),
         _ if outcome.index.is_none() => "the answer has no index",
         _ if outcome.key.as_ref().is_some_and(|key| *key != op.key) => "the answer is for another key",
         _ if outcome.partition.is_some_and(is_elsewhere) => "the answer is from another partition",
+        _ if outcome.is_overlap() && op.assurance != outcome.assurance => {
+            "overlap answers a request for full assurance"
+        }
+        status if (status == Status::Refused) != outcome.reason.is_some() => "the status and the reason disagree",
+        Status::Committed if op.op == Kind::Book && op.hold_ms.is_some() != outcome.expires_ms.is_some() => {
+            "a booking has expires_ms if and only if it is a hold"
+        }
         _ => return None,
     })
+}
+
+fn booking_flaw(Booking { state, holds, expires_ms }: &Booking) -> Option<&'static str> {
+    match state.as_str() {
+        "held" | "pending" => None,
+        _ if expires_ms.is_some() => Some("a booking that is no hold has expires_ms"),
+        "booked" => None,
+        _ => (!holds.is_empty()).then_some("a booking that doesn't stand has holds"),
+    }
 }
 
 fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome, account, signer }: Line, is_sound: bool) -> Attempt {

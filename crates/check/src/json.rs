@@ -79,6 +79,7 @@ pub struct Request {
     pub from: Option<Name>,
     pub to: Option<Name>,
     pub consistency: Option<Name>,
+    pub assurance: Option<Name>,
     #[serde(default)]
     pub after: Box<[Token]>,
     pub prefix: Option<Name>,
@@ -245,6 +246,7 @@ pub struct Booking {
     pub state: Name,
     #[serde(default)]
     pub holds: Box<[Hold]>,
+    pub expires_ms: Option<u64>,
 }
 
 /// One pool of a search.

@@ -17,6 +17,7 @@ mod legs;
 mod name;
 mod order;
 mod placement;
+mod refusals;
 mod report;
 mod shelf;
 mod side;
@@ -38,6 +39,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     glimpses.extend(&expiries);
     expiry::check(&writes, &glimpses, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
+    refusals::check(&writes, &mut report);
     standing::check(&writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(
         || side::replay_all(history, &writes, &fates, &origins),

@@ -26,7 +26,17 @@ impl<'a> Settings<'a> {
 
     /// Whether a setting that passes `test` may have been in force at `write`. `None` is the setting at the start.
     fn may(&self, kind: Kind, ledger: Name, write: &Write, test: impl Fn(Option<&Request>) -> bool) -> bool {
-        let account = write.account.filter(|_| kind != Kind::RotateOperator);
+        self.may_for(write.account.filter(|_| kind != Kind::RotateOperator), kind, ledger, write, test)
+    }
+
+    fn may_for(
+        &self,
+        account: Option<Name>,
+        kind: Kind,
+        ledger: Name,
+        write: &Write,
+        test: impl Fn(Option<&Request>) -> bool,
+    ) -> bool {
         let changes = self.0.get(&(kind, ledger, account)).map_or(&[][..], Vec::as_slice);
         let certain = changes.iter().rposition(|change| change.done_ms < write.sent_ms);
         let mut possible = changes[certain.unwrap_or(0)..].iter().filter(|change| change.sent_ms <= write.known_ms);
@@ -36,6 +46,9 @@ impl<'a> Settings<'a> {
 
 pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
     let settings = Settings::new(writes);
+    for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
+        write.outcome.inspect(|outcome| check_refusal(&settings, write, outcome, report));
+    }
     let mut own: Vec<_> = writes.iter().zip(&fates.of).filter(|(write, _)| write.account.is_some()).collect();
     own.sort_by_key(|(write, _)| write.place);
     // The units of bookings that never end, by account, partition and ledger.
@@ -46,7 +59,6 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
         if write.chain.ledger.is_some() {
             continue;
         }
-        check_refusal(&settings, write, outcome, report);
         let takes_units = write.op.op == Kind::Book && outcome.status == Status::Committed;
         for ledger in write.chain.partition.ledgers().filter(|_| takes_units || outcome.effect() == "confirmed") {
             let holds = outcome.holds.iter().filter(|hold| hold.ledger == ledger);
@@ -73,9 +85,15 @@ fn check_refusal(settings: &Settings, write: &Write, outcome: &Outcome, report: 
         "account_limit" => (Kind::LimitAccount, |op| op.max_units.is_some()),
         _ => return,
     };
-    let mut ledgers = write.chain.partition.ledgers();
+    // A line that names no account may be any account's.
+    let mut barring = settings.0.keys().filter(|(of, ledger, account)| {
+        *of == kind
+            && write.chain.partition.ledgers().any(|own| own == *ledger)
+            && write.account.is_none_or(|own| Some(own) == *account)
+    });
     let is_just = write.op.op != Kind::Cancel
-        && ledgers.any(|ledger| settings.may(kind, ledger, write, |op| op.is_some_and(bars)));
+        && barring
+            .any(|&(_, ledger, account)| settings.may_for(account, kind, ledger, write, |op| op.is_some_and(bars)));
     report.require(Promise::AccountStanding, is_just, write.line, || {
         format!("{:?} is refused as {}, but no ledger of its partition bars it", write.op.key, outcome.reason())
     });

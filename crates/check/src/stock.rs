@@ -1,12 +1,7 @@
 //! What is known of each pool before the history's first operation.
 
-use std::io;
-
-use anyhow::{Context, Result};
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
-use serde::Deserialize;
-use serde::de::value::{Error, StrDeserializer};
 
 use crate::json::{Kind, Units};
 use crate::keys::Write;
@@ -20,7 +15,7 @@ pub type Pool = (Name, Name);
 /// The pools that only the history's clients have used. Refusals, for one, can be judged only in those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scope {
-    /// Those that the history or the inventory stocks
+    /// Those that the history or the inventory stocks. They have no other stock
     #[default]
     Stocked,
     /// All: there was no other client and no other stock
@@ -34,23 +29,9 @@ pub enum Scope {
 pub struct Inventory(HashMap<Pool, HashMap<Name, RoaringBitmap>>);
 
 impl Inventory {
-    /// Reads CSV with the header `ledger,pool,units,partition`.
-    pub fn read(source: impl io::Read) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Row {
-            ledger: Name,
-            pool: Name,
-            units: String,
-            partition: Name,
-        }
-        let mut inventory = Self::default();
-        for (number, row) in csv::Reader::from_reader(source).into_deserialize().enumerate() {
-            let row: Row = row?;
-            let units = Units::deserialize(StrDeserializer::<Error>::new(&row.units));
-            let Units(units) = units.with_context(|| format!("row {}", number + 2))?;
-            *inventory.0.entry((row.ledger, row.pool)).or_default().entry(row.partition).or_default() |= units;
-        }
-        Ok(inventory)
+    pub fn add(&mut self, ledger: &str, pool: &str, partition: &str, units: impl IntoIterator<Item = u16>) {
+        let listed = self.0.entry((Name::new(ledger), Name::new(pool))).or_default();
+        listed.entry(Name::new(partition)).or_default().extend(units.into_iter().map(u32::from));
     }
 }
 
@@ -105,7 +86,7 @@ impl<'a> Origins<'a> {
     pub fn most_units(&self, pool: Pool) -> Option<u64> {
         let listed = self.inventory.0.get(&pool);
         let units = listed.into_iter().flat_map(HashMap::values).chain(self.offered.get(&pool));
-        let is_known = self.scope == Scope::All || (listed.is_some() && self.is_private(pool));
+        let is_known = self.scope == Scope::All || self.is_private(pool);
         is_known.then(|| units.fold(RoaringBitmap::new(), |all, units| all | units).len())
     }
 
@@ -119,7 +100,7 @@ impl<'a> Origins<'a> {
         let mut shelf = Shelf { is_ours, ..Shelf::default() };
         if let Some(listed) = listed {
             shelf.free = listed.get(&partition).cloned().unwrap_or_default();
-        } else if self.scope != Scope::All {
+        } else if !is_ours {
             shelf.unknown.insert_range(0..=u32::from(u16::MAX));
             if let Some(created) = created {
                 shelf.unknown -= created;

@@ -140,7 +140,7 @@ impl Cli {
             Command::Gateway(file) => serve::gateway(file).map(Termination::report),
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),
-            Command::Check(args) => chimera_check::run(args),
+            Command::Check(args) => chimera_check::run(args, crate::tables::read_listed_stock),
         }
     }
 }

@@ -50,7 +50,11 @@ fn a_certificate_proves_exactly_its_outcome() {
         run(net.home.path(), format!("verify outcome.json {flags}").split(' '))
     };
     let own = "--genesis net/genesis.json --op op.json";
-    assert!(verify(&outcome, own).ok().out.contains("units 0-1"));
+    let said = verify(&outcome, own).ok().out;
+    assert!(said.contains("units 0-1") && said.contains("a `book` of the account marketplace, in a block of 20"));
+    let facts = verify(&outcome, "--genesis net/genesis.json --account marketplace --json").ok().json();
+    assert_eq!((&facts["author"], &facts["op"]), (&json!({"account": "marketplace"}), &json!("book")));
+    verify(&outcome, &format!("{own} --account rival")).fails_with("not that account's");
 
     let several = run(net.home.path(), "verify --genesis net/genesis.json op.json outcome.json".split(' ')).exits(1);
     assert!(several.err.contains("op.json: not verified") && several.out.starts_with("outcome.json: Verified"));
@@ -103,6 +107,10 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     assert_eq!(state("stay"), "booked");
     net.run("book --key shorter --replaces stay", &nights[..1]).ok();
     assert_eq!((state("stay"), net.free_rooms(ROOM, "hotel")), (json!("replaced"), 19));
+    for _ in 0..2 {
+        assert!(net.run("cancel shorter --partition rail", &[]).exits(3).err.contains("shorter stands in hotel."));
+    }
+    assert!(net.run("cancel nothing --partition rail", &[]).ok().err.contains("No booking was cancelled"));
     assert!(net.run("cancel shorter --partition hotel", &[]).ok().out.contains("released"));
 
     net.run("move --ledger hotel --from hotel --to rail+hotel --count 5", &[ROOM]).ok();
@@ -192,4 +200,18 @@ fn a_rush_from_one_side_gets_every_room() {
     }
     sold.sort_unstable();
     assert_eq!(sold, (0..200).collect::<Vec<_>>());
+}
+
+#[test]
+fn withdrawn_rooms_are_not_called_already_there() {
+    let net = Net::up(&[]);
+    std::fs::write(net.path("rooms.csv"), "ledger,pool,units,partition\nhotel,A,0-9,hotel\nhotel,B,0-4,hotel").unwrap();
+    net.run("stock import rooms.csv", &[]).ok();
+    for _ in 0..2 {
+        net.run("withdraw --ledger hotel --partition hotel A", &[]).ok();
+        net.run("stock import rooms.csv", &[]).fails_with("row 2: units 0-9 were loaded before");
+        assert_eq!(net.free_rooms("A", "hotel"), 0);
+        assert!(net.run("stock import rooms.csv --restock", &[]).ok().out.contains("1 loaded, 1 already there"));
+        assert_eq!(net.free_rooms("A", "hotel"), 10);
+    }
 }

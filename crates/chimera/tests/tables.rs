@@ -75,6 +75,40 @@ fn each_error_names_its_row_as_a_spreadsheet_counts() {
     assert!(inventory(b"ledger,pool,units,partition,Units\n").unwrap_err().contains("appears twice"));
 }
 
+#[test]
+fn a_stray_quote_mark_or_a_date_is_an_error_in_its_row() {
+    let file = |rows: &str| inventory(format!("ledger,pool,units,partition,note\n{rows}\n").as_bytes());
+    for (rows, problem) in [
+        ("hotel,A,0-9,hotel,\"sea view\nhotel,B,0-9,hotel,", "a quote mark is never closed"),
+        ("hotel,A,0-9,hotel,\"sea view\nhotel,B,0-9,hotel,TV 32\"", "a quote mark is closed only in a later row"),
+        ("hotel,A,0-9,hotel,\"sea view\nhotel,B,0-9,hotel,\"garden", "a quote mark is closed only in a later row"),
+        ("hotel, \"Graz Double\", 0-9, hotel", "there is a space before the quote mark"),
+        ("hotel,\"Graz\" Double,0-9,hotel", "\"Double\" follows a closing quote mark"),
+        ("hotel,“Graz Double”,0-9,hotel", "“Graz Double” has curly quote marks"),
+        ("hotel,A,01-1940,hotel", "the units are \"01-1940\", which may be a month and a year"),
+        ("hotel,A,12-2020,hotel", "the units are \"12-2020\", which may be a month and a year"),
+    ] {
+        let error = file(rows).unwrap_err();
+        assert!(error.contains(&format!("row 2: {problem}")), "{error}");
+    }
+    let sound = "hotel,TV 32\",1-2000,hotel,\"two\nlines, of \"\"text\"\"\" \nhotel,\"“B”\",\"12-99,100-2020\",hotel";
+    assert_eq!(file(sound), Ok(vec!["0|TV 32\"|1-2000|0".into(), "0|“B”|12-2020|0".into()]));
+}
+
+#[test]
+fn the_checker_reads_the_files_that_the_import_reads() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "\u{feff}Stock\r\nPool;LEDGER;Units;Partition\r\n room ;Hotel;0–3;Rail + Hotel\r\n").unwrap();
+    let read = |free| {
+        let op = r#"{"op":"read_pool","partition":"hotel+rail","ledger":"hotel","pool":"room"}"#;
+        let outcome = format!(r#"{{"status":"ok","height":1,"free":{free},"booked":0}}"#);
+        let line = format!(r#"{{"op":{op},"sent_ms":0,"done_ms":1,"outcome":{outcome}}}"#);
+        let history = chimera_check::History::read(line.as_bytes()).unwrap();
+        chimera_check::check(&history, &read_listed_stock(file.path()).unwrap(), Default::default()).violations()
+    };
+    assert_eq!((read(4), read(5)), (0, 1));
+}
+
 fn topology(text: &str) -> Result<Topology, String> {
     Topology::parse(&Source::new("network", text)).map_err(|error| format!("{error:#}"))
 }

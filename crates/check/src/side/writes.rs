@@ -117,6 +117,14 @@ impl Side<'_> {
                 format!("{:?} is refused for leg {failed}, but an earlier leg had nothing free", op.key)
             });
         }
+        if outcome.reason() == "unknown_pool" && op.legs[failed].ledger == ledger {
+            let pools: Vec<_> = op.legs[failed].options.iter().flat_map(|option| &option.pools).copied().collect();
+            let is_empty = |pool| self.shelves[pool].free.is_empty() && self.shelves[pool].held.is_empty();
+            let may_be_unknown = pools.iter().any(is_empty);
+            self.infer(&pools, Promise::JustifiedRefusals, may_be_unknown, || {
+                format!("{:?} is refused as unknown_pool, but every pool of leg {failed} has units here", op.key)
+            });
+        }
         for option in op.legs[failed].options.iter().filter(|_| op.legs[failed].ledger == ledger) {
             let was_free = self.is_surely_available(option, &before);
             if !was_free && option.pools.iter().any(|pool| !self.shelves[pool].unknown.is_empty()) {

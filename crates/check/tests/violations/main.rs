@@ -2,6 +2,7 @@
 
 mod lookups;
 mod policies;
+mod states;
 
 use chimera_check::{History, Inventory, Promise, Report, Scope, check};
 use serde_json::{Value, json};
@@ -69,7 +70,10 @@ fn book(key: &str, height: u64, rooms: &[u16], seats: &[u16]) -> Value {
 }
 
 fn hold(key: &str, height: u64, hold_ms: u64) -> Value {
-    with(book(key, height, &[0], &[0]), json!({"op": {"hold_ms": hold_ms}}))
+    with(
+        book(key, height, &[0], &[0]),
+        json!({"op": {"hold_ms": hold_ms}, "outcome": {"expires_ms": 1_000_000 + hold_ms}}),
+    )
 }
 
 fn refused(line: Value, reason: &str) -> Value {
@@ -249,7 +253,7 @@ fn a_hold_ends_once_and_on_all_ledgers() {
 #[test]
 fn a_swap_is_atomic() {
     let (old, swap) = (book("a", 1, &[0], &[0]), with(book("b", 3, &[0, 1], &[0]), json!({"op": {"replaces": "a"}})));
-    passes(&[old.clone(), swap.clone(), about("cancel", "a", 4, "already_cancelled")]);
+    passes(&[old.clone(), swap.clone(), about("cancel", "a", 4, "already_replaced")]);
     breaks(Promise::BookingLifecycle, &[old.clone(), swap.clone(), about("cancel", "a", 4, "released")]);
     breaks(Promise::BookingLifecycle, &[old.clone(), about("cancel", "a", 2, "released"), swap]);
     let too_big = refused(with(book("b", 3, &[0; 5], &[0]), json!({"op": {"replaces": "a"}})), "sold_out");
@@ -323,7 +327,7 @@ fn errors_change_nothing() {
 #[test]
 fn overlap_answers_are_upheld() {
     let full = book("a", 1, &[0], &[0]);
-    let early = with(full.clone(), json!({"outcome": {"assurance": "overlap"}}));
+    let early = with(full.clone(), json!({"op": {"assurance": "overlap"}, "outcome": {"assurance": "overlap"}}));
     passes(&[early.clone(), full]);
     breaks(Promise::OverlapUpheld, &[early, book("a", 9, &[0], &[0])]);
 }
@@ -338,11 +342,12 @@ fn answers_are_sound() {
 
 #[test]
 fn an_inventory_stands_for_stock_lines() {
-    let csv = "ledger,pool,units,partition\nhotel,room,0-3,hotel+rail\n";
+    let mut inventory = Inventory::default();
+    inventory.add("hotel", "room", JOINT, 0..=3);
     let line = during(0, 5, refused(book("a", 1, &[0], &[0]), "sold_out")).to_string();
     let history = History::read(line.as_bytes()).unwrap();
     assert_eq!(check(&history, &Inventory::default(), Scope::Stocked).violations(), 0);
-    let report = check(&history, &Inventory::read(csv.as_bytes()).unwrap(), Scope::Stocked);
+    let report = check(&history, &inventory, Scope::Stocked);
     assert_eq!(report.broken(), [Promise::JustifiedRefusals]);
 }
 

@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chimera_ops::{Amend, Book, Leg, Operation, ReadBooking, Request, Units};
+use chimera_ops::{Amend, Book, BookingState, Effect, Leg, Operation, ReadBooking, Request, Units};
 
-use super::output::show;
-use super::target::{Key, Target};
+use super::output::{EXIT_REFUSED, printable, show};
+use super::target::{Connection, Key, Target};
 use crate::files;
+
+const LOOKUP_WAIT_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct BookArgs {
@@ -83,8 +86,37 @@ pub struct AmendArgs {
 /// `operation` is [`Operation::Cancel`] or [`Operation::Confirm`].
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: fn(Amend) -> Operation) -> Result<ExitCode> {
     let connection = of.target.connect()?;
-    let amend = Amend { key: key.or_random()?, partition: connection.partition(&of.partition)?, booking: of.booking };
-    show(&connection.send(operation(amend)).await?, of.target.json)
+    let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
+    let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone() };
+    let outcome = connection.send(operation(amend)).await?;
+    let code = show(&outcome, of.target.json)?;
+    // A repeated cancel finds the key that the first one preempted.
+    if !matches!(outcome.effect, Some(Effect::Preempted | Effect::AlreadyCancelled)) {
+        return Ok(code);
+    }
+    let name = printable(&booking);
+    if let Some(home) = standing_elsewhere(&connection, &partition, &booking).await {
+        eprintln!("No booking was cancelled: {name} stands in {home}. Repeat the command with --partition {home}");
+        return Ok(EXIT_REFUSED.into());
+    }
+    if outcome.effect == Some(Effect::Preempted) {
+        eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.");
+    }
+    Ok(code)
+}
+
+/// Another partition in which the booking stands, of those that answer soon.
+async fn standing_elsewhere(connection: &Connection, own: &str, booking: &str) -> Option<String> {
+    let network = &connection.network;
+    let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != own);
+    let reads = others.map(async |partition| {
+        let read = Operation::ReadBooking(ReadBooking { partition: partition.into(), booking: booking.into() });
+        let outcome = tokio::time::timeout(LOOKUP_WAIT_MAX, connection.client.send(read)).await.ok()?.ok()?;
+        let stands =
+            matches!(outcome.booking?.state, BookingState::Booked | BookingState::Held | BookingState::Pending);
+        stands.then(|| partition.to_owned())
+    });
+    futures_util::future::join_all(reads).await.into_iter().flatten().next()
 }
 
 pub async fn read(BookingArgs { booking, partition, target }: BookingArgs) -> Result<ExitCode> {

@@ -2,7 +2,8 @@
 //!
 //! Rows with the same ledger, units and partition go as one operation for each chunk of pools, under a key that is the
 //! digest of its contents. So the same file again repeats the same keys. Where a changed file gives a chunk that the
-//! ledger has in part, its rows are taken one by one.
+//! ledger has in part, its rows are taken one by one. A repeated key says only that its rows were once loaded, so the
+//! ledger is asked whether it still has them.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -30,9 +31,20 @@ pub enum Command {
         /// Only checks the file
         #[arg(long)]
         dry_run: bool,
+        /// Puts rows back on sale that an earlier import loaded and that were withdrawn since
+        #[arg(long)]
+        restock: bool,
         #[command(flatten)]
         target: Target,
     },
+}
+
+/// What to do about a row that was loaded before, and whose units have left the ledger.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Withdrawn {
+    Report,
+    Restock,
+    Ignore,
 }
 
 #[derive(Default, Serialize)]
@@ -45,9 +57,10 @@ pub struct Summary {
     failed: BTreeMap<usize, String>,
 }
 
-pub async fn run(Command::Import { file, dry_run, target }: Command) -> Result<()> {
+pub async fn run(Command::Import { file, dry_run, restock, target }: Command) -> Result<()> {
+    let withdrawn = if restock { Withdrawn::Restock } else { Withdrawn::Report };
     let rows = parse_inventory(&Source::read(&file)?, &*target.network()?)?;
-    let summary = if dry_run { Summary::of(&rows) } else { load(&target.connect()?, &rows).await };
+    let summary = if dry_run { Summary::of(&rows) } else { load(&target.connect()?, &rows, withdrawn).await };
     let Summary { loaded, already_loaded, .. } = summary;
     let (rows, units) = (counted(summary.rows, "row"), counted(summary.units, "unit"));
     match (target.json, dry_run) {
@@ -74,10 +87,10 @@ impl Summary {
 }
 
 /// `rows` are sorted as [`parse_inventory`] leaves them.
-pub async fn load(connection: &Connection, rows: &[StockRow]) -> Summary {
+pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn) -> Summary {
     let mut import = Import { connection, summary: Summary::of(rows), bar: progress::bar("Stocking rows", rows.len()) };
     for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
-        import.load_ledger(rows[0].ledger, rows).await;
+        import.load_ledger(rows[0].ledger, rows, withdrawn).await;
     }
     import.summary
 }
@@ -91,30 +104,53 @@ struct Import<'a> {
 }
 
 impl Import<'_> {
-    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow]) {
-        let mixed = self.stock(ledger, chunks(rows)).await;
-        let network = self.connection.network.clone();
-        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
-        let not_in_place = self.drop_present(ledger, mixed, own_partition).await;
-        let singly = not_in_place.into_iter().map(|(row, _)| vec![row]).collect();
-        let refused = self.stock(ledger, singly).await;
-        let everywhere = self.connection.partitions_of(ledger);
-        for (row, missing) in self.drop_present(ledger, refused, |_| everywhere.clone()).await {
+    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) {
+        let (mut mixed, mut repeated) = self.stock(ledger, chunks(rows), "").await;
+        match withdrawn {
+            Withdrawn::Ignore => self.succeed(std::mem::take(&mut repeated).len(), false),
+            Withdrawn::Restock => mixed.append(&mut repeated),
+            Withdrawn::Report => {}
+        }
+        for (row, gone) in self.find_absent(ledger, repeated).await {
+            let why = format!(
+                "units {gone} were loaded before, and have been withdrawn or retired since; take them out of the file, \
+                 or put them back on sale with --restock"
+            );
+            self.fail(&[row], why);
+        }
+        let absent = self.find_absent(ledger, mixed).await;
+        let (new, mut partial): (Vec<_>, _) = absent.into_iter().partition(|(row, missing)| *missing == row.units);
+        // These rows' own keys may have been used before their units were withdrawn.
+        let salt = jiff::Timestamp::now().as_nanosecond().to_string();
+        let (refused, repeated) = self.stock(ledger, new.into_iter().map(|(row, _)| vec![row]).collect(), &salt).await;
+        self.succeed(repeated.len(), true);
+        partial.extend(self.find_absent(ledger, refused).await);
+        for (row, missing) in partial {
             let why = format!("the ledger has these units but for {missing}; to add those, give them their own row");
             self.fail(&[row], why);
         }
     }
 
-    /// Returns the rows of each chunk that was refused because the ledger has some of its units.
-    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>) -> Rows<'r> {
+    /// Counts the rows whose units the ledger has, and returns the others with what they lack.
+    async fn find_absent<'r>(&mut self, ledger: LedgerId, rows: Rows<'r>) -> Vec<(&'r StockRow, Units)> {
+        let network = self.connection.network.clone();
+        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
+        let not_in_place = self.drop_present(ledger, rows, own_partition).await;
+        let everywhere = self.connection.partitions_of(ledger);
+        self.drop_present(ledger, not_in_place.into_iter().map(|(row, _)| row).collect(), |_| everywhere.clone()).await
+    }
+
+    /// Returns the rows of the chunks that the ledger has in part, and those of the chunks whose key was used before.
+    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> (Rows<'r>, Rows<'r>) {
         let Connection { network, .. } = self.connection;
         let client = self.connection.operator(&network.ledger(ledger).name);
-        let mut mixed = Vec::new();
-        let operations = chunks.iter().map(|chunk| operation(network, chunk));
+        let (mut mixed, mut repeated) = (Vec::new(), Vec::new());
+        let operations = chunks.iter().map(|chunk| operation(network, chunk, salt));
         let sent = bulk::send(client, operations, |index, answer| {
             let chunk = &chunks[index];
             match answer {
-                Ok(outcome) if outcome.status == Status::Committed => self.succeed(chunk.len(), !is_repeat(&outcome)),
+                Ok(outcome) if outcome.status == Status::Committed && is_repeat(&outcome) => repeated.extend(chunk),
+                Ok(outcome) if outcome.status == Status::Committed => self.succeed(chunk.len(), true),
                 Ok(Outcome { reason: Some(Reason::AlreadyStocked), .. }) => mixed.extend(chunk),
                 Ok(Outcome { reason: Some(Reason::Retired), .. }) if chunk.len() > 1 => mixed.extend(chunk),
                 Ok(Outcome { reason: Some(Reason::Retired), .. }) => self.fail(chunk, "the pool is retired".into()),
@@ -124,7 +160,7 @@ impl Import<'_> {
             }
         });
         sent.await;
-        mixed
+        (mixed, repeated)
     }
 
     /// Counts the rows whose units are all in the given partitions, and returns the others with what they lack.
@@ -186,12 +222,12 @@ fn chunks(rows: &[StockRow]) -> Vec<Rows<'_>> {
     stretches.flat_map(|stretch| stretch.chunks(POOLS_PER_CHUNK_MAX)).map(<[_]>::to_vec).collect()
 }
 
-fn operation(network: &Network, chunk: &[&StockRow]) -> Operation {
+fn operation(network: &Network, chunk: &[&StockRow], salt: &str) -> Operation {
     let StockRow { ledger, units, partition, .. } = chunk[0];
     let pools: Vec<String> = chunk.iter().map(|row| row.pool.clone()).collect();
     let digest = Hash::of("chimera/1/import", &(ledger, partition, units, &pools));
     Operation::Stock(Stock {
-        key: format!("import-{}", hex::encode(&digest.0[..16])),
+        key: format!("import-{}{salt}", hex::encode(&digest.0[..16])),
         ledger: network.ledger(*ledger).name.clone(),
         pool: None,
         pools,

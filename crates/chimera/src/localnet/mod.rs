@@ -129,7 +129,8 @@ impl Up {
         let mut supervisor = Supervisor::start(site).await?;
         supervisor.ready().await?;
         if let Some(rows) = rows {
-            stock::load(&Connection::to_localnet(supervisor.manifest())?, &rows).await.ensure_complete()?;
+            let connection = Connection::to_localnet(supervisor.manifest())?;
+            stock::load(&connection, &rows, stock::Withdrawn::Ignore).await.ensure_complete()?;
         }
         Ok(Running { supervisor, _lock: lock })
     }

@@ -1,6 +1,8 @@
+use std::path::Path;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
-use chimera_ops::{Units, nfc};
+use chimera_ops::{Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
@@ -10,12 +12,12 @@ const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
 
 /// One row of an inventory file.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct StockRow {
+pub struct StockRow<L = LedgerId, P = PartitionId> {
     pub number: usize,
-    pub ledger: LedgerId,
+    pub ledger: L,
     pub pool: String,
     pub units: Units,
-    pub partition: PartitionId,
+    pub partition: P,
 }
 
 pub fn example_inventory() -> Source {
@@ -24,27 +26,48 @@ pub fn example_inventory() -> Source {
 
 /// Checks the whole file, and returns its rows sorted by ledger and pool. Other columns are ignored.
 pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRow>> {
+    parse_rows(source, |ledger, partition| {
+        let (ledger, partition) = (ledger_named(network, ledger)?, partition_named(network, partition)?);
+        let names = (network.partition_name(partition), &network.ledger(ledger).name);
+        ensure!(network.ledgers_of(partition).contains(&ledger), "{} is not a partition of {}", names.0, names.1);
+        Ok((ledger, partition))
+    })
+}
+
+/// Reads the same files for the history checker, which has no genesis and so takes any names.
+pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
+    let rows = parse_rows(&Source::read(path)?, |ledger, partition| {
+        let mut members: Vec<_> = partition.split('+').map(|name| name.trim().to_lowercase()).collect();
+        members.sort_unstable();
+        let ledger = ledger.to_lowercase();
+        ensure!(!ledger.is_empty() && members.contains(&ledger), "{partition:?} is not a partition of {ledger:?}");
+        Ok((ledger, members.join("+")))
+    })?;
+    let mut inventory = chimera_check::Inventory::default();
+    rows.iter().for_each(|row| inventory.add(&row.ledger, &row.pool, &row.partition, row.units.iter()));
+    Ok(inventory)
+}
+
+/// `place` resolves the names of a row's ledger and partition.
+fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
     let columns = table.required(COLUMNS);
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
-        let (ledger, pool) = (ledger_named(network, ledger)?, nfc(pool).into_owned());
+        let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(pool).into_owned());
         ensure!(!pool.is_empty(), "the pool is missing");
         ensure!(pool.len() <= POOL_NAME_BYTES_MAX, "the pool's name is over {POOL_NAME_BYTES_MAX} bytes");
-        let (units, partition) = (parse_units(units)?, partition_named(network, partition)?);
-        let names = (network.partition_name(partition), &network.ledger(ledger).name);
-        ensure!(network.ledgers_of(partition).contains(&ledger), "{} is not a partition of {}", names.0, names.1);
-        Ok(StockRow { number: row.number, ledger, pool, units, partition })
+        Ok(StockRow { number: row.number, ledger, pool, units: parse_units(units)?, partition })
     });
-    rows.sort_unstable_by(|a, b| (a.ledger, &a.pool, a.number).cmp(&(b.ledger, &b.pool, b.number)));
-    for pool in rows.chunk_by(|a, b| (a.ledger, &a.pool) == (b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
+    rows.sort_unstable_by(|a, b| (&a.ledger, &a.pool, a.number).cmp(&(&b.ledger, &b.pool, b.number)));
+    for pool in rows.chunk_by(|a, b| (&a.ledger, &a.pool) == (&b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
         note_overlaps(pool, &mut problems);
     }
     problems.finish()?;
     Ok(rows)
 }
 
-fn note_overlaps(rows: &[StockRow], problems: &mut Problems) {
+fn note_overlaps<L, P>(rows: &[StockRow<L, P>], problems: &mut Problems) {
     let mut runs: Vec<_> = rows.iter().flat_map(|row| row.units.runs().iter().map(|run| (*run, row.number))).collect();
     runs.sort_by_key(|(run, _)| run.first);
     let (mut reach, mut reaching_row) = (runs[0].0.last, runs[0].1);
@@ -66,6 +89,15 @@ fn parse_units(cell: &str) -> Result<Units> {
     let units: Units = text.parse().map_err(|_| {
         anyhow!("the units are {cell:?}, not a rising range within 0-65535; if that became a date, format it as text")
     })?;
+    // A spreadsheet takes 1-40 for January 1940, and may save it as 01-1940.
+    if let [Run { first: month @ 1..=12, last: year @ 1900..=2099 }] = *units.runs() {
+        let is_date = text == format!("{month:02}-{year}");
+        ensure!(
+            !is_date,
+            "the units are {cell:?}, which may be a month and a year; format the column as text and type the range \
+             again, or write {month}-99,100-{year} if so many are meant"
+        );
+    }
     ensure!(units.runs().len() <= RANGES_MAX, "the units are more than {RANGES_MAX} ranges");
     Ok(units)
 }

@@ -1,6 +1,7 @@
 //! The CSV files that people write: networks, round trips and inventory.
 
 mod inventory;
+mod quotes;
 mod reader;
 mod round_trips;
 mod topology;

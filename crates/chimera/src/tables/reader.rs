@@ -2,10 +2,13 @@
 //! titles above the header, blank rows, padded cells, and headers in any case and order.
 
 use std::fmt::{Display, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
 use csv::StringRecord;
+
+use super::quotes;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const ROWS_ABOVE_HEADER_MAX: usize = 50;
@@ -46,18 +49,22 @@ impl Source {
         let Some((header, rows)) = found else {
             bail!("{}: no header row with the columns {}", self.name, required.join(", "));
         };
+        let cells_min = required.len().max(2);
+        let check = rows.check_quotes(&header, cells_min);
+        check.with_context(|| format!("{}: row {}", self.name, header.number))?;
         let columns: Vec<String> = header.cells().map(str::to_lowercase).collect();
         let repeated = |(at, name): &(usize, &String)| !name.is_empty() && columns[..*at].contains(name);
         if let Some((_, name)) = columns.iter().enumerate().find(repeated) {
             bail!("{}: row {}: the column {name:?} appears twice", self.name, header.number);
         }
-        Ok(Table { columns, rows, problems: Problems { file: self.name.clone(), found: Vec::new() } })
+        Ok(Table { columns, cells_min, rows, problems: Problems { file: self.name.clone(), found: Vec::new() } })
     }
 }
 
 pub(super) struct Table<'a> {
     /// In lower case. A column with no heading has an empty name.
     pub columns: Vec<String>,
+    cells_min: usize,
     rows: Rows<'a>,
     problems: Problems,
 }
@@ -74,15 +81,16 @@ impl Table<'_> {
 
     /// Parses every row, and notes each failure in place of stopping at the first.
     pub fn parse<T>(self, mut parse: impl FnMut(&Row) -> Result<T>) -> (Vec<T>, Problems) {
-        let Table { columns, rows, mut problems } = self;
+        let Table { columns, cells_min, mut rows, mut problems } = self;
         let headed = |at: usize| columns.get(at).is_some_and(|name| !name.is_empty());
         let repeats_header = |row: &Row| columns.iter().enumerate().all(|(at, n)| row.cell(at).eq_ignore_ascii_case(n));
         let mut parsed = Vec::new();
-        for row in rows.filter(|row| !repeats_header(row)) {
-            let result = match row.cells().enumerate().find(|&(at, cell)| !cell.is_empty() && !headed(at)) {
+        while let Some(row) = rows.find(|row| !repeats_header(row)) {
+            let unheaded = row.cells().enumerate().find(|&(at, cell)| !cell.is_empty() && !headed(at));
+            let result = rows.check_quotes(&row, cells_min).and_then(|()| match unheaded {
                 Some((_, cell)) => Err(anyhow!("{cell:?} is under no heading; quote any value that holds a separator")),
                 None => parse(&row),
-            };
+            });
             match result {
                 Ok(value) => parsed.push(value),
                 Err(problem) => problems.note(row.number, problem),
@@ -124,6 +132,8 @@ pub(super) struct Row {
     /// As a spreadsheet shows it: from 1, counting blank rows.
     pub number: usize,
     record: StringRecord,
+    /// Where it is in the text.
+    span: Range<usize>,
 }
 
 impl Row {
@@ -148,6 +158,7 @@ impl Row {
 /// The rows that aren't blank.
 struct Rows<'a> {
     text: &'a str,
+    delimiter: u8,
     reader: csv::Reader<&'a [u8]>,
     number: usize,
 }
@@ -156,7 +167,11 @@ impl<'a> Rows<'a> {
     fn new(text: &'a str, delimiter: u8) -> Rows<'a> {
         let mut builder = csv::ReaderBuilder::new();
         let reader = builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-        Rows { text, reader, number: 0 }
+        Rows { text, delimiter, reader, number: 0 }
+    }
+
+    fn check_quotes(&self, row: &Row, cells_min: usize) -> Result<()> {
+        quotes::check(&self.text[row.span.clone()], self.delimiter.into(), cells_min)
     }
 
     /// The empty lines ahead, which the CSV reader skips without counting.
@@ -174,10 +189,12 @@ impl Iterator for Rows<'_> {
     fn next(&mut self) -> Option<Row> {
         loop {
             self.number += self.empty_lines_ahead() + 1;
-            let mut row = Row { number: self.number, record: StringRecord::new() };
+            let start = self.reader.position().byte() as usize;
+            let mut row = Row { number: self.number, record: StringRecord::new(), span: start..start };
             if !self.reader.read_record(&mut row.record).expect("valid text in memory, with rows of any length") {
                 return None;
             }
+            row.span.end = self.reader.position().byte() as usize;
             if row.cells().any(|cell| !cell.is_empty()) {
                 return Some(row);
             }

@@ -1,0 +1,32 @@
+//! A refusal's reason must be one that its operation can meet, whatever the state.
+
+use crate::json::{Kind, Outcome};
+use crate::keys::Write;
+use crate::report::{Promise, Report};
+
+pub fn check(writes: &[Write], report: &mut Report) {
+    for write in writes {
+        let Some(outcome) = write.outcome.filter(|outcome| outcome.reason.is_some()) else { continue };
+        report.require(Promise::JustifiedRefusals, is_possible(write, outcome), write.line, || {
+            format!("{:?} is refused as {}, which such an operation can't be", write.op.key, outcome.reason())
+        });
+    }
+}
+
+fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
+    let is_bundle = op.op == Kind::Book;
+    let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
+    let names_a_booking = op.op == Kind::Confirm || op.replaces.is_some();
+    match outcome.reason() {
+        "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),
+        "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
+        "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),
+        "expired" | "replaced" | "unknown_booking" => names_a_booking,
+        "cancelled" => is_bundle || names_a_booking,
+        "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
+        "account_suspended" | "account_limit" => matches!(op.op, Kind::Book | Kind::Confirm),
+        "already_stocked" => op.op == Kind::Stock,
+        "unknown_account" | "too_many_accounts" | "invalid_validators" => chain.ledger.is_some(),
+        _ => true,
+    }
+}
