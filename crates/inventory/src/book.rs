@@ -69,6 +69,11 @@ impl Book {
         self.records.append(probe, head, answer, self.summary.time_ms);
     }
 
+    /// The hold whose deadline is earliest, if the block's time has reached that.
+    pub fn first_overdue(&self) -> Option<Ordinal> {
+        self.holds.first().filter(|(deadline, _)| *deadline <= self.summary.time_ms).map(|&(_, ordinal)| ordinal)
+    }
+
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
         self.summary = reader.value()?;
         (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);

@@ -11,6 +11,8 @@ mod entries;
 mod execute;
 mod feed;
 mod import;
+mod lifecycle;
+mod live;
 mod market;
 mod packed;
 mod pools;

@@ -1,11 +1,13 @@
-//! What accounts do: book, cancel and confirm. Also the expiry of holds.
+//! Running an account's batch, and making its bookings.
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Bundle, Command, Key};
-use chimera_ops::{Author, BookingState, Effect, Held, Reason, Verdict};
+use chimera_ops::wire::{Body, Bundle, Command};
+use chimera_ops::{Author, BookingState, Held, Reason, Verdict};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
 use crate::book::Book;
+use crate::lifecycle::why_not_live;
+use crate::live::{Live, only_in};
 use crate::pools::{Change, Pools};
 use crate::prepare::Scratch;
 use crate::receipts::{Leaves, abridged, repeated};
@@ -14,8 +16,8 @@ use crate::side::Side;
 use crate::taking::named;
 use crate::track::Track;
 
-/// One block expires holds until it has released units of this many pools. The rest wait for the next.
-const EXPIRY_POOLS_MAX: usize = 20_000;
+/// Why a booking is refused, and the leg at fault.
+type Refusal = (Reason, Option<u8>);
 
 /// The state that a joint block gives its accounts' operations.
 pub struct Market<'a> {
@@ -32,15 +34,6 @@ pub struct Standing<'a> {
     /// Why it can't book.
     pub barred: Option<Reason>,
     pub max_units: [Option<u32>; LEDGERS_PER_PARTITION_MAX],
-}
-
-/// A booking that is booked or held.
-struct Live {
-    ordinal: Ordinal,
-    name: Name,
-    /// 0 once it needs no confirmation.
-    hold_until: Var,
-    answer: Answer,
 }
 
 impl Market<'_> {
@@ -77,18 +70,25 @@ impl Market<'_> {
                 answer.verdict = Verdict::default();
                 answer.holds.clear();
                 answer.others.clear();
-                let role = match body {
-                    Body::Book(bundle) => self.book(standing, bundle, own, found.preempted, &mut answer),
-                    other => self.amend(standing, other, &mut answer.verdict),
+                let (role, original) = match body {
+                    Body::Book(bundle) => {
+                        (Role::Booking, self.book(standing, bundle, own, found.preempted, &mut answer))
+                    }
+                    other => (self.amend(standing, other, &mut answer.verdict), None),
                 };
                 let hold_until = Var(answer.verdict.expires_ms.unwrap_or(0));
-                self.book.append(probe, &Head { name, height, hold_until, role }, Some(&answer));
+                let head = Head { name, height, hold_until, role };
+                self.book.append(probe, &head, Some(&answer));
+                if let Some(original) = original {
+                    self.link(*original, head.name);
+                }
             }
             let digest = |ledger, pool| self.pools(ledger).get(pool).digest;
             leaves.push((standing.author, key, &operation), height, &answer, digest);
         }
     }
 
+    /// Returns the booking that stands until this one is confirmed, if there is one.
     fn book(
         &mut self,
         standing: &Standing,
@@ -96,7 +96,7 @@ impl Market<'_> {
         numbers: &[u32],
         preempted: bool,
         answer: &mut Answer,
-    ) -> Role {
+    ) -> Option<Box<Live>> {
         let barred = if preempted { Some(Reason::Cancelled) } else { standing.barred };
         let result = match barred {
             Some(reason) => Err((reason, None)),
@@ -115,7 +115,7 @@ impl Market<'_> {
         } else if bundle.hold_ms.0 > 0 {
             answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));
         }
-        Role::Booking
+        result.ok().flatten()
     }
 
     fn replace_and_take(
@@ -124,34 +124,82 @@ impl Market<'_> {
         bundle: &Bundle,
         numbers: &[u32],
         answer: &mut Answer,
-    ) -> Result<(), (Reason, Option<u8>)> {
-        let old = match &bundle.replaces {
-            Some(key) => Some(self.live(standing.account, key).map_err(|(state, _)| (why_not_live(state), None))?),
-            None => None,
+    ) -> Result<Option<Box<Live>>, Refusal> {
+        let Some(key) = &bundle.replaces else {
+            return self.take_instead(&[], standing, bundle, numbers, answer).map(|()| None);
         };
-        let mut before = [0; LEDGERS_PER_PARTITION_MAX];
-        self.sides.iter().zip(&mut before).for_each(|(side, journal)| *journal = side.state.pools.mark().journal);
-        let released = old.as_ref().map_or(&[][..], |old| &old.answer.holds);
+        let old = self.live(standing.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
+        let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
+        match self.partner(&old) {
+            Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
+            Some(replacement) => {
+                let both = only_in([old.holds(), replacement.holds()], []);
+                self.take_instead(&both, standing, bundle, numbers, answer)?;
+                self.set_state(&replacement, BookingState::Replaced);
+            }
+            None if stands => {
+                return self.take_beside(&old, standing, bundle, numbers, answer).map(|()| Some(Box::new(old)));
+            }
+            None => self.take_instead(old.holds(), standing, bundle, numbers, answer)?,
+        }
+        self.set_state(&old, BookingState::Replaced);
+        Ok(None)
+    }
+
+    /// Gives back the `released` units and takes the bundle's, or does neither.
+    fn take_instead(
+        &mut self,
+        released: &[Held<Var>],
+        standing: &Standing,
+        bundle: &Bundle,
+        numbers: &[u32],
+        answer: &mut Answer,
+    ) -> Result<(), Refusal> {
+        let before = self.journals();
         self.free(released);
         let taken = self.take_legs(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
         if let Err(refusal) = taken.and_then(|()| self.check_limits(standing, released, &answer.holds)) {
-            self.sides.iter_mut().zip(before).for_each(|(side, journal)| side.state.pools.undo_to(journal));
+            self.undo_to(before);
             return Err(refusal);
         }
         self.count(standing.account, &answer.holds, u64::saturating_add);
-        if let Some(old) = &old {
-            self.count(standing.account, released, u64::saturating_sub);
-            self.set_state(old, BookingState::Replaced);
-        }
+        self.count(standing.account, released, u64::saturating_sub);
         Ok(())
     }
 
-    fn check_limits(
-        &self,
+    /// Chooses the units that the bundle would get in place of `old`, and takes only those that `old` lacks.
+    fn take_beside(
+        &mut self,
+        old: &Live,
         standing: &Standing,
-        old: &[Held<Var>],
-        new: &[Held<Var>],
-    ) -> Result<(), (Reason, Option<u8>)> {
+        bundle: &Bundle,
+        numbers: &[u32],
+        answer: &mut Answer,
+    ) -> Result<(), Refusal> {
+        let before = self.journals();
+        self.free(old.holds());
+        let chosen = self.take_legs(bundle, numbers, answer);
+        self.undo_to(before);
+        chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
+        let added = only_in([&answer.holds[..]], [old.holds()]);
+        self.check_limits(standing, &[], &added)?;
+        added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
+        self.count(standing.account, &added, u64::saturating_add);
+        Ok(())
+    }
+
+    /// The length of each side's journal.
+    fn journals(&self) -> [u64; LEDGERS_PER_PARTITION_MAX] {
+        let mut lengths = [0; LEDGERS_PER_PARTITION_MAX];
+        self.sides.iter().zip(&mut lengths).for_each(|(side, length)| *length = side.state.pools.mark().journal);
+        lengths
+    }
+
+    fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
+        self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
+    }
+
+    fn check_limits(&self, standing: &Standing, old: &[Held<Var>], new: &[Held<Var>]) -> Result<(), Refusal> {
         for (slot, (&ledger, limit)) in self.ledgers.iter().zip(standing.max_units).enumerate() {
             let Some(limit) = limit else { continue };
             let units = |holds: &[Held<Var>]| -> u64 {
@@ -174,109 +222,8 @@ impl Market<'_> {
         }
     }
 
-    fn free(&mut self, holds: &[Held<Var>]) {
+    pub fn free(&mut self, holds: &[Held<Var>]) {
         holds.iter().for_each(|held| self.pools(held.ledger).prefetch(held.pool.0 as u32));
         holds.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Free, &held.units));
-    }
-
-    /// The booking under `key` if it is live, and otherwise its state and ordinal.
-    ///
-    /// A hold that is overdue expires here, so a backlog of expiries changes no outcome.
-    fn live(&mut self, account: Var, key: &Key) -> Result<Live, (BookingState, Option<Ordinal>)> {
-        let name = Name { account, key: key.clone() };
-        let found = self.book.records.find(&name, Ordinal::MAX);
-        let Some((ordinal, head, answer, state)) = found.booking(&self.book.records) else {
-            return Err((BookingState::Unknown, found.first.map(|(ordinal, _)| ordinal)));
-        };
-        match state {
-            BookingState::Booked => Ok(Live { ordinal, name, hold_until: Var(0), answer }),
-            BookingState::Held => {
-                let live = Live { ordinal, name, hold_until: head.hold_until, answer };
-                if live.hold_until.0 > self.book.summary.time_ms {
-                    return Ok(live);
-                }
-                self.release(&live, BookingState::Expired);
-                Err((BookingState::Expired, Some(ordinal)))
-            }
-            ended => Err((ended, Some(ordinal))),
-        }
-    }
-
-    fn release(&mut self, booking: &Live, state: BookingState) {
-        self.free(&booking.answer.holds);
-        self.count(booking.name.account, &booking.answer.holds, u64::saturating_sub);
-        self.set_state(booking, state);
-    }
-
-    fn set_state(&mut self, booking: &Live, state: BookingState) {
-        self.note(booking.name.clone(), booking.hold_until, Role::Status(state, Var(booking.ordinal)));
-    }
-
-    fn note(&mut self, name: Name, hold_until: Var, role: Role) {
-        let probe = self.book.records.probe(name.account, &name.key);
-        self.book.append(probe, &Head { name, height: Var(self.height), hold_until, role }, None);
-    }
-
-    fn amend(&mut self, standing: &Standing, body: &Body, verdict: &mut Verdict) -> Role {
-        let (Body::Cancel(key) | Body::Confirm(key)) = body else { return Role::Amendment(None) };
-        let booking = self.live(standing.account, key);
-        let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
-        let result = match (body, booking) {
-            (Body::Cancel(_), booking) => self.cancel(Name { account: standing.account, key: key.clone() }, booking),
-            (_, Ok(live)) if live.hold_until.0 == 0 => Ok(Effect::AlreadyConfirmed),
-            (_, Ok(_)) if standing.barred == Some(Reason::AccountSuspended) => Err(Reason::AccountSuspended),
-            (_, Ok(live)) => {
-                self.set_state(&live, BookingState::Booked);
-                Ok(Effect::Confirmed)
-            }
-            (_, Err((state, _))) => Err(why_not_live(state)),
-        };
-        (verdict.effect, verdict.reason) = (result.ok(), result.err());
-        Role::Amendment(ordinal.map(Var))
-    }
-
-    fn cancel(&mut self, name: Name, booking: Result<Live, (BookingState, Option<Ordinal>)>) -> Result<Effect, Reason> {
-        match booking {
-            Ok(live) => {
-                self.release(&live, BookingState::Cancelled);
-                Ok(Effect::Released)
-            }
-            Err((BookingState::Cancelled, _)) => Ok(Effect::AlreadyCancelled),
-            Err((BookingState::Refused, _)) => Ok(Effect::WasRefused),
-            Err((BookingState::Expired, _)) => Ok(Effect::AlreadyExpired),
-            Err((BookingState::Replaced, _)) => Ok(Effect::AlreadyReplaced),
-            Err((_, Some(_))) => Err(Reason::UnknownBooking),
-            Err((_, None)) => {
-                if !self.book.records.find(&name, Ordinal::MAX).preempted {
-                    self.note(name, Var(0), Role::Preempted);
-                }
-                Ok(Effect::Preempted)
-            }
-        }
-    }
-
-    /// Ends the holds whose time has come, earliest first.
-    pub fn expire(&mut self) {
-        let mut pools = 0;
-        while pools < EXPIRY_POOLS_MAX
-            && let Some(&(deadline, ordinal)) = self.book.holds.first()
-            && deadline <= self.book.summary.time_ms
-            && let Some((head, answer)) = self.book.records.head(ordinal).zip(self.book.records.answer(ordinal))
-        {
-            pools += answer.holds.len();
-            self.release(
-                &Live { ordinal, name: head.name, hold_until: head.hold_until, answer },
-                BookingState::Expired,
-            );
-        }
-    }
-}
-
-fn why_not_live(state: BookingState) -> Reason {
-    match state {
-        BookingState::Cancelled => Reason::Cancelled,
-        BookingState::Expired => Reason::Expired,
-        BookingState::Replaced => Reason::Replaced,
-        _ => Reason::UnknownBooking,
     }
 }

@@ -38,6 +38,22 @@ pub enum Role {
     Preempted,
     /// An operator's move to this partition, or else its withdrawal. An [`Answer`] follows.
     Release(Option<PartitionId>),
+    /// Follows a held replacement twice, under the key of each of the two bookings.
+    Link(Link),
+}
+
+/// The ordinals of a booking and of its held replacement.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    pub original: Var,
+    pub replacement: Var,
+}
+
+impl Link {
+    pub fn other(self, one: Ordinal) -> Option<Ordinal> {
+        let (original, replacement) = (self.original.0, self.replacement.0);
+        (one == original).then_some(replacement).or((one == replacement).then_some(original))
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -66,6 +82,8 @@ pub struct Found {
     /// The record that has its answer.
     pub first: Option<(Ordinal, Head)>,
     status: Option<(Ordinal, BookingState, Ordinal)>,
+    /// The newest link, and its own ordinal.
+    pub link: Option<(Ordinal, Link)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -184,6 +202,8 @@ impl Records {
             match head.role {
                 Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
                 Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
+                Role::Link(_) if found.link.is_some_and(|(newer, _)| newer > ordinal) => {}
+                Role::Link(link) => found.link = Some((ordinal, link)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }

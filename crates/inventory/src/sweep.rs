@@ -1,9 +1,9 @@
 //! Pruning the bookings and keys of retired pools, one chunk of records in a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 
+use crate::live::Live;
 use crate::market::Market;
 use crate::pools::Pools;
 use crate::prepare::UNKNOWN_POOL;
@@ -111,6 +111,7 @@ impl Market<'_> {
             match head.role {
                 Role::Booking => !self.write_off(ordinal, &head),
                 Role::Amendment(Some(booking)) | Role::Status(_, booking) => remains(booking),
+                Role::Link(link) => remains(link.original) && remains(link.replacement),
                 Role::Amendment(None) | Role::Business | Role::Release(_) => false,
                 // Once the booking has arrived, its own record has the refusal.
                 Role::Preempted => {
@@ -129,10 +130,10 @@ impl Market<'_> {
         else {
             return false;
         };
-        match records.find(&head.name, Ordinal::MAX).booking(records).map(|(.., state)| state) {
-            Some(BookingState::Held) => return false,
-            Some(BookingState::Booked) => self.count(head.name.account, &answer.holds, u64::saturating_sub),
-            _ => {}
+        match Live::find(records, head.name.clone(), Ordinal::MAX) {
+            Ok(live) if live.hold_until.0 > 0 || self.partner(&live).is_some() => return false,
+            Ok(_) => self.count(head.name.account, &answer.holds, u64::saturating_sub),
+            Err(_) => {}
         }
         true
     }

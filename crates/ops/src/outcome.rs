@@ -61,8 +61,10 @@ words! {
         TooManyAccounts,
         /// A card is bad or missing, or the set would be empty or repeat a key.
         InvalidValidators,
-        /// Stock for a pool that is retired.
+        /// Stock for a pool that is retired, or the confirmation of a hold on one.
         Retired,
+        /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
+        ReplacementOpen,
     }
 
     /// What a cancellation or a confirmation did.

@@ -24,6 +24,8 @@ pub struct Booking {
     author: Author,
     units: Vec<Unit>,
     pub expires_ms: Option<u64>,
+    /// The booking that stands until this hold is confirmed.
+    original: Option<String>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,14 @@ impl Books {
         self.bookings.get(key).filter(|booking| booking.author == *author)
     }
 
-    fn holder(&self, unit: &Unit) -> Option<&String> {
-        self.bookings.iter().find(|(_, booking)| booking.units.contains(unit)).map(|(key, _)| key)
+    /// Whether a booking has an open replacement.
+    fn is_changing(&self, key: &str) -> bool {
+        self.bookings.values().any(|booking| booking.original.as_deref() == Some(key))
+    }
+
+    /// Ends a booking, and its open replacement.
+    fn end(&mut self, key: &str) {
+        self.bookings.retain(|own, booking| own != key && booking.original.as_deref() != Some(key));
     }
 
     pub fn booked_at(&self, partition: PartitionId, height: Height, ledger: LedgerId, pool: usize) -> Units {
@@ -64,10 +72,11 @@ impl Books {
         units.map(|unit| unit.2).collect()
     }
 
-    /// P3: whoever takes a unit finds it in that partition, and held by nobody.
-    fn take(&self, key: &str, units: &[Unit], partition: PartitionId) -> Verdict {
+    /// P3: whoever takes a unit finds it in that partition, and held by nobody but its `original`.
+    fn take(&self, key: &str, units: &[Unit], partition: PartitionId, original: Option<&String>) -> Verdict {
         for unit in units {
-            ensure!(self.holder(unit).is_none(), "P3: {key} took {unit:?}, which {:?} holds", self.holder(unit));
+            let holder = self.bookings.iter().find(|(key, b)| b.units.contains(unit) && Some(*key) != original);
+            ensure!(holder.is_none(), "P3: {key} took {unit:?}, which {holder:?} holds");
             let place = self.places.get(unit);
             ensure!(
                 place == Some(&partition),
@@ -94,8 +103,11 @@ impl World {
         let (block, leaves, signers) = (known.block.clone(), known.leaves.clone(), known.signers.clone());
         let (draft, held_before) = (&block.header.draft, self.books.bookings.len());
         if committed && !draft.is_merge() {
-            let ended = |booking: &Booking| booking.expires_ms.is_some_and(|at| at <= draft.time_ms);
-            self.books.bookings.retain(|_, booking| booking.partition != draft.partition || !ended(booking));
+            let is_due =
+                |b: &Booking| b.partition == draft.partition && b.expires_ms.is_some_and(|at| at <= draft.time_ms);
+            let due: Vec<_> =
+                self.books.bookings.iter().filter(|(_, b)| is_due(b)).map(|(key, _)| key.clone()).collect();
+            due.iter().for_each(|key| self.books.end(key));
         }
         let expired = self.books.bookings.len() < held_before;
         if expired {
@@ -173,18 +185,25 @@ impl World {
         let mut bounds = BTreeMap::new();
         for (leg, link) in book.legs.iter().zip(&draft.links) {
             let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
-            let (mut least, mut most, mut given_back) = (wanted, wanted, 0);
+            let [mut surely, mut perhaps, mut given_back] = [(); 3].map(|()| BTreeSet::<Unit>::new());
             let own = |(_, b): &(_, &Booking)| b.partition == draft.partition && b.author == leaf.author;
             for (key, booking) in self.books.bookings.iter().filter(own) {
-                let units = booking.units.iter().filter(|unit| unit.0 == ledger).count();
-                if book.replaces.as_ref() == Some(key) {
-                    given_back = units;
+                let units = booking.units.iter().filter(|unit| unit.0 == ledger);
+                let replaced = |old| old == key || Some(old) == booking.original.as_ref();
+                if book.hold_ms.is_none() && book.replaces.as_ref().is_some_and(replaced) {
+                    given_back.extend(units);
                 } else {
-                    most += units;
-                    least += if self.may_be_pruned(key, draft.time_ms) { 0 } else { units };
+                    perhaps.extend(units.clone());
+                    surely.extend(units.filter(|_| !self.may_be_pruned(key, draft.time_ms)));
                 }
             }
-            bounds.extend((wanted > given_back).then_some((ledger, (least, most))));
+            // A held replacement adds only what its original lacks. A refusal doesn't say what that would have been.
+            let original = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old));
+            let shared = |unit: &&Unit| unit.0 == ledger && original.is_some_and(|old| old.units.contains(unit));
+            let kept = units_of(leaf, ledger).iter().filter(shared).count();
+            let added = if book.hold_ms.is_some() { wanted - kept } else { wanted };
+            bounds
+                .extend((added > given_back.len()).then_some((ledger, (surely.len() + added, perhaps.len() + added))));
         }
         bounds
     }
@@ -202,12 +221,12 @@ impl World {
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
-                self.books.take(key, &units, draft.partition)?;
+                self.books.take(key, &units, draft.partition, None)?;
                 self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
                 Some(Path::Moved)
             }
             Operation::Withdraw(_) => {
-                self.books.take(key, &units, draft.partition)?;
+                self.books.take(key, &units, draft.partition, None)?;
                 self.books.places.retain(|unit, _| !units.contains(unit));
                 Some(Path::Withdrawn)
             }
@@ -230,7 +249,13 @@ impl World {
 
     fn enter_booking(&mut self, book: &Book, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
         let (key, partition) = (&book.key, draft.partition);
+        let is_open = |old: &String| {
+            self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some())
+                || (book.hold_ms.is_some() && self.books.is_changing(old))
+        };
+        let meets_open_change = book.replaces.as_ref().is_some_and(is_open);
         if let Some(reason) = leaf.verdict.reason {
+            ensure!(reason != Reason::ReplacementOpen || meets_open_change, "{key} met no open replacement");
             let denied = matches!(reason, Reason::Expired | Reason::Replaced | Reason::UnknownBooking);
             let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
             ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
@@ -240,13 +265,23 @@ impl World {
         ensure!(units.len() == wanted as usize, "P2: {key} wanted {wanted} units, and got {units:?}");
         let expires_ms = book.hold_ms.map(|hold| draft.time_ms + hold);
         ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
+        ensure!(!meets_open_change, "{key} replaced a booking that is part of an open replacement");
+        let original = book.replaces.clone().filter(|_| expires_ms.is_some());
         if let Some(old) = &book.replaces {
             ensure!(self.books.live(old, &leaf.author).is_some(), "{key} replaced {old}, which held nothing of its");
-            self.books.bookings.remove(old);
+            if original.is_none() {
+                self.books.end(old);
+            }
         }
-        self.books.take(key, &units, partition)?;
-        self.books.bookings.insert(key.clone(), Booking { partition, author: leaf.author.clone(), units, expires_ms });
-        Ok(Some(if book.replaces.is_some() { Path::Replaced } else { Path::Booked }))
+        self.books.take(key, &units, partition, original.as_ref())?;
+        let path = match (&book.replaces, &original) {
+            (None, _) => Path::Booked,
+            (_, None) => Path::Replaced,
+            _ => Path::ReplacementHeld,
+        };
+        let author = leaf.author.clone();
+        self.books.bookings.insert(key.clone(), Booking { partition, author, units, expires_ms, original });
+        Ok(Some(path))
     }
 
     fn enter_cancellation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
@@ -256,18 +291,21 @@ impl World {
             return Ok(None);
         }
         ensure!(self.books.live(booking, &leaf.author).is_some(), "{key} released {booking}, which isn't its to end");
-        self.books.bookings.remove(booking);
+        self.books.end(booking);
         Ok(Some(Path::Cancelled))
     }
 
     fn enter_confirmation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
         if let Some(reason) = leaf.verdict.reason {
-            let fair = reason == Reason::AccountSuspended || !self.is_surely_live(booking, leaf, draft);
+            let fair = matches!(reason, Reason::AccountSuspended | Reason::Retired)
+                || !self.is_surely_live(booking, leaf, draft);
             ensure!(fair, "{key} was refused as {reason:?}, and {booking} is live");
             return Ok((reason == Reason::Expired).then_some(Path::ConfirmedTooLate));
         }
         let live = self.books.bookings.get_mut(booking).filter(|booking| booking.author == leaf.author);
-        let held = live.ok_or_else(|| format!("{key} confirmed {booking}, which held nothing"))?.expires_ms.take();
+        let live = live.ok_or_else(|| format!("{key} confirmed {booking}, which held nothing"))?;
+        let (held, original) = (live.expires_ms.take(), live.original.take());
+        original.iter().for_each(|original| self.books.end(original));
         let effect = if held.is_some() { Effect::Confirmed } else { Effect::AlreadyConfirmed };
         ensure!(leaf.verdict.effect == Some(effect), "{key} had the wrong effect, {:?}", leaf.verdict.effect);
         Ok(held.map(|_| Path::Confirmed))

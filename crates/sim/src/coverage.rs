@@ -20,6 +20,8 @@ paths! {
     Refused,
     Cancelled,
     Replaced,
+    /// A replacement was held, while its original stood.
+    ReplacementHeld,
     Confirmed,
     HoldExpired,
     ConfirmedTooLate,

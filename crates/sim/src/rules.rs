@@ -205,17 +205,27 @@ impl World {
             deed.would_hold.get(&ledger).is_some_and(|units| rules.caps_below(author, bound(units)))
         };
         let books = matches!(self.clients.operation(&key.to_string()), Some(Operation::Book(_)));
+        let confirmed = match self.clients.operation(&key.to_string()) {
+            Some(Operation::Confirm(confirm)) => self.books.outcomes(&confirm.booking),
+            _ => &[],
+        };
+        let is_retired = |ledger, rules: &Version, leaf: &Leaf| {
+            let taken = crate::books::units_of(leaf, sides[0].0);
+            taken.iter().any(|unit| unit.0 == ledger && rules.retired_ms.contains_key(&unit.1))
+        };
+        let confirms_retired = |ledger, rules: &Version| confirmed.iter().any(|hold| is_retired(ledger, rules, hold));
         let (justified, path) = match verdict.reason {
             _ if deed.repeat => return Ok(None),
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
+            Some(Reason::Retired) if !confirmed.is_empty() => (may_any(&confirms_retired), Path::Refused),
             Some(_) => return Ok(None),
             None => {
-                let taken = crate::books::units_of(&deed.leaf, sides[0].0);
-                let open = |l, rules: &Version| taken.iter().all(|u| u.0 != l || !rules.retired_ms.contains_key(&u.1));
-                ensure!(may_all(&open), "it took units of a retired pool");
-                let binds = books || verdict.effect == Some(Effect::Confirmed);
+                ensure!(may_all(&|l, rules| !is_retired(l, rules, &deed.leaf)), "it took units of a retired pool");
+                let confirms = verdict.effect == Some(Effect::Confirmed);
+                ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
+                let binds = books || confirms;
                 ensure!(!binds || may_all(&|_, rules| !rules.suspends(author)), "{author:?} is suspended");
                 ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");
                 ensure!(!(books && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");

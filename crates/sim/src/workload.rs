@@ -86,7 +86,8 @@ impl World {
             (0..30, Some((booking, owner))) => (Operation::Cancel(Amend { key, partition: name, booking }), owner),
             (30..42, Some((booking, owner))) => (Operation::Confirm(Amend { key, partition: name, booking }), owner),
             (42..52, Some((old, owner))) => {
-                (Operation::Book(Book { replaces: Some(old), ..self.bundle(partition) }), owner)
+                let hold_ms = self.dice.percent(50).then(|| self.dice.within(1..4_000));
+                (Operation::Book(Book { replaces: Some(old), hold_ms, ..self.bundle(partition) }), owner)
             }
             _ => {
                 let hold_ms = self.dice.percent(35).then(|| self.dice.within(1..4_000));

@@ -73,6 +73,16 @@ impl Rules {
 
     // Holds and bookings.
 
+    /// A booking stands until its held replacement is confirmed. It used to end at once.
+    pub fn holds_replacements(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// A hold on a retired pool can't be confirmed. It used to be possible.
+    pub fn retiring_bars_confirmation(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Snapshots.
 
     /// Whether this program can write the state of a block under these rules. It writes only the newest format.

@@ -12,6 +12,7 @@ mod merging;
 mod moving;
 mod properties;
 mod reading;
+mod replacing;
 mod retention;
 mod room;
 mod upgrading;

@@ -1,0 +1,149 @@
+//! How a booking is confirmed, and how it ends: by a cancellation, a replacement or its deadline.
+//!
+//! A booking stands while its replacement is only held. The units that the two share count once, and come free when
+//! both have ended. Whatever ends the booking ends that replacement too.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Key};
+use chimera_ops::{BookingState, Effect, Reason, Verdict};
+
+use crate::live::{Live, NotLive, only_in};
+use crate::market::{Market, Standing};
+use crate::records::{Head, Link, Name, Ordinal, Role};
+
+/// One block expires holds until it has released units of this many pools. The rest wait for the next.
+pub const EXPIRY_POOLS_MAX: usize = 20_000;
+
+impl Market<'_> {
+    /// The booking under `key` if it is live.
+    ///
+    /// A hold that is overdue expires here, as does its partner, so a backlog of expiries changes no outcome.
+    pub fn live(&mut self, account: Var, key: &Key) -> Result<Live, NotLive> {
+        let live = Live::find(&self.book.records, Name { account, key: key.clone() }, Ordinal::MAX)?;
+        let partner = self.partner(&live);
+        let overdue = partner.iter().chain([&live]).find(|booking| booking.is_overdue(self.book.summary.time_ms));
+        match overdue {
+            Some(overdue) => {
+                self.end(overdue, BookingState::Expired);
+                self.live(account, key)
+            }
+            None => Ok(live),
+        }
+    }
+
+    pub fn partner(&self, booking: &Live) -> Option<Live> {
+        booking.partner(&self.book.records, Ordinal::MAX)
+    }
+
+    /// Ends a booking, and its open replacement.
+    pub fn end(&mut self, booking: &Live, state: BookingState) {
+        match self.partner(booking) {
+            Some(original) if booking.replaces(&original) => self.release(&[booking], Some(&original), state),
+            Some(replacement) => self.release(&[&replacement, booking], None, state),
+            None => self.release(&[booking], None, state),
+        }
+    }
+
+    /// Frees the units of the `ending` bookings, except those that the `staying` one has too.
+    fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState) {
+        let shared;
+        let freed = match (ending, staying) {
+            ([alone], None) => alone.holds(),
+            _ => {
+                shared = only_in(ending.iter().map(|booking| booking.holds()), staying.map(Live::holds));
+                &shared
+            }
+        };
+        self.free(freed);
+        self.count(ending[0].name.account, freed, u64::saturating_sub);
+        ending.iter().for_each(|booking| self.set_state(booking, state));
+    }
+
+    pub fn set_state(&mut self, booking: &Live, state: BookingState) {
+        self.note(booking.name.clone(), booking.hold_until, Role::Status(state, Var(booking.ordinal)));
+    }
+
+    /// Records that the booking just made under `name` is a held replacement of `original`.
+    pub fn link(&mut self, original: Live, name: Name) {
+        let link = Link { original: Var(original.ordinal), replacement: Var(self.book.records.len() - 1) };
+        [original.name, name].into_iter().for_each(|name| self.note(name, Var(0), Role::Link(link)));
+    }
+
+    fn note(&mut self, name: Name, hold_until: Var, role: Role) {
+        let probe = self.book.records.probe(name.account, &name.key);
+        self.book.append(probe, &Head { name, height: Var(self.height), hold_until, role }, None);
+    }
+
+    pub fn amend(&mut self, standing: &Standing, body: &Body, verdict: &mut Verdict) -> Role {
+        let (Body::Cancel(key) | Body::Confirm(key)) = body else { return Role::Amendment(None) };
+        let booking = self.live(standing.account, key);
+        let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
+        let result = match (body, booking) {
+            (Body::Cancel(_), booking) => self.cancel(Name { account: standing.account, key: key.clone() }, booking),
+            (_, Ok(live)) => self.confirm(standing, &live),
+            (_, Err((state, _))) => Err(why_not_live(state)),
+        };
+        (verdict.effect, verdict.reason) = (result.ok(), result.err());
+        Role::Amendment(ordinal.map(Var))
+    }
+
+    fn confirm(&mut self, standing: &Standing, hold: &Live) -> Result<Effect, Reason> {
+        if hold.hold_until.0 == 0 {
+            return Ok(Effect::AlreadyConfirmed);
+        }
+        if standing.barred == Some(Reason::AccountSuspended) {
+            return Err(Reason::AccountSuspended);
+        }
+        if self.book.summary.rules.retiring_bars_confirmation()
+            && hold.holds().iter().any(|held| self.pools(held.ledger).get(held.pool.0 as u32).is_retired())
+        {
+            return Err(Reason::Retired);
+        }
+        if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
+            self.release(&[&original], Some(hold), BookingState::Replaced);
+        }
+        self.set_state(hold, BookingState::Booked);
+        Ok(Effect::Confirmed)
+    }
+
+    fn cancel(&mut self, name: Name, booking: Result<Live, NotLive>) -> Result<Effect, Reason> {
+        match booking {
+            Ok(live) => {
+                self.end(&live, BookingState::Cancelled);
+                Ok(Effect::Released)
+            }
+            Err((BookingState::Cancelled, _)) => Ok(Effect::AlreadyCancelled),
+            Err((BookingState::Refused, _)) => Ok(Effect::WasRefused),
+            Err((BookingState::Expired, _)) => Ok(Effect::AlreadyExpired),
+            Err((BookingState::Replaced, _)) => Ok(Effect::AlreadyReplaced),
+            Err((_, Some(_))) => Err(Reason::UnknownBooking),
+            Err((_, None)) => {
+                if !self.book.records.find(&name, Ordinal::MAX).preempted {
+                    self.note(name, Var(0), Role::Preempted);
+                }
+                Ok(Effect::Preempted)
+            }
+        }
+    }
+
+    /// Ends the holds whose time has come, earliest first.
+    pub fn expire(&mut self) {
+        let mut pools = 0;
+        while pools < EXPIRY_POOLS_MAX
+            && let Some(ordinal) = self.book.first_overdue()
+            && let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX)
+        {
+            pools += hold.holds().len() + self.partner(&hold).map_or(0, |partner| partner.holds().len());
+            self.end(&hold, BookingState::Expired);
+        }
+    }
+}
+
+pub fn why_not_live(state: BookingState) -> Reason {
+    match state {
+        BookingState::Cancelled => Reason::Cancelled,
+        BookingState::Expired => Reason::Expired,
+        BookingState::Replaced => Reason::Replaced,
+        _ => Reason::UnknownBooking,
+    }
+}

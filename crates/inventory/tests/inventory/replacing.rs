@@ -1,0 +1,123 @@
+//! A replacement that is only held, which leaves its original standing.
+
+use chimera_ops::*;
+use chimera_types::{Application, Rules};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// A bundle of these rooms and one seat.
+pub fn stay(key: &str, rooms: &[u16]) -> Value {
+    json!({"op": "book", "key": key, "legs": [
+        {"ledger": "hotel", "pools": ["room"], "units": rooms}, {"ledger": "rail", "pools": ["seat"], "count": 1}]})
+}
+
+pub fn change(key: &str, rooms: &[u16], old: &str, hold_ms: u64) -> Value {
+    with(with(stay(key, rooms), "replaces", old), "hold_ms", hold_ms)
+}
+
+/// `a` has rooms 0 and 1, and `b` would have 1 and 2 instead. Both have seat 0.
+fn changing(first: Value) -> World {
+    let mut world = World::stocked();
+    world.send(first);
+    assert_eq!(units(&world.send(change("b", &[1, 2], "a", 500))), [vec![1, 2], vec![0]]);
+    assert_eq!(booked(&mut world), ["0-2", "0"]);
+    world
+}
+
+fn booked(world: &mut World) -> [String; 2] {
+    [(HOTEL, "room"), (RAIL, "seat")].map(|(ledger, pool)| world.main().pool(ledger, pool)[1].clone())
+}
+
+fn states(world: &mut World) -> [BookingState; 2] {
+    ["a", "b"].map(|key| world.main().state(key))
+}
+
+fn pass(world: &mut World, ms: u64) {
+    world.main().time_ms += ms;
+    world.main().commit(vec![]);
+}
+
+#[test]
+fn a_booking_outlives_a_replacement_that_expires_or_is_cancelled() {
+    let mut world = changing(stay("a", &[0, 1]));
+    assert_eq!(states(&mut world), [BookingState::Booked, BookingState::Held]);
+    pass(&mut world, 500);
+    assert_eq!(states(&mut world), [BookingState::Booked, BookingState::Expired]);
+    assert_eq!(booked(&mut world), ["0-1", "0"]);
+
+    assert_eq!(world.send(change("c", &[0, 5], "a", 500)).status, Status::Committed);
+    assert_eq!(world.send(amend("cancel", "n", "c")).effect, Some(Effect::Released));
+    assert_eq!((world.main().state("a"), booked(&mut world)), (BookingState::Booked, ["0-1", "0"].map(String::from)));
+}
+
+#[test]
+fn confirming_the_replacement_ends_the_booking_and_frees_only_what_they_do_not_share() {
+    for first in [stay("a", &[0, 1]), with(stay("a", &[0, 1]), "hold_ms", 400)] {
+        let mut world = changing(first);
+        assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
+        pass(&mut world, 1_000);
+        assert_eq!(states(&mut world), [BookingState::Replaced, BookingState::Booked]);
+        assert_eq!(booked(&mut world), ["1-2", "0"]);
+        assert_eq!(world.send(change("c", &[2], "b", 500)).status, Status::Committed);
+    }
+}
+
+#[test]
+fn whatever_ends_a_booking_ends_its_replacement() {
+    let mut world = changing(stay("a", &[0, 1]));
+    world.send(amend("cancel", "n", "a"));
+    assert_eq!((states(&mut world), booked(&mut world)), ([BookingState::Cancelled; 2], Default::default()));
+    assert_eq!(world.send(amend("confirm", "y", "b")).reason, Some(Reason::Cancelled));
+
+    let mut world = changing(with(stay("a", &[0, 1]), "hold_ms", 100));
+    pass(&mut world, 100);
+    assert_eq!((states(&mut world), booked(&mut world)), ([BookingState::Expired; 2], Default::default()));
+    assert_eq!(world.main().app.due_ms(), None);
+
+    let mut world = changing(stay("a", &[0, 1]));
+    assert_eq!(world.send(with(stay("c", &[2, 3]), "replaces", "a")).status, Status::Committed);
+    assert_eq!(states(&mut world), [BookingState::Replaced; 2]);
+    assert_eq!(booked(&mut world), ["2-3", "0"]);
+}
+
+#[test]
+fn a_booking_has_one_open_replacement_which_has_none_of_its_own() {
+    let mut world = changing(stay("a", &[0, 1]));
+    for op in [change("c", &[5], "a", 500), change("d", &[5], "b", 500), with(stay("e", &[5]), "replaces", "b")] {
+        assert_eq!(world.send(op).reason, Some(Reason::ReplacementOpen));
+    }
+    assert_eq!(booked(&mut world), ["0-2", "0"]);
+}
+
+#[test]
+fn shared_units_count_once_against_a_cap() {
+    let mut world = World::stocked();
+    world.send(json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": 3}));
+    world.send(stay("a", &[0, 1]));
+    assert_eq!(world.send(change("wide", &[2, 3], "a", 500)).reason, Some(Reason::AccountLimit));
+    assert_eq!(world.send(change("b", &[1, 2], "a", 500)).status, Status::Committed);
+    assert_eq!(world.send(stay("c", &[7])).reason, Some(Reason::AccountLimit));
+    world.send(amend("confirm", "y", "b"));
+    assert_eq!(world.send(stay("d", &[7, 8])).reason, Some(Reason::AccountLimit));
+    assert_eq!(world.send(stay("e", &[7])).status, Status::Committed);
+}
+
+#[test]
+fn under_the_old_rules_a_held_replacement_ends_the_booking_at_once() {
+    let mut world = World::stocked_under(Rules::V1);
+    world.send(stay("a", &[0, 1]));
+    world.send(change("b", &[1, 2], "a", 500));
+    assert_eq!(states(&mut world), [BookingState::Replaced, BookingState::Held]);
+    assert_eq!(booked(&mut world), ["1-2", "0"]);
+}
+
+#[test]
+fn a_hold_on_a_retired_pool_is_confirmed_only_under_the_old_rules() {
+    for (rules, reason) in [(Rules::V1, None), (Rules::V2, Some(Reason::Retired))] {
+        let mut world = World::stocked_under(rules);
+        world.send(with(trip("a", 1), "hold_ms", 500));
+        world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["room"]}));
+        assert_eq!(world.send(amend("confirm", "y", "a")).reason, reason);
+    }
+}
