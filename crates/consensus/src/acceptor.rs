@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, Height, LedgerId, Rank, Statement};
 
+use crate::VoteRefusal;
+
 /// A block in a ballot, as one ledger sees it. Marks are ordered by ballot and then height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
@@ -48,12 +50,31 @@ impl Acceptor {
         self.0.get(&ledger).cloned().unwrap_or_default()
     }
 
+    /// The highest vote of each kind, for each ledger.
+    pub fn marks(&self) -> impl Iterator<Item = (LedgerId, Mark)> {
+        let marks = self.0.iter().flat_map(|(&ledger, votes)| [(ledger, votes.voted), (ledger, votes.lock)]);
+        marks.filter_map(|(ledger, mark)| Some((ledger, mark?)))
+    }
+
+    /// Why [`Acceptor::one_b`] would refuse, if it would.
+    pub fn check_one_b(
+        &self,
+        statement: &Statement,
+        mine: &[LedgerId],
+        chains: &impl Chains,
+    ) -> Result<(), VoteRefusal> {
+        mine.iter().try_for_each(|&ledger| {
+            let mark = Mark::of(statement, ledger).ok_or(VoteRefusal::WrongSets)?;
+            self.votes(ledger).check_one_b(ledger, mark, chains)
+        })
+    }
+
     /// Casts a 1b if the rules allow it for all of `mine`: the ballot's ledgers that this validator belongs to.
     pub fn one_b(&mut self, statement: &Statement, mine: &[LedgerId], chains: &impl Chains) -> bool {
         self.cast(
             statement,
             mine,
-            |ledger, votes, mark| votes.allow_one_b(ledger, mark, chains),
+            |ledger, votes, mark| votes.check_one_b(ledger, mark, chains).is_ok(),
             |votes| &mut votes.voted,
         )
     }
@@ -93,7 +114,7 @@ impl Acceptor {
 }
 
 impl Votes {
-    fn allow_one_b(&self, ledger: LedgerId, new: Mark, chains: &impl Chains) -> bool {
+    fn check_one_b(&self, ledger: LedgerId, new: Mark, chains: &impl Chains) -> Result<(), VoteRefusal> {
         let (decided_height, decided) = chains.decided(ledger);
         let extends = |ancestor: &Hash| chains.extends(ledger, &new.block, ancestor);
         // A block no higher than the decided one is its ancestor, or can never be decided.
@@ -109,6 +130,13 @@ impl Votes {
             voted.rank < new.rank || voted == new || (voted.height < new.height && respects(&voted))
         });
         let fresh = self.lock.is_none_or(|lock| respects(&lock) || buries(&lock));
-        extends(&decided) && not_below && one_chain && fresh
+        require(extends(&decided), VoteRefusal::ForksFromDecided)?;
+        require(not_below, VoteRefusal::LowerRank)?;
+        require(one_chain, VoteRefusal::SecondChain)?;
+        require(fresh, VoteRefusal::Locked)
     }
+}
+
+pub(crate) fn require(rule_holds: bool, otherwise: VoteRefusal) -> Result<(), VoteRefusal> {
+    if rule_holds { Ok(()) } else { Err(otherwise) }
 }

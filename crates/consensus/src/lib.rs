@@ -26,6 +26,9 @@ mod replica;
 mod reserve;
 mod snapshot;
 mod tally;
+#[cfg(test)]
+mod testing;
+mod timeliness;
 mod tree;
 
 pub use bills::Payer;

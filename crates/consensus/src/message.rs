@@ -82,6 +82,8 @@ pub enum Message {
     },
     /// Tells a hub that its sum of the signatures on this statement is wrong.
     Spoiled(Statement),
+    /// The 1b votes of over a third of a ledger, which the leader relays for a block whose time others may doubt.
+    PartialPolka(Quorum),
 }
 
 impl Message {

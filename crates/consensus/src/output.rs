@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use chimera_types::{Block, Evidence, Hash, Identity, LedgerId};
+use chimera_types::{Block, Evidence, Hash, Height, Identity, LedgerId};
 
 use crate::{Message, SnapshotJob};
 
@@ -55,6 +55,8 @@ pub enum Note {
     LateTwoA,
     /// This replica asked for another ballot, for the given reason.
     Wished(&'static str),
+    /// This validator didn't vote for the proposal at this height. It still may, if the reason passes.
+    RefusedVote(Height, VoteRefusal),
     /// A peer showed a vote that the log doesn't have.
     RolledBack,
     /// A new block let this validator vote again.
@@ -71,4 +73,48 @@ pub enum Note {
     Overdrawn,
     /// A snapshot could not be restored.
     BadSnapshot(String),
+}
+
+/// Why a proposal got no 1b.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum VoteRefusal {
+    Rejoining,
+    RivalSets,
+    Overdrawn,
+    WrongSets,
+    HandoverUndecided,
+    ForksFromDecided,
+    BeyondWindow,
+    MergeNotFirst,
+    MergeWithoutPolka,
+    FalseVerdict,
+    OldRules,
+    TimeAhead,
+    TimeBehind,
+    LowerRank,
+    SecondChain,
+    Locked,
+}
+
+impl VoteRefusal {
+    pub fn explanation(self) -> &'static str {
+        match self {
+            VoteRefusal::Rejoining => "this validator has restarted, and may not vote yet",
+            VoteRefusal::RivalSets => "a ledger has signed two validator sets under one number",
+            VoteRefusal::Overdrawn => "a ledger has made this validator hold too much",
+            VoteRefusal::WrongSets => "the block isn't for the ballot's validator sets",
+            VoteRefusal::HandoverUndecided => "this validator hasn't yet executed the last handover",
+            VoteRefusal::ForksFromDecided => "the block doesn't extend the decided one",
+            VoteRefusal::BeyondWindow => "the block is too far above the decided one",
+            VoteRefusal::MergeNotFirst => "a merge can only be a ballot's first block",
+            VoteRefusal::MergeWithoutPolka => "the block is, or builds on, a merge that has no polka",
+            VoteRefusal::FalseVerdict => "the block settles what this validator hasn't seen committed",
+            VoteRefusal::OldRules => "the block is made under an older release's rules",
+            VoteRefusal::TimeAhead => "the block's time is ahead of this validator's clock",
+            VoteRefusal::TimeBehind => "the block's time is behind this validator's clock",
+            VoteRefusal::LowerRank => "this validator has voted in a later ballot",
+            VoteRefusal::SecondChain => "this validator has voted along another chain in this ballot",
+            VoteRefusal::Locked => "the block extends neither this validator's lock nor a later polka",
+        }
+    }
 }

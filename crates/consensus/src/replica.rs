@@ -42,8 +42,9 @@ use crate::context::Context;
 use crate::orphans::Orphans;
 use crate::outbox::Outbox;
 use crate::tally::Tallies;
+use crate::timeliness::Timeliness;
 use crate::tree::Tree;
-use crate::{Message, Now, Output, Record, Standing, WINDOW};
+use crate::{Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
@@ -165,6 +166,9 @@ pub struct Replica<A, D> {
     replaying: Option<Position>,
 
     acceptor: Acceptor,
+    timeliness: Timeliness,
+    /// The offers whose refusal has been noted, each with its latest reason.
+    refused: BTreeMap<Hash, VoteRefusal>,
     sides: BTreeMap<LedgerId, Side>,
     tree: Tree,
     orphans: Orphans,
@@ -204,6 +208,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::SealedPolka { polka, seal } => self.on_sealed_polka(from, polka, seal),
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
             Message::Spoiled(statement) => self.on_spoiled(&statement),
+            Message::PartialPolka(votes) => self.on_partial_polka(from, votes),
             Message::Submit(entry) => self.on_submit(from, entry),
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, *status),

@@ -30,6 +30,8 @@ struct Tally {
     seals: BTreeMap<usize, Vec<Seal>>,
     /// The ledgers whose quorum was already given out.
     formed: Vec<LedgerId>,
+    /// Of how many ledgers over a third was given out.
+    vouched: usize,
     /// An unchecked sum was given out, and no bad share has been found since.
     passed_on: bool,
     audited: bool,
@@ -78,7 +80,8 @@ impl Tallies {
             }
             *opened += 1;
             let (shares, seals, formed) = Default::default();
-            let tally = Tally { committee, opener: voter, shares, seals, formed, passed_on: false, audited: false };
+            let tally =
+                Tally { committee, opener: voter, shares, seals, formed, vouched: 0, passed_on: false, audited: false };
             self.open.insert(statement.clone(), tally);
         }
         self.open.get_mut(statement)
@@ -127,18 +130,7 @@ impl Tallies {
         if tally.committee.quorate(tally.shares.keys().copied()).len() <= tally.formed.len() {
             return None;
         }
-        tally.audited = true;
-        let quorum = match tally.checked_sum(statement, &tally.listed(), sets) {
-            Some(quorum) => quorum,
-            None => {
-                tally.passed_on = false;
-                for member in tally.culprits(statement, &tally.listed(), sets) {
-                    self.liars.insert(tally.committee.members()[member].card.identity);
-                    tally.shares.remove(&member);
-                }
-                tally.checked_sum(statement, &tally.listed(), sets)?
-            }
-        };
+        let quorum = tally.audit(statement, sets, &mut self.liars)?;
         let ledgers = sets.weigh(&quorum).ok().filter(|ledgers| ledgers.len() > tally.formed.len())?;
         let complete = ledgers.len() == statement.ballot.sets.len();
         if complete {
@@ -148,6 +140,20 @@ impl Tallies {
         }
         tally.formed.clone_from(&ledgers);
         Some((quorum, ledgers))
+    }
+
+    /// The checked sum of the votes so far, if they are over a third of more ledgers than when last asked, and no polka.
+    pub fn partial_polka(&mut self, statement: &Statement, sets: &Sets) -> Option<Quorum> {
+        let tally = self.open.get_mut(statement).filter(|tally| tally.formed.is_empty() && !tally.passed_on)?;
+        let vouched = |tally: &Tally| tally.committee.vouched(tally.shares.keys().copied()).len();
+        if vouched(tally) <= tally.vouched {
+            return None;
+        }
+        let sum = tally.audit(statement, sets, &mut self.liars)?;
+        (vouched(tally) > tally.vouched).then(|| {
+            tally.vouched = vouched(tally);
+            sum
+        })
     }
 
     /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
@@ -186,6 +192,19 @@ impl Tallies {
 }
 
 impl Tally {
+    /// The sum of the good shares. The others are dropped, and their senders added to `liars`.
+    fn audit(&mut self, statement: &Statement, sets: &Sets, liars: &mut BTreeSet<Identity>) -> Option<Quorum> {
+        self.audited = true;
+        self.checked_sum(statement, &self.listed(), sets).or_else(|| {
+            self.passed_on = false;
+            for member in self.culprits(statement, &self.listed(), sets) {
+                liars.insert(self.committee.members()[member].card.identity);
+                self.shares.remove(&member);
+            }
+            self.checked_sum(statement, &self.listed(), sets)
+        })
+    }
+
     fn listed(&self) -> Vec<(usize, Share)> {
         self.shares.iter().map(|(&member, &(share, _))| (member, share)).collect()
     }

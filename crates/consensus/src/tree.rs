@@ -153,6 +153,22 @@ impl Tree {
         feet.next().is_some_and(|first| first.height() == base && feet.all(|foot| foot.hash == first.hash))
     }
 
+    /// The least time of a block with these links: that of the last block which its chains share. That is the parent,
+    /// unless it is a merge, whose solo parents have times that only their own ledgers have checked.
+    pub fn time_floor_ms(&self, links: &[Link]) -> u64 {
+        let mut chains: Vec<_> =
+            links.iter().map(|link| self.chain(link.set.ledger, &link.parent).peekable()).collect();
+        while let Some(tips) = chains.iter_mut().map(|chain| chain.peek().copied()).collect::<Option<Vec<_>>>()
+            && let Some(highest) = (0..tips.len()).max_by_key(|&index| tips[index].height())
+        {
+            if tips.iter().all(|tip| tip.hash == tips[0].hash) {
+                return tips[0].draft().time_ms;
+            }
+            chains[highest].next();
+        }
+        self.root().draft().time_ms
+    }
+
     /// A block and its ancestors on one ledger's chain, down to the root.
     pub fn chain(&self, ledger: LedgerId, from: &Hash) -> impl Iterator<Item = &Node> + Clone + use<'_> {
         let first = self.get(from).filter(|node| node.draft().link(ledger).is_some());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus};
+use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus, VoteRefusal};
 use chimera_net::Endpoint;
 use chimera_types::PartitionId;
 use tracing::{error, info, warn};
@@ -20,11 +20,21 @@ pub(crate) struct Report {
     next_census: Duration,
     last: Option<PartitionStatus>,
     next_at: Duration,
+    /// The reasons for refusing a vote that have been logged since the last report.
+    refusals: Vec<VoteRefusal>,
 }
 
 impl Report {
     pub fn new(meters: Meters, partition: PartitionId, connected: Connected) -> Report {
-        Report { meters, partition, connected, next_census: Duration::ZERO, last: None, next_at: Duration::ZERO }
+        Report {
+            meters,
+            partition,
+            connected,
+            next_census: Duration::ZERO,
+            last: None,
+            next_at: Duration::ZERO,
+            refusals: Vec::new(),
+        }
     }
 
     pub fn observe(&mut self, replica: &Replica, output: &Output) {
@@ -41,6 +51,15 @@ impl Report {
                 warn!(offender = %evidence.offender, "a validator signed two blocks of one height");
             }
             Output::Noted(Note::Wished(reason)) => info!(reason, "asked for another ballot"),
+            Output::Noted(Note::RefusedVote(height, refusal)) => {
+                // One cause, such as a wrong clock, refuses many blocks a second.
+                if self.refusals.contains(refusal) {
+                    tracing::debug!(height, reason = refusal.explanation(), "refused a vote");
+                } else {
+                    self.refusals.push(*refusal);
+                    info!(height, reason = refusal.explanation(), "refused a vote");
+                }
+            }
             Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
             Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote that a peer has; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
@@ -68,6 +87,7 @@ impl Report {
             return;
         }
         self.next_at = now + PERIOD;
+        self.refusals.clear();
         if now >= self.next_census {
             self.next_census = now + CENSUS_PERIOD;
             self.connected.record(self.partition, endpoint.census());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
-use chimera_types::{Draft, Kind, LedgerId};
+use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Kind, LedgerId};
 
 use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
@@ -18,7 +18,7 @@ use crate::{Path, Verdict};
 const STORM_MAX: Micros = 18 * SECOND;
 
 /// Clocks differ by less than acceptors tolerate in the end, and by more for a while.
-const SKEWS_MS: [u64; 4] = [0, 700, 9_000, 40_000];
+const SKEWS_MS: [u64; 5] = [0, 700, CLOCK_TOLERANCE_MS - 500, 9_000, 40_000];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Fault {

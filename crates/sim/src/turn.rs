@@ -153,7 +153,7 @@ impl World {
             Note::Thrifty(ledger) if self.feast.is_some() && self.cast.is_sound(ledger) => Path::Thrifty,
             Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
             Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
-            Note::Wished(_) => return Ok(()),
+            Note::Wished(_) | Note::RefusedVote(..) => return Ok(()),
             Note::BadSnapshot(_) if process.tampered => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),
         };

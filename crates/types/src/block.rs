@@ -11,6 +11,9 @@ pub const BLOCK_BYTES_MAX: usize = 2 << 20;
 /// The most work in one block, and so in one entry; see [`crate::Admission::work`].
 pub const BLOCK_WORK_MAX: u64 = 200_000;
 
+/// How far a new block's time may be from a voter's clock. It bounds a leader's power over holds.
+pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
+
 /// A block's place on one ledger's chain, and the set that votes on it for that ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +30,8 @@ pub struct Draft {
     pub height: Height,
     /// A joint block has a link for each of the partition's ledgers, in order. A solo block has one.
     pub links: Vec<Link>,
-    /// The leader's clock, in milliseconds since 1970, and never less than a parent's.
+    /// The leader's clock, in milliseconds since 1970, and never less than the parent's. A merge's is never less
+    /// than that of the last block which its chains share.
     pub time_ms: u64,
     /// The recorded verdict: the height of an ancestor that every ledger has decided. It falls only at a merge, which
     /// has the least of its parents' and changes nothing.

@@ -20,6 +20,7 @@ pub struct Committee {
     scheme: Scheme,
     sets: Vec<Arc<ValidatorSet>>,
     members: Vec<Member>,
+    totals: Vec<u64>,
     quorums: Vec<u64>,
     anchors: OnceLock<Vec<LedgerId>>,
 }
@@ -28,16 +29,17 @@ impl Committee {
     pub fn new(scheme: Scheme, sets: Vec<Arc<ValidatorSet>>) -> Committee {
         // The vote key is part of the entry's name, so no set can lend its weight to a key that another set chose.
         let mut members = BTreeMap::new();
-        let mut quorums = Vec::new();
+        let mut totals = Vec::new();
         for (slot, set) in sets.iter().enumerate() {
             for validator in &set.validators {
                 let card = &validator.card;
                 let new = || Member { card: card.clone(), weights: vec![0; sets.len()], key: OnceLock::new() };
                 members.entry((card.identity, card.vote_key)).or_insert_with(new).weights[slot] = validator.weight;
             }
-            quorums.push(chimera_trust::quorum(set.validators.iter().map(|v| u64::from(v.weight)).sum()));
+            totals.push(set.validators.iter().map(|v| u64::from(v.weight)).sum());
         }
-        Committee { scheme, sets, members: members.into_values().collect(), quorums, anchors: OnceLock::new() }
+        let quorums = totals.iter().copied().map(chimera_trust::quorum).collect();
+        Committee { scheme, sets, members: members.into_values().collect(), totals, quorums, anchors: OnceLock::new() }
     }
 
     pub fn sets(&self) -> &[Arc<ValidatorSet>] {
@@ -60,11 +62,20 @@ impl Committee {
 
     /// The ledgers of which these members are a quorum.
     pub fn quorate(&self, members: impl Iterator<Item = usize>) -> Vec<LedgerId> {
+        self.ledgers_with(members, |slot, weight| weight >= self.quorums[slot])
+    }
+
+    /// The ledgers of which these members weigh more than the faulty can, so that one of them is correct.
+    pub fn vouched(&self, members: impl Iterator<Item = usize>) -> Vec<LedgerId> {
+        self.ledgers_with(members, |slot, weight| weight + self.quorums[slot] > self.totals[slot])
+    }
+
+    fn ledgers_with(&self, members: impl Iterator<Item = usize>, enough: impl Fn(usize, u64) -> bool) -> Vec<LedgerId> {
         let mut sums = vec![0; self.sets.len()];
         for member in members.filter_map(|index| self.members.get(index)) {
             sums.iter_mut().zip(&member.weights).for_each(|(sum, &weight)| *sum += u64::from(weight));
         }
-        (0..sums.len()).filter(|&slot| sums[slot] >= self.quorums[slot]).map(|slot| self.sets[slot].id.ledger).collect()
+        (0..sums.len()).filter(|&slot| enough(slot, sums[slot])).map(|slot| self.sets[slot].id.ledger).collect()
     }
 
     /// The ledgers that are connected to all the others.

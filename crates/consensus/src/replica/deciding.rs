@@ -362,6 +362,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.reroot(root);
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
+        self.timeliness.forget_below(height);
         self.learning.known.retain(|statement, _| statement.height >= height);
         for side in self.sides.values_mut().filter(|side| !self.tree.contains(&side.latest)) {
             side.latest = side.decided.1;

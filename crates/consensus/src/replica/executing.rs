@@ -101,7 +101,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             parents.push(parent.draft());
         }
         ensure(parents.iter().map(|parent| parent.height + 1).max() == Some(draft.height), "its height is wrong")?;
-        ensure(parents.iter().all(|parent| parent.time_ms <= draft.time_ms), "it is older than a parent")?;
+        ensure(self.tree.time_floor_ms(&draft.links) <= draft.time_ms, "it is older than its chain")?;
         let settled = if draft.is_merge() {
             entries.is_empty() && parents.iter().map(|parent| parent.settled).min() == Some(draft.settled)
         } else if joint && parents[0].is_merge() {

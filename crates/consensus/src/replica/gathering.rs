@@ -41,6 +41,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
         if self.tallies.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
             self.on_complete(from, statement);
+        } else if statement.kind == Kind::OneB && self.leads.contains_key(&statement.ballot) {
+            self.relay_partial_polka(statement);
         }
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
             self.on_voter_heard(from, statement.height);

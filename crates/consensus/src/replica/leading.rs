@@ -193,6 +193,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             side.bequest == Some(last.hash)
                 && last.height() > side.decided.0
                 && self.has_caught_up(ledger)
+                && self.check_credible(ledger, last).is_ok()
                 && self.tree.extends(ledger, &last.hash, &side.decided.1)
                 && known.all(|mark| self.tree.extends(ledger, &last.hash, &mark.block))
                 && undecided.all(|node| !node.draft().is_merge() && node.next_sets.is_empty())
@@ -303,7 +304,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut draft = Draft {
             partition: self.cx.config.partition,
             height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
-            time_ms: parents.iter().map(|parent| parent.draft().time_ms).fold(self.cx.now.wall_ms, u64::max),
+            time_ms: self.cx.now.wall_ms.max(self.tree.time_floor_ms(&links)),
             settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
             body: Hash::ZERO,
             links,

@@ -89,6 +89,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
         let now = self.cx.now.monotonic;
+        self.timeliness.on_header(statement.block, &proposal.block.header, self.cx.now.wall_ms);
         let mut moved = false;
         let rests = self.rests(&proposal.ballot, &self.cx.me, &proposal.resting, &proposal.hubs);
         for ledger in proposal.ballot.ledgers() {

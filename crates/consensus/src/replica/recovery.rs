@@ -41,6 +41,8 @@ pub(super) struct Start {
 #[derive(Default)]
 struct Survey {
     acceptor: Acceptor,
+    /// Every vote, not only the highest.
+    votes: BTreeSet<(LedgerId, Mark)>,
     lost: Option<Vec<LedgerId>>,
     handovers: Vec<Arc<chimera_types::Handover>>,
     rivals: BTreeMap<LedgerId, Arc<chimera_types::Handover>>,
@@ -60,7 +62,10 @@ fn survey(disk: &mut impl Disk) -> Survey {
             Some(Record::Block(block)) => survey.chain.push((position, block.header.draft.height)),
             Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => survey.certificates.push(quorum),
             Some(Record::Quorum(_) | Record::Payer(..)) => survey.chain.push((position, u64::MAX)),
-            Some(Record::Votes(acceptor)) => survey.acceptor = acceptor,
+            Some(Record::Votes(acceptor)) => {
+                survey.votes.extend(acceptor.marks());
+                survey.acceptor = acceptor;
+            }
             Some(Record::Lost(ledgers)) => survey.lost = Some(ledgers),
             Some(Record::Handover(handover)) => survey.handovers.push(handover),
             Some(Record::Rival(rival)) => _ = survey.rivals.insert(rival.set.id.ledger, rival),
@@ -99,6 +104,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             next_step: now.monotonic,
             replaying: Some(0),
             acceptor: survey.acceptor.clone(),
+            timeliness: Default::default(),
+            refused: BTreeMap::new(),
             tree: Tree::at_origin(&network, partition),
             orphans: Default::default(),
             archive: Default::default(),
@@ -179,6 +186,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 _ => {}
             }
         }
+        survey.votes.into_iter().for_each(|(ledger, vote)| self.timeliness.endorse(&self.tree, ledger, vote));
     }
 
     /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Hash, LedgerId, Quorum, Signers};
+use chimera_types::{Application, Ballot, Block, CLOCK_TOLERANCE_MS, Disk, Hash, LedgerId, Quorum, Signers};
 
 use super::leading::SETTLE_INTERVAL;
 use super::pings::SLOW_PONGS;
@@ -267,7 +267,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
         let hidden = side.latest != side.decided.1 && self.pending.carries_early();
-        hidden || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
+        // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
+        let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
+        let overdue = ballot.is_joint() && self.app.due_ms().is_some_and(is_overdue);
+        hidden
+            || overdue
+            || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
     }
 
     pub(super) fn awaits_progress(&self, ledger: LedgerId) -> bool {

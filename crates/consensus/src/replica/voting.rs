@@ -1,25 +1,27 @@
 //! Casts this validator's votes.
 
-use chimera_types::{Application, Ballot, Disk, Draft, Height, Kind, LedgerId, Quorum, Statement, Vote};
+use chimera_types::{
+    Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Rules, Statement, Vote,
+};
 
 use super::{Knowledge, Replica};
-use crate::acceptor::Mark;
+use crate::acceptor::{Mark, require};
+use crate::timeliness::is_doubtful;
 use crate::tree::Node;
-use crate::{Message, Note, Record, Standing};
-
-/// How far a new block's time may be from this validator's clock. It bounds a leader's power over holds.
-const CLOCK_TOLERANCE_MS: i128 = 30_000;
+use crate::{Message, Note, Record, Standing, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    /// The ballot's ledgers that this validator belongs to, or none unless it may vote for them all.
-    fn voting_for(&self, ballot: &Ballot) -> Vec<LedgerId> {
+    /// The ballot's ledgers that this validator belongs to, if it may vote for them all.
+    fn voting_for(&self, ballot: &Ballot) -> Result<Vec<LedgerId>, VoteRefusal> {
         let member = |id: &&chimera_types::SetId| match self.cx.sets().latest(id.ledger).id == **id {
             true => self.cx.mine().contains(&id.ledger),
             false => self.cx.sets().get(**id).is_some_and(|set| set.weight_of(&self.cx.me) > 0),
         };
         let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
         let ready = mine.iter().all(|ledger| self.sides[ledger].standing == Standing::Ready);
-        if ready && !self.is_shunned(ballot) { mine } else { Vec::new() }
+        require(ready, VoteRefusal::Rejoining)?;
+        let shunned = if self.cx.members.has_rivals() { VoteRefusal::RivalSets } else { VoteRefusal::Overdrawn };
+        require(!self.is_shunned(ballot), shunned).map(|()| mine)
     }
 
     /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.
@@ -43,59 +45,132 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 {
                     continue;
                 }
-                let mine = self.voting_for(&offer.ballot);
                 let side = &self.sides[&ledger];
-                if !self.rests(&offer.ballot, &self.cx.me, &side.resting, &side.hubs)
-                    && self.may_endorse(node, &offer.ballot)
-                    && self.acceptor.one_b(&offer, &mine, &Knowledge(&self.tree, &self.sides))
-                {
+                if !self.rests(&offer.ballot, &self.cx.me, &side.resting, &side.hubs) && self.vote_on(&offer) {
                     waiting.clear();
-                    self.cast(offer);
                 } else {
                     waiting.push_back(offer);
                 }
             }
             self.side_mut(ledger).offers = waiting;
         }
+        let is_offered = |block: &_| self.sides.values().flat_map(|side| &side.offers).any(|o| o.block == *block);
+        self.refused.retain(|block, _| is_offered(block));
+    }
+
+    /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
+    fn vote_on(&mut self, offer: &Statement) -> bool {
+        let verdict = self.voting_for(&offer.ballot).and_then(|mine| {
+            let node = self.tree.get(&offer.block).expect("only executed blocks get this far");
+            self.check_place(node, &offer.ballot, &mine)?;
+            let credible = offer.ballot.ledgers().try_for_each(|ledger| self.check_credible(ledger, node));
+            if credible.is_err() {
+                self.acceptor.check_one_b(offer, &mine, &Knowledge(&self.tree, &self.sides))?;
+                credible.or_else(|doubt| require(self.has_partial_polka(offer, &mine), doubt))?;
+            }
+            let chains = Knowledge(&self.tree, &self.sides);
+            match self.acceptor.one_b(offer, &mine, &chains) {
+                true => Ok(()),
+                false => self.acceptor.check_one_b(offer, &mine, &chains).and(Err(VoteRefusal::WrongSets)),
+            }
+        });
+        match verdict {
+            Ok(()) => self.cast(offer.clone()),
+            // Its standing says so already.
+            Err(VoteRefusal::Rejoining) => {}
+            Err(refusal) if self.refused.insert(offer.block, refusal) != Some(refusal) => {
+                self.outbox.note(Note::RefusedVote(offer.height, refusal));
+            }
+            Err(_) => {}
+        }
+        verdict.is_ok()
+    }
+
+    fn has_polka(&self, ledger: LedgerId, node: &Node) -> bool {
+        self.best(ledger).is_some_and(|best| self.tree.extends(ledger, &best.block, &node.hash))
+    }
+
+    /// A block and its ancestors, down to what the ledger has decided.
+    fn undecided(&self, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &Node> + use<'_, A, D> {
+        let decided = self.sides[&ledger].decided.0;
+        self.tree.chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
+    }
+
+    /// A vote decides the block's ancestors too. These are the ones that no earlier vote or polka vouches for.
+    fn unvouched(&self, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &Node> + use<'_, A, D> {
+        let is_vouched = move |step: &Node| self.timeliness.is_endorsed(ledger, step) || self.has_polka(ledger, step);
+        self.undecided(ledger, node).take_while(move |step| !is_vouched(step))
     }
 
     /// The conditions for a 1b that depend on what this replica has seen decided.
-    fn may_endorse(&self, node: &Node, ballot: &Ballot) -> bool {
+    fn check_place(&self, node: &Node, ballot: &Ballot, mine: &[LedgerId]) -> Result<(), VoteRefusal> {
         let draft = node.draft();
-        let joint_block = draft.links.len() == self.cx.ledgers().len();
-        let on_every_chain = ballot.sets.iter().all(|set| {
-            let (ledger, side) = (set.ledger, &self.sides[&set.ledger]);
-            let (decided_height, decided) = side.decided;
-            let has_polka = |node: &Node| {
-                side.best.as_ref().is_some_and(|best| self.tree.extends(ledger, &best.statement.block, &node.hash))
-            };
-            let mut undecided = self.tree.chain(ledger, &node.hash).take_while(|step| step.height() > decided_height);
-            let handed_over =
-                self.cx.sets().handovers(ledger).last().is_none_or(|h| h.header.draft.height <= decided_height);
+        for set in &ballot.sets {
+            let (ledger, (decided_height, decided)) = (set.ledger, self.sides[&set.ledger].decided);
+            require(draft.link(ledger).is_some_and(|link| link.set == *set), VoteRefusal::WrongSets)?;
+            let handover = self.cx.sets().handovers(ledger).last();
+            require(handover.is_none_or(|h| h.header.draft.height <= decided_height), VoteRefusal::HandoverUndecided)?;
+            require(self.tree.extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;
+            let near = draft.is_merge() || draft.height <= decided_height + self.cx.config.timing.window;
+            require(near || self.has_polka(ledger, node), VoteRefusal::BeyondWindow)?;
+            // A merge that a later polka has passed over may have a parent that others have pruned.
+            let is_new = |merge: &Node| ballot.is_joint() && merge.hash == node.hash;
+            let is_sound = |step: &Node| !step.draft().is_merge() || is_new(step) || self.has_polka(ledger, step);
+            require(self.undecided(ledger, node).all(is_sound), VoteRefusal::MergeWithoutPolka)?;
+            require(self.unvouched(ledger, node).all(|step| self.settles_truly(step)), VoteRefusal::FalseVerdict)?;
+        }
+        // Each merge makes the waiting batches stale, so a leader that could merge at will would never have to order one.
+        let has_begun = |&ledger: &LedgerId| {
             let voted = self.acceptor.votes(ledger).voted;
-            let endorsed = |node: &Node| voted.is_some_and(|voted| self.tree.extends(ledger, &voted.block, &node.hash));
-            // A vote decides the block's ancestors too, so those that nothing vouches for need the same checks.
-            let mut unvouched = undecided.clone().take_while(|step| !endorsed(step) && !has_polka(step));
-            // A ballot's first block may be an old one.
-            let may_be_old = voted.is_none_or(|voted| Some(voted.rank) < ballot.rank(ledger));
-            draft.link(ledger).is_some_and(|link| link.set == *set)
-                && unvouched.all(|step| self.settles_truly(step) && self.clock_lead_ms(step) <= CLOCK_TOLERANCE_MS)
-                && (may_be_old || self.clock_lead_ms(node) >= -CLOCK_TOLERANCE_MS)
-                && handed_over
-                && self.tree.extends(ledger, &node.hash, &decided)
-                && (ballot.is_joint() || !draft.is_merge() || has_polka(node))
-                && (draft.is_merge() || draft.height <= decided_height + self.cx.config.timing.window || has_polka(node))
-                // A merge that a later polka has passed over may have a parent that others have pruned.
-                && undecided.all(|step| !step.draft().is_merge() || step.hash == node.hash || has_polka(step))
-        });
+            voted.is_some_and(|voted| Some(voted.rank) == ballot.rank(ledger) && voted.block != node.hash)
+        };
+        require(!(draft.is_merge() && mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
+        require(!(ballot.is_joint() && self.is_overweight_with(Some(node.hash))), VoteRefusal::Overdrawn)?;
         // A partner's false handover can hide a verdict from a validator that is locked on the block which records it.
         // The polka vouches for that verdict, as it would in a vote for a child.
-        let best = self.sides[&ballot.sets[0].ledger].best.as_ref();
-        let vouched =
-            !ballot.is_joint() && !draft.is_merge() && best.is_some_and(|best| best.statement.block == node.hash);
-        on_every_chain
-            && (!ballot.is_joint() || (joint_block && !self.is_overweight_with(Some(node.hash))))
-            && (vouched || self.settles_truly(node))
+        let is_best = self.best(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
+        let vouched = !ballot.is_joint() && !draft.is_merge() && is_best;
+        require(vouched || self.settles_truly(node), VoteRefusal::FalseVerdict)
+    }
+
+    /// Whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
+    pub(super) fn check_credible(&self, ledger: LedgerId, node: &Node) -> Result<(), VoteRefusal> {
+        self.unvouched(ledger, node).try_for_each(|step| {
+            self.timeliness.check(&self.tree, step, self.cx.now.wall_ms)?;
+            require(Rules::of(step.draft(), &step.entry_hashes) == Some(Rules::LATEST), VoteRefusal::OldRules)
+        })
+    }
+
+    /// Whether over a third of each of `mine` has cast this very vote.
+    fn has_partial_polka(&mut self, offer: &Statement, mine: &[LedgerId]) -> bool {
+        let Some(votes) = self.timeliness.take_partial_polka(offer) else { return false };
+        let voters = self.cx.members.placement(&offer.ballot).committee.clone();
+        let (vouched, digest) =
+            (voters.vouched(votes.signers.iter()), offer.digest(&self.cx.config.network, self.cx.config.partition));
+        let is_signed = |_: &Self| voters.signed(&votes.signers, &digest, &votes.signature).then_some(());
+        mine.iter().all(|ledger| vouched.contains(ledger))
+            && self.check_signatures(self.cx.members.leader(&offer.ballot), is_signed).is_some()
+    }
+
+    pub(super) fn on_partial_polka(&mut self, from: Identity, votes: Quorum) {
+        let ballot = &votes.statement.ballot;
+        let is_plain = |voters: usize| votes.enclosed.is_empty() && votes.signers.0.len() == voters.div_ceil(8);
+        if self.is_current(ballot)
+            && from == self.cx.members.leader(ballot)
+            && is_plain(self.cx.members.placement(ballot).committee.members().len())
+        {
+            self.timeliness.on_partial_polka(votes);
+        }
+    }
+
+    /// A leader shows the first votes on a block of doubtful time to everyone, itself included.
+    pub(super) fn relay_partial_polka(&mut self, statement: &Statement) {
+        let doubtful = |l| is_doubtful(&self.tree, l, &statement.block, self.best(l), self.cx.now.wall_ms);
+        if statement.ballot.ledgers().any(doubtful)
+            && let Some(votes) = self.tallies.partial_polka(statement, self.cx.sets())
+        {
+            self.outbox.send(self.cx.members.placement(&statement.ballot).members(), Message::PartialPolka(votes));
+        }
     }
 
     /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
@@ -127,17 +202,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         committed.take_while(|node| node.height() <= limit).last().map_or(settled, |node| node.height())
     }
 
-    /// How far a block's time is ahead of what this validator would have given it.
-    fn clock_lead_ms(&self, node: &Node) -> i128 {
-        let parents = node.draft().links.iter().filter_map(|link| self.tree.get(&link.parent));
-        let ours = parents.map(|parent| parent.draft().time_ms).fold(self.cx.now.wall_ms, u64::max);
-        i128::from(node.draft().time_ms) - i128::from(ours)
-    }
-
     /// Sends a 2a on a real polka whose block is in the tree, and logs the polka. Returns whether the rules allowed it.
     pub(super) fn lock_on(&mut self, polka: &Statement, record: Record) -> bool {
         let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
-        let mine = self.voting_for(&statement.ballot);
+        let mine = self.voting_for(&statement.ballot).unwrap_or_default();
         // This keeps a validator that lost its disk from locking on anything older than its return.
         let alive =
             mine.iter().all(|&ledger| self.tree.extends(ledger, &statement.block, &self.sides[&ledger].decided.1));
@@ -162,13 +230,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn cast(&mut self, statement: Statement) {
+        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(&self.tree, ledger, vote));
         self.log(Record::Votes(self.acceptor.clone()));
         self.send_vote(statement);
     }
 
     /// Sends the highest votes of a ballot again.
     pub(super) fn repeat_votes(&mut self, ballot: &Ballot) {
-        let mine = self.voting_for(ballot);
+        let mine = self.voting_for(ballot).unwrap_or_default();
         for kind in [Kind::OneB, Kind::TwoA] {
             let highest = |&ledger: &LedgerId| {
                 let votes = self.acceptor.votes(ledger);

@@ -25,6 +25,8 @@ pub struct Cluster {
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
     pub now: Duration,
     pub cut: BTreeSet<usize>,
+    /// How far wall clocks are ahead.
+    pub clock_errors_ms: BTreeMap<usize, i64>,
     pub notes: Vec<(usize, Note)>,
     pub restored: Vec<usize>,
     pub messages: usize,
@@ -41,7 +43,7 @@ pub struct Cluster {
     hubs: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
     proven: BTreeMap<Hash, (Duration, Proven)>,
-    decided: BTreeMap<(LedgerId, Height), Hash>,
+    pub decided: BTreeMap<(LedgerId, Height), Hash>,
 }
 
 pub fn set(ledger: LedgerId, epoch: Epoch, members: impl IntoIterator<Item = usize>) -> Arc<ValidatorSet> {
@@ -103,6 +105,7 @@ impl Cluster {
             wire: VecDeque::new(),
             now: Duration::from_secs(100),
             cut: BTreeSet::new(),
+            clock_errors_ms: BTreeMap::new(),
             notes: Vec::new(),
             restored: Vec::new(),
             messages: 0,
@@ -126,6 +129,11 @@ impl Cluster {
 
     pub fn clock(&self) -> Now {
         Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 }
+    }
+
+    fn clock_of(&self, index: usize) -> Now {
+        let error_ms = self.clock_errors_ms.get(&index).copied().unwrap_or(0);
+        Now { wall_ms: self.clock().wall_ms.saturating_add_signed(error_ms), ..self.clock() }
     }
 
     pub fn replica(&mut self, index: usize) -> &mut Replica<Tape, MemoryDisk> {
@@ -193,9 +201,9 @@ impl Cluster {
     pub fn run(&mut self, ms: u64) {
         for _ in 0..ms {
             self.now += Duration::from_millis(1);
-            let (clock, mut woken) = (self.clock(), BTreeSet::from([GATEWAY]));
+            let mut woken = BTreeSet::from([GATEWAY]);
             while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
-                let sender = self.secrets[from].identity();
+                let (sender, clock) = (self.secrets[from].identity(), self.clock_of(to));
                 match (self.replicas[to].as_mut(), message) {
                     _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
                     (Some(replica), Some(message)) => replica.receive(sender, message, clock),
@@ -214,7 +222,7 @@ impl Cluster {
     }
 
     fn turn(&mut self, index: usize) {
-        let clock = self.clock();
+        let clock = self.clock_of(index);
         self.replica(index).tick(clock);
         for output in self.replica(index).outputs() {
             match output {

@@ -83,11 +83,13 @@ const REQUESTS_PER_SNAPSHOT: Height = 80;
 #[derive(Clone, Copy)]
 pub struct Tape {
     pub snapshot_every: Height,
+    /// When a hold expires.
+    pub due_ms: Option<u64>,
 }
 
 impl Default for Tape {
     fn default() -> Tape {
-        Tape { snapshot_every: 200 }
+        Tape { snapshot_every: 200, due_ms: None }
     }
 }
 
@@ -108,6 +110,7 @@ impl Application for Tape {
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        self.due_ms.take_if(|due_ms| *due_ms <= draft.time_ms);
         let follows = |set: &ValidatorSet| draft.link(set.id.ledger).is_some_and(|l| l.set.epoch + 1 == set.id.epoch);
         let next_set = entries.iter().find_map(|entry| match Command::of(entry) {
             Some(Command::NextSet(set)) if follows(&set) => Some(set),
@@ -129,7 +132,7 @@ impl Application for Tape {
     fn decide(&mut self, _: LedgerId, _: &Hash) {}
     fn prune(&mut self, _: &Hash) {}
     fn due_ms(&self) -> Option<u64> {
-        None
+        self.due_ms
     }
     fn may_follow(&self, identity: &Identity) -> bool {
         *identity == ACCOUNT.identity()

@@ -3,6 +3,7 @@
 mod catching_up;
 mod cluster;
 mod fakes;
+mod faulty_leaders;
 mod forgeries;
 mod long_solo;
 mod partner;

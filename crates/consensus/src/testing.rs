@@ -1,0 +1,83 @@
+//! What the modules' unit tests share: two ledgers of four validators, and blocks that nobody executes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use chimera_types::*;
+
+use crate::acceptor::Mark;
+use crate::tree::{Node, Tree};
+
+pub const A: LedgerId = 0;
+pub const B: LedgerId = 1;
+pub const JOINT: PartitionId = 2;
+
+pub fn secret(index: u8) -> &'static Secret {
+    static SECRETS: LazyLock<Vec<Secret>> = LazyLock::new(|| (0..16).map(|n| Secret::from_seed([n; 32])).collect());
+    &SECRETS[usize::from(index)]
+}
+
+pub fn set(ledger: LedgerId, epoch: Epoch, members: std::ops::Range<u8>) -> Arc<ValidatorSet> {
+    let card = |index| Card::new(format!("v{index}"), "here".into(), format!("v{index}:0"), secret(index));
+    let validators = members.map(|index| Validator { card: card(index), weight: 1 }).collect();
+    Arc::new(ValidatorSet { id: SetId { ledger, epoch }, validators, min_margin: 1_000, require_overlap: false })
+}
+
+/// Validators 0 to 3 serve A, and 4 to 7 serve B.
+pub static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| {
+    let operator = secret(15).identity();
+    let ledger = |name: &str, set| Ledger { name: name.into(), operator, accounts: BTreeMap::new(), set };
+    let genesis = Genesis {
+        format: GENESIS_FORMAT,
+        name: "units".into(),
+        ledgers: vec![ledger("a", set(A, 0, 0..4)), ledger("b", set(B, 0, 4..8))],
+        partitions: vec![vec![A], vec![B], vec![A, B]],
+        round_trips_ms: BTreeMap::new(),
+    };
+    Network::with_scheme(genesis, Scheme::Simulated).unwrap()
+});
+
+pub struct Forest {
+    pub tree: Tree,
+}
+
+impl Forest {
+    pub fn new() -> Forest {
+        Forest { tree: Tree::at_origin(&NETWORK, JOINT) }
+    }
+
+    pub fn root(&self) -> Hash {
+        self.tree.root().hash
+    }
+
+    pub fn node(&self, block: Hash) -> &Node {
+        self.tree.get(&block).unwrap()
+    }
+
+    pub fn joint(&mut self, parent: Hash, time_ms: u64) -> Hash {
+        self.merge([parent, parent], time_ms)
+    }
+
+    pub fn solo(&mut self, ledger: LedgerId, parent: Hash, time_ms: u64) -> Hash {
+        self.grow(&[(ledger, parent)], time_ms)
+    }
+
+    pub fn merge(&mut self, parents: [Hash; 2], time_ms: u64) -> Hash {
+        self.grow(&[(A, parents[0]), (B, parents[1])], time_ms)
+    }
+
+    fn grow(&mut self, parents: &[(LedgerId, Hash)], time_ms: u64) -> Hash {
+        let links = parents.iter().map(|&(ledger, parent)| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
+        let height = parents.iter().map(|&(_, parent)| self.node(parent).height() + 1).max().unwrap();
+        let root = self.tree.root().block.header.clone();
+        let draft = Draft { height, links, time_ms, body: Rules::LATEST.body_digest(&[]), ..root.draft };
+        let header = Header { draft, ..root };
+        let hash = header.hash();
+        self.tree.insert(Node::new(hash, Arc::new(Block { header, entries: Vec::new() }), 0));
+        hash
+    }
+}
+
+pub fn mark(forest: &Forest, (term, round): (u32, u32), block: Hash) -> Mark {
+    Mark { rank: (0, term, round), height: forest.node(block).height(), block }
+}

@@ -1,0 +1,238 @@
+//! What a leader controls, and what voters make of it. The tests sign as the leader, or set its clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::acceptor::{Mark, Votes};
+use chimera_consensus::{Message, Note, Proposal, Record, VoteRefusal};
+use chimera_types::*;
+
+use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::disjoint;
+use crate::fakes::{Command, Tape};
+
+const TOLERANCE: i64 = CLOCK_TOLERANCE_MS as i64;
+const HOUR_MS: i64 = 3_600_000;
+
+impl Cluster {
+    fn tip(&mut self, ledger: LedgerId) -> Header {
+        let gateway = self.replica(GATEWAY);
+        gateway.block(&gateway.decided(ledger).1).unwrap().header.clone()
+    }
+
+    /// How far the ledger's last decided block is ahead of the true time.
+    fn lead_ms(&mut self, ledger: LedgerId) -> i64 {
+        self.tip(ledger).draft.time_ms as i64 - self.clock().wall_ms as i64
+    }
+
+    fn joint_ballot(&mut self) -> Ballot {
+        let gateway = self.replica(GATEWAY);
+        Ballot { term: gateway.status().ledgers[0].term, round: 0, sets: gateway.sets().latest_ids() }
+    }
+
+    /// The leader proposes these blocks in turn to everyone. Returns the reasons given for refusing the last.
+    fn refusals_of(&mut self, blocks: &[&Header]) -> Vec<VoteRefusal> {
+        let (leader, ballot, now) = (secret(self.leader()), self.joint_ballot(), self.clock());
+        for &header in blocks {
+            let mut proposal = Proposal {
+                ballot: ballot.clone(),
+                block: Arc::new(Block { header: header.clone(), entries: Vec::new() }),
+                hubs: vec![leader.identity()],
+                more: false,
+                resting: Signers::default(),
+                signature: Signature([0; 64]),
+                quorums: Vec::new(),
+            };
+            proposal.sign(self.replica(GATEWAY).sets().network(), &leader);
+            let message = Message::Proposal(Arc::new(proposal));
+            (0..8).for_each(|index| self.replica(index).receive(leader.identity(), message.clone(), now));
+        }
+        self.run(300);
+        let last = blocks[blocks.len() - 1].draft.height;
+        let reason = |(_, note): &(usize, Note)| match note {
+            Note::RefusedVote(height, refusal) if *height == last => Some(*refusal),
+            _ => None,
+        };
+        self.notes.iter().filter_map(reason).collect()
+    }
+
+    fn commits_within(&mut self, ms: u64) -> bool {
+        let bundle = self.submit(Command::Bundle(self.now.as_millis() as u64));
+        (0..ms / 100).any(|_| {
+            self.run(100);
+            self.proven(&bundle).is_some_and(|proven| proven.full)
+        })
+    }
+}
+
+/// An empty block on the chains of `parents`.
+fn child(parents: &[(LedgerId, &Header)], time_ms: u64, rules: Rules) -> Header {
+    let link =
+        |&(ledger, parent): &(LedgerId, &Header)| Link { set: SetId { ledger, epoch: 0 }, parent: parent.hash() };
+    let draft = Draft {
+        height: parents.iter().map(|(_, parent)| parent.draft.height + 1).max().unwrap(),
+        links: parents.iter().map(link).collect(),
+        time_ms,
+        body: rules.body_digest(&[]),
+        ..parents[0].1.draft.clone()
+    };
+    Header { results: Tape::default().execute(&draft, &[]).unwrap().results, draft }
+}
+
+fn joint_child(parent: &Header, time_ms: u64) -> Header {
+    child(&[(A, parent), (B, parent)], time_ms, Rules::LATEST)
+}
+
+#[test]
+fn a_leader_cannot_add_up_small_steps_of_time() {
+    let mut cluster = disjoint();
+    let leader = cluster.leader();
+    cluster.load(3_000, |cluster, ms| {
+        cluster.clock_errors_ms.insert(leader, ms as i64 * 100);
+        assert!(cluster.lead_ms(A) <= TOLERANCE);
+    });
+    assert_ne!(cluster.leader(), leader);
+    assert!(cluster.notes.iter().any(|(_, note)| matches!(note, Note::RefusedVote(_, VoteRefusal::TimeAhead))));
+}
+
+#[test]
+fn nor_can_it_open_its_ballot_with_an_old_time() {
+    let mut cluster = disjoint();
+    let first = cluster.leader();
+    cluster.kill(first);
+    assert!(cluster.commits_within(2_000));
+    let second = cluster.leader();
+
+    let mut cluster = disjoint();
+    cluster.clock_errors_ms.insert(second, -HOUR_MS);
+    cluster.run(60_000);
+    cluster.cut.insert(first);
+    let (before, bundle) = (cluster.tip(A), cluster.submit(Command::Bundle(0)));
+    for _ in 0..1_000 {
+        cluster.run(5);
+        if cluster.notes.iter().any(|(_, note)| matches!(note, Note::RefusedVote(_, VoteRefusal::TimeBehind))) {
+            cluster.cut.clear();
+        }
+        assert!(cluster.tip(A) == before || cluster.lead_ms(A) >= -TOLERANCE);
+    }
+    assert!(cluster.cut.is_empty() && cluster.proven(&bundle).is_some());
+}
+
+#[test]
+fn nor_hide_an_old_block_under_a_timely_one() {
+    let mut cluster = disjoint();
+    cluster.run(60_000);
+    let tip = cluster.tip(A);
+    let old = joint_child(&tip, tip.draft.time_ms);
+    let timely = joint_child(&old, cluster.clock().wall_ms);
+    assert_eq!(cluster.refusals_of(&[&old, &timely]), [VoteRefusal::TimeBehind; 8]);
+    assert_eq!(cluster.tip(A), tip);
+}
+
+#[test]
+fn nor_go_on_under_an_older_releases_rules() {
+    let mut cluster = disjoint();
+    let tip = cluster.tip(A);
+    let block = child(&[(A, &tip), (B, &tip)], cluster.clock().wall_ms, Rules::V1);
+    assert_eq!(cluster.refusals_of(&[&block]), [VoteRefusal::OldRules; 8]);
+}
+
+#[test]
+fn a_slow_clock_keeps_no_hold_alive_on_a_quiet_partition() {
+    let mut cluster = disjoint();
+    let (leader, due_ms) = (cluster.leader(), cluster.clock().wall_ms + 1_000);
+    cluster.clock_errors_ms.insert(leader, -HOUR_MS);
+    (0..8).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+    cluster.run(1_000 + CLOCK_TOLERANCE_MS + 1_500);
+    assert!(cluster.tip(A).draft.time_ms >= due_ms);
+}
+
+#[test]
+fn a_chain_whose_time_is_ahead_goes_on_and_one_wrong_clock_in_four_does_not_stop_it() {
+    let mut cluster = disjoint();
+    cluster.clock_errors_ms.extend((0..8).map(|index| (index, HOUR_MS)));
+    cluster.load(10, |_, _| {});
+    let ahead_ms = cluster.tip(A).draft.time_ms;
+    cluster.clock_errors_ms.clear();
+    assert!(cluster.commits_within(500));
+    assert_eq!(cluster.tip(A).draft.time_ms, ahead_ms);
+
+    let mut cluster = disjoint();
+    let leader = cluster.leader();
+    cluster.clock_errors_ms.extend([(leader, HOUR_MS), ((leader + 4) % 8, -HOUR_MS)]);
+    assert!(cluster.commits_within(5_000));
+    assert!(cluster.lead_ms(A).abs() < 1_000);
+}
+
+#[test]
+fn a_merge_does_not_inherit_the_time_of_a_partners_solo_blocks() {
+    let mut cluster = disjoint();
+    cluster.cut.extend(0..4);
+    cluster.clock_errors_ms.extend((4..8).map(|index| (index, HOUR_MS)));
+    cluster.submit(Command::Own(B, 0));
+    cluster.run(5_000);
+    assert!(cluster.lead_ms(B) > HOUR_MS / 2);
+    cluster.cut.clear();
+    cluster.clock_errors_ms.clear();
+    assert!(cluster.commits_within(10_000));
+    assert!(cluster.lead_ms(A).abs() < 1_000);
+}
+
+#[test]
+fn a_merge_is_only_a_ballots_first_block() {
+    let mut cluster = disjoint();
+    let (tip, now) = (cluster.tip(A), cluster.clock().wall_ms);
+    let solo = child(&[(A, &tip)], now, Rules::LATEST);
+    let merge = child(&[(A, &solo), (B, &tip)], now, Rules::LATEST);
+    assert_eq!(cluster.refusals_of(&[&solo, &merge]), [VoteRefusal::MergeNotFirst; 8]);
+    assert_eq!(cluster.tip(A), tip);
+}
+
+/// A network of the last release was stopped a month ago, and one of its four validators never comes back. Of the others,
+/// one is locked on a block, one has voted for it, and one has never seen it. Both voters went on to vote for a rival.
+#[test]
+fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
+    for is_provable in [true, false] {
+        let mut cluster = Cluster::base_chain(0..4);
+        let (gone, tip, ballot) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot());
+        let [locked, voter, _] = [1, 2, 3].map(|step| (gone + step) % 4);
+        let [block, rival] = [1, 2].map(|ms| child(&[(A, &tip)], tip.draft.time_ms + ms, Rules::V1));
+
+        let statement = Statement { kind: Kind::OneB, ballot, height: block.draft.height, block: block.hash() };
+        let sets = cluster.replica(GATEWAY).sets().clone();
+        let voters = sets.voters(&statement.ballot).unwrap();
+        let quorum = |statement: Statement, signing: &[usize]| {
+            let (mut signers, digest) = (Signers::none(4), statement.digest(sets.network(), sets.partition()));
+            for index in [locked, voter, gone] {
+                signers.insert(voters.index_of(&secret(index).identity()).unwrap());
+            }
+            let shares: Vec<_> = signing.iter().map(|&index| secret(index).share(Scheme::Simulated, &digest)).collect();
+            Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+        };
+        let (mark, next) = (Mark::of(&statement, A).unwrap(), Ballot { term: 1, ..statement.ballot.clone() });
+        let polka = quorum(statement, &[locked, voter, gone][..2 + usize::from(is_provable)]);
+        let wish = Statement { kind: Kind::Wish, ballot: next, height: 0, block: Hash::ZERO };
+        let ticket = quorum(wish, &[locked, voter, gone]);
+
+        for index in [locked, voter] {
+            let lock =
+                Some(if index == locked { mark } else { Mark { height: mark.height - 1, block: tip.hash(), ..mark } });
+            let votes = |voted| {
+                let votes = BTreeMap::from([(A, Votes { voted: Some(voted), lock })]);
+                Record::Votes(borsh::from_slice(&encode(&votes)).unwrap())
+            };
+            let logged = |header: &Header| Record::Block(Arc::new(Block { header: header.clone(), entries: vec![] }));
+            let mut records = vec![logged(&block), votes(mark)];
+            records.extend((index == locked).then(|| Record::Sealed(polka.clone())));
+            records.push(Record::Quorum(ticket.clone()));
+            records.extend([logged(&rival), votes(Mark { rank: (0, 1, 0), block: rival.hash(), ..mark })]);
+            records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[index]));
+        }
+        cluster.now += Duration::from_secs(30 * 86_400);
+        (0..=GATEWAY).for_each(|index| cluster.start(index));
+        cluster.kill(gone);
+        assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
+        assert_eq!(cluster.decided[&(A, block.draft.height)], block.hash());
+    }
+}
