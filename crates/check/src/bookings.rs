@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use crate::expiry::{CLOCK_SLACK_MS, Glimpse};
+use crate::expiry::{CLOCK_SLACK_MS, Glimpse, overdue_ms};
 use crate::history::{History, Read, View};
 use crate::json::{Booking, Kind, Outcome, Status};
 use crate::keys::{Place, Write};
@@ -18,13 +18,17 @@ pub struct Fate {
     pub live_until: Place,
     /// From this time it may have ended unseen, by expiry or by an operation that got no answer.
     pub fragile_ms: f64,
+    /// From this time one ledger may have released it, whatever the order says.
+    pub overdue_ms: f64,
+    /// For a held replacement: the booking that may have the same units.
+    pub original: Option<usize>,
     /// It had certainly ended by here, with the write that says so, if it was one.
     pub ended: Option<(Place, Option<usize>)>,
 }
 
 impl Fate {
     pub fn may_have_ended(&self, place: Place, latest_ms: f64) -> bool {
-        place > self.live_until && self.fragile_ms <= latest_ms
+        (place > self.live_until && self.fragile_ms <= latest_ms) || self.overdue_ms <= latest_ms
     }
 }
 
@@ -56,7 +60,7 @@ enum State {
     Preempted,
 }
 
-struct Story {
+struct Story<'a> {
     state: State,
     /// The booking's own write.
     write: Option<usize>,
@@ -68,9 +72,14 @@ struct Story {
     confirm_doubt_ms: f64,
     /// Whether it was `cancelled`, `expired` or `replaced`, if that is known.
     ending: Option<&'static str>,
+    /// The booking that this held replacement stands beside, and this booking's latest held replacement.
+    original: Option<&'a str>,
+    replacement: Option<&'a str>,
+    /// A read has shown it released by one ledger.
+    is_released: bool,
 }
 
-impl Default for Story {
+impl Default for Story<'_> {
     fn default() -> Self {
         Self {
             state: State::Opaque,
@@ -80,6 +89,9 @@ impl Default for Story {
             is_confirmed: false,
             confirm_doubt_ms: f64::INFINITY,
             ending: None,
+            original: None,
+            replacement: None,
+            is_released: false,
         }
     }
 }
@@ -95,7 +107,7 @@ struct Witness {
 
 struct Stories<'a> {
     writes: &'a [Write<'a>],
-    stories: HashMap<(Name, &'a str), Story>,
+    stories: HashMap<(Name, &'a str), Story<'a>>,
     fates: Fates,
     report: &'a mut Report,
 }
@@ -108,11 +120,18 @@ enum Event<'a> {
 
 /// `expiries` are what feeds have shown of holds.
 pub fn follow(history: &History, writes: &[Write], expiries: &[Glimpse], report: &mut Report) -> Fates {
-    let fate = |write: &Write| Fate { live_until: write.place, fragile_ms: f64::INFINITY, ended: None };
+    let fate = |write: &Write| Fate {
+        live_until: write.place,
+        fragile_ms: f64::INFINITY,
+        overdue_ms: f64::INFINITY,
+        original: None,
+        ended: None,
+    };
     let fates = Fates { of: writes.iter().map(fate).collect(), sightings: Vec::new() };
     let mut stories = Stories { writes, stories: HashMap::default(), fates, report };
     let marketplace = || writes.iter().enumerate().filter(|(_, write)| write.chain.ledger.is_none());
     marketplace().for_each(|(number, write)| stories.introduce(number, write));
+    marketplace().for_each(|(_, write)| stories.doubt_original(write));
 
     let reads = history.reads.iter().filter(|read| read.chain.ledger.is_none());
     let mut events: Vec<_> = reads.map(|read| (Place::end_of(read.height), Event::Read(read))).collect();
@@ -126,27 +145,54 @@ pub fn follow(history: &History, writes: &[Write], expiries: &[Glimpse], report:
             Event::Glimpse(glimpse) => stories.glimpse(glimpse),
         }
     }
-    for story in stories.stories.values() {
+    for &(partition, key) in stories.stories.keys() {
+        let story = &stories.stories[&(partition, key)];
         if let Some(number) = story.write {
-            stories.fates.of[number].fragile_ms = story.fragile_ms(writes);
+            let original = story.original.and_then(|key| stories.stories[&(partition, key)].write);
+            let (fragile_ms, overdue_ms) = (stories.fragile_ms(partition, key), stories.overdue_ms(partition, key));
+            stories.fates.of[number] = Fate { fragile_ms, overdue_ms, original, ..stories.fates.of[number] };
         }
     }
     stories.fates
 }
 
-impl Story {
-    fn fragile_ms(&self, writes: &[Write]) -> f64 {
-        let Some(write) = self.write.map(|number| &writes[number]).filter(|write| write.outcome.is_some()) else {
-            return f64::NEG_INFINITY;
-        };
-        let hold_ms = write.op.hold_ms.filter(|_| !self.is_confirmed);
-        self.doubt_ms.min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
-    }
-}
-
 impl<'a> Stories<'a> {
-    fn story(&mut self, partition: Name, key: &'a str) -> &mut Story {
+    fn story(&mut self, partition: Name, key: &'a str) -> &mut Story<'a> {
         self.stories.entry((partition, key)).or_default()
+    }
+
+    /// A booking's story, and its original's for as long as the end of that would end it too.
+    fn with_original(&self, partition: Name, key: &'a str) -> impl Iterator<Item = &Story<'a>> {
+        let story = self.stories.get(&(partition, key));
+        let original = story.filter(|story| !story.is_confirmed).and_then(|story| story.original);
+        story.into_iter().chain(original.and_then(|key| self.stories.get(&(partition, key))))
+    }
+
+    fn fragile_ms(&self, partition: Name, key: &'a str) -> f64 {
+        let own = |story: &Story| {
+            let Some(write) = story.write.map(|number| &self.writes[number]).filter(|write| write.outcome.is_some())
+            else {
+                return f64::NEG_INFINITY;
+            };
+            let hold_ms = write.op.hold_ms.filter(|_| !story.is_confirmed);
+            story.doubt_ms.min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
+        };
+        self.with_original(partition, key).map(own).fold(f64::INFINITY, f64::min)
+    }
+
+    fn overdue_ms(&self, partition: Name, key: &'a str) -> f64 {
+        let unconfirmed = self.with_original(partition, key).filter(|story| !story.is_confirmed);
+        let may_expire = unconfirmed.filter(|story| story.ending.is_none_or(|ending| ending == "expired"));
+        may_expire.filter_map(|story| Some(overdue_ms(&self.writes[story.write?]))).fold(f64::INFINITY, f64::min)
+    }
+
+    /// A confirm that got no answer may have ended the original of a held replacement.
+    fn doubt_original(&mut self, write: &'a Write) {
+        if let Some(original) = write.op.original() {
+            let confirm_doubt_ms = self.story(write.chain.partition, &write.op.key).confirm_doubt_ms;
+            let story = self.story(write.chain.partition, original);
+            story.doubt_ms = story.doubt_ms.min(confirm_doubt_ms);
+        }
     }
 
     fn introduce(&mut self, number: usize, write: &'a Write) {
@@ -186,7 +232,8 @@ impl<'a> Stories<'a> {
                 None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
             }
             match op.op {
-                Kind::Confirm if is_committed => self.story(partition, key).is_confirmed = true,
+                Kind::Confirm if is_committed => self.confirm(partition, key, by),
+                Kind::Book if is_committed && op.hold_ms.is_some() => self.stand_beside(write, key),
                 Kind::Cancel if is_committed => self.end(partition, key, "cancelled", by),
                 Kind::Book if is_committed => self.end(partition, key, "replaced", by),
                 _ => {}
@@ -214,7 +261,24 @@ impl<'a> Stories<'a> {
         }
     }
 
-    /// A committed cancel or swap leaves nothing live.
+    fn confirm(&mut self, partition: Name, key: &'a str, by: Witness) {
+        let story = self.story(partition, key);
+        if let (false, Some(original)) = (std::mem::replace(&mut story.is_confirmed, true), story.original) {
+            self.end(partition, original, "replaced", by);
+        }
+    }
+
+    /// A booking has at most one open replacement.
+    fn stand_beside(&mut self, write: &'a Write, original: &'a str) {
+        let (partition, key) = (write.chain.partition, &*write.op.key);
+        self.story(partition, key).original = Some(original);
+        if let Some(earlier) = self.story(partition, original).replacement.replace(key) {
+            let by = Witness { line: write.line, place: write.place, done_ms: write.known_ms, write: None };
+            self.hear(partition, earlier, Claim::NotLive, by);
+        }
+    }
+
+    /// A committed cancel or swap leaves nothing live, an open replacement neither.
     fn end(&mut self, partition: Name, key: &'a str, ending: &'static str, by: Witness) {
         let story = self.story(partition, key);
         let (was, number) = (story.state, story.write);
@@ -230,6 +294,14 @@ impl<'a> Stories<'a> {
         if let Some(number) = number.filter(|_| was == State::Live) {
             self.fates.of[number].ended = Some((by.place, by.write));
         }
+        let Some(replacement) = self.story(partition, key).replacement else { return };
+        let story = self.story(partition, replacement);
+        if story.state == State::Live && !story.is_confirmed {
+            self.end(partition, replacement, ending, by);
+            // It may have expired before.
+            let may_have_ended = self.fragile_ms(partition, replacement) <= by.done_ms;
+            self.story(partition, replacement).ending.take_if(|_| may_have_ended);
+        }
     }
 
     fn read(&mut self, read: &'a Read) {
@@ -243,6 +315,10 @@ impl<'a> Stories<'a> {
         };
         let by = Witness { line: read.line, place: Place::end_of(read.height), done_ms: read.done_ms, write: None };
         self.hear_state(read.chain.partition, key, booking.state.as_str(), by);
+        if booking.state.as_str() == "expired" && self.overdue_ms(read.chain.partition, key) <= read.done_ms {
+            self.story(read.chain.partition, key).is_released = true;
+            return;
+        }
         self.hear(read.chain.partition, key, claim, by);
         let story = self.story(read.chain.partition, key);
         let (write, changed_by) = (story.write, story.changed_by);
@@ -261,6 +337,13 @@ impl<'a> Stories<'a> {
 
     /// Checks the very state that an answer names: held or booked, and how the booking ended.
     fn hear_state(&mut self, partition: Name, key: &'a str, named: &'static str, by: Witness) {
+        let is_a_hold = |story: &Story| {
+            !story.is_confirmed && story.write.is_none_or(|number| self.writes[number].op.hold_ms.is_some())
+        };
+        let may_expire = self.with_original(partition, key).any(is_a_hold);
+        let may_be_ended = self
+            .with_original(partition, key)
+            .any(|story| story.doubt_ms <= by.done_ms || story.ending == Some(named) || story.state == State::Opaque);
         let story = self.stories.entry((partition, key)).or_default();
         let booking = story.write.map(|number| &self.writes[number]).filter(|write| write.committed().is_some());
         let Some(booking) = booking.filter(|_| matches!(story.state, State::Live | State::Ended)) else { return };
@@ -269,8 +352,8 @@ impl<'a> Stories<'a> {
             ("held", _) => is_hold,
             ("booked", _) => !is_hold || story.confirm_doubt_ms <= by.done_ms,
             ("cancelled" | "expired" | "replaced", Some(ending)) => named == ending,
-            ("expired", None) => is_hold,
-            ("cancelled" | "replaced", None) => story.doubt_ms <= by.done_ms,
+            ("expired", None) => may_expire,
+            ("cancelled" | "replaced", None) => may_be_ended,
             _ => return,
         };
         let promise = if by.write.is_some() { Promise::BookingLifecycle } else { Promise::TrueReads };
@@ -286,12 +369,13 @@ impl<'a> Stories<'a> {
 
     /// Checks a claim against the story so far, and adds to the story what the claim reveals.
     fn hear(&mut self, partition: Name, key: &'a str, claim: Claim, by: Witness) {
+        let fragile_ms = self.fragile_ms(partition, key);
         let story = self.stories.entry((partition, key)).or_default();
         let was = story.state;
         let is_consistent = match (was, claim) {
             (State::Opaque, _) => true,
-            (State::Live, Claim::Live) => true,
-            (State::Live, Claim::Ended | Claim::NotLive) => story.fragile_ms(self.writes) <= by.done_ms,
+            (State::Live, Claim::Live) => !story.is_released || by.write.is_none(),
+            (State::Live, Claim::Ended | Claim::NotLive) => fragile_ms <= by.done_ms,
             (State::Live, _) | (_, Claim::Live) => false,
             (_, Claim::NotLive) | (State::Preempted, _) => true,
             (State::NotYetMade, _) => claim == Claim::Absent || story.doubt_ms <= by.done_ms,

@@ -15,6 +15,14 @@ use crate::report::{Promise, Report};
 
 /// How far the clocks that time a hold may be from the client's.
 pub const CLOCK_SLACK_MS: f64 = 1_000.0;
+/// A ledger whose partner is dark releases a hold by itself, but no sooner than this after its deadline. The order has
+/// that expiry only after the merge.
+const SOLO_RELEASE_MS: f64 = 10_000.0;
+
+/// From when a hold may have been released outside the order, by the client's clock.
+pub fn overdue_ms(write: &Write) -> f64 {
+    write.op.hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 + SOLO_RELEASE_MS - CLOCK_SLACK_MS)
+}
 
 /// An answer shows that a hold had expired at a height, or that it still stood unconfirmed.
 #[derive(Clone, Copy)]
@@ -43,10 +51,17 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
             done_ms,
         })
     };
+    let holds = writes.iter().filter(|write| write.op.hold_ms.is_some());
+    let holds: HashMap<_, _> = holds.map(|write| ((write.chain.partition, &*write.op.key), write)).collect();
+    let is_overdue = |partition, key, at_ms| {
+        let hold = holds.get(&(partition, key));
+        let original = hold.and_then(|hold| holds.get(&(partition, hold.op.original()?)));
+        hold.into_iter().chain(original).any(|write| overdue_ms(write) <= at_ms)
+    };
     let of_reads = history.reads.iter().filter_map(|read| {
         let View::Booking { key, booking } = &read.view else { return None };
         let (partition, height, line, done_ms) = (read.chain.partition, read.height, read.line, read.done_ms);
-        let has_expired = booking.state.as_str() == "expired";
+        let has_expired = booking.state.as_str() == "expired" && !is_overdue(partition, &**key, done_ms);
         (has_expired || booking.state.as_str() == "held").then_some(Glimpse {
             partition,
             key,
@@ -61,6 +76,7 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
 
 pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     let mut deadlines = HashMap::<(Name, &str), u64>::default();
+    let mut originals = HashMap::<(Name, &str), &str>::default();
     let mut clocks = HashMap::<Name, BTreeMap<u64, u64>>::default();
     // The bounds on how far the partitions' clocks are ahead of the client's.
     let (mut least_ms, mut most_ms) = (f64::NEG_INFINITY, f64::INFINITY);
@@ -69,6 +85,7 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
         let Some(expires_ms) = outcome.expires_ms else { continue };
         let time_ms = expires_ms.saturating_sub(hold_ms);
         deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
+        originals.extend(write.op.original().map(|original| ((write.chain.partition, &*write.op.key), original)));
         clocks.entry(write.chain.partition).or_default().insert(write.place.height, time_ms);
         let (least, most) = (time_ms as f64 - write.known_ms, time_ms as f64 - write.sent_ms);
         let fits = least <= most_ms + CLOCK_SLACK_MS && most >= least_ms - CLOCK_SLACK_MS;
@@ -81,6 +98,10 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     }
     for &Glimpse { partition, key, height, has_expired, line, .. } in glimpses {
         let Some((&expires_ms, clock)) = deadlines.get(&(partition, key)).zip(clocks.get(&partition)) else { continue };
+        // A replacement also expires with its original.
+        let original = originals.get(&(partition, key)).filter(|_| has_expired);
+        let inherited = original.and_then(|original| deadlines.get(&(partition, *original)));
+        let expires_ms = inherited.map_or(expires_ms, |&inherited| inherited.min(expires_ms));
         let nearest = if has_expired { clock.range(height..).next() } else { clock.range(..=height).next_back() };
         let Some((at, &time_ms)) = nearest else { continue };
         report.require(Promise::ExactExpiry, has_expired == (time_ms >= expires_ms), line, || {

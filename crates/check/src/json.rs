@@ -103,6 +103,22 @@ impl Request {
         (self.op, self.partition, marketplace, operator, standing)
     }
 
+    /// The booking that this one stands beside until it is confirmed, if it is a held replacement.
+    pub fn original(&self) -> Option<&str> {
+        self.replaces.as_deref().filter(|_| self.hold_ms.is_some())
+    }
+
+    /// Whether two legs name one pool. Each may then give way to the other.
+    pub fn has_rival_legs(&self) -> bool {
+        fn pools(leg: &Leg) -> impl Iterator<Item = (Name, Name)> {
+            leg.options.iter().flat_map(|option| &option.pools).map(|pool| (leg.ledger, *pool))
+        }
+        let shares = |one: &Leg, other: &Leg| {
+            one.ledger == other.ledger && pools(one).any(|pool| pools(other).any(|theirs| theirs == pool))
+        };
+        self.legs.iter().enumerate().any(|(at, leg)| self.legs[..at].iter().any(|earlier| shares(leg, earlier)))
+    }
+
     /// The chains that order this operation.
     pub fn chain(&self) -> Chain {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
@@ -212,6 +228,9 @@ pub struct Outcome {
     pub next: Option<Name>,
     #[serde(default)]
     pub more: bool,
+    /// A move or a withdrawal left units whose release had no verdict yet.
+    #[serde(default)]
+    pub unsettled: bool,
     /// Set by a client that got a certificate which did not verify.
     #[serde(default)]
     pub unverified: bool,

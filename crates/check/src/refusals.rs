@@ -22,6 +22,7 @@ fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),
         "expired" | "replaced" | "unknown_booking" => names_a_booking,
+        "replacement_open" => op.replaces.is_some(),
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
         "account_suspended" | "account_limit" => matches!(op.op, Kind::Book | Kind::Confirm),

@@ -21,6 +21,8 @@ pub struct Expected<'a> {
     steps: HashMap<Step<'a>, Place>,
     /// The heights by which holds are known to have expired.
     expiries: HashMap<&'a str, u64>,
+    /// For each held replacement, the booking that it stands beside.
+    originals: HashMap<&'a str, &'a str>,
     /// The bookings that an operation with no final answer may have changed.
     doubtful: HashSet<&'a str>,
 }
@@ -62,18 +64,28 @@ impl<'a> Expected<'a> {
             if write.is_unresolved {
                 expected.doubtful.extend(named.into_iter().chain([&*op.key]));
             }
+            expected.originals.extend(op.original().map(|original| (&*op.key, original)));
             let Some(outcome) = write.committed() else { continue };
             if op.op == Kind::Book {
                 expected.bookings.insert(&op.key, write);
                 expected.steps.insert((&op.key, if op.hold_ms.is_some() { "held" } else { "booked" }), write.place);
             }
             let state = match (op.op, outcome.effect()) {
+                (Kind::Book, _) if op.hold_ms.is_some() => continue,
                 (Kind::Book, _) => "replaced",
                 (_, "released") => "cancelled",
                 (_, "confirmed") => "booked",
                 _ => continue,
             };
             expected.steps.extend(named.map(|key| ((key, state), write.place)));
+        }
+        for (&replacement, &original) in &expected.originals {
+            if let Some(&place) = expected.steps.get(&(replacement, "booked")) {
+                expected.steps.insert((original, "replaced"), place);
+            }
+            if expected.doubtful.contains(replacement) || expected.doubtful.contains(original) {
+                expected.doubtful.extend([replacement, original]);
+            }
         }
         for glimpse in glimpses.iter().filter(|glimpse| glimpse.partition == partition && glimpse.has_expired) {
             if expected.bookings.contains_key(glimpse.key) {
@@ -100,6 +112,7 @@ impl<'a> Expected<'a> {
             let has_happened = match (self.steps.get(&step), booking) {
                 (Some(&place), _) => place.height == change.height && std::mem::replace(&mut last, place) <= place,
                 (None, Some(write)) if state == "expired" => write.op.hold_ms.is_some(),
+                (None, Some(_)) if self.ends_with_original(change) => true,
                 (None, _) if self.doubtful.contains(key) || (booking.is_none() && !is_private()) => {
                     report.cannot_judge("changes in feeds that other clients or unanswered operations made");
                     true
@@ -115,6 +128,12 @@ impl<'a> Expected<'a> {
         }
     }
 
+    /// Whatever ends a booking ends its open replacement, in the same way.
+    fn ends_with_original(&self, Change { booking, state, height, .. }: &Change) -> bool {
+        let ending = self.originals.get(&**booking).and_then(|original| self.steps.get(&(*original, state.as_str())));
+        matches!(state.as_str(), "cancelled" | "replaced") && ending.is_some_and(|place| place.height == *height)
+    }
+
     /// Every change that happened precedes the end of each page that has got past its height.
     pub(super) fn find(&self, sequence: &Sequence<Change>, report: &mut Report) {
         let shown = sequence.items.iter().map(|(change, _)| (&*change.booking, change.state.as_str()));
@@ -127,7 +146,9 @@ impl<'a> Expected<'a> {
         due.dedup_by(|later, furthest| later.1 <= furthest.1);
         for (read, page, end) in &sequence.pages {
             let before_last = page.changes.last().map_or(0, |change| change.height.saturating_sub(1));
-            let passed = if page.more { before_last } else { read.height };
+            // A solo ledger's last move may lie above bookings that still await their verdict.
+            let ends_at_a_move = page.moves.last().is_some_and(|last| last.height == read.height);
+            let passed = if page.more || ends_at_a_move { before_last } else { read.height };
             let Some((height, position, (key, state))) = due[..due.partition_point(|due| due.0 <= passed)].last()
             else {
                 continue;

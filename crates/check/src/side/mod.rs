@@ -54,6 +54,8 @@ pub struct Side<'a> {
     events: Vec<(Place, Event<'a>)>,
     shelves: HashMap<Name, Shelf>,
     holders: HashMap<(Name, u32), usize>,
+    /// Held replacements, by the units that they share with their originals.
+    sharers: HashMap<(Name, u32), usize>,
     /// When the first unanswered move of every pool was sent.
     blurred_ms: f64,
     /// When the newest bundle so far was sent.
@@ -121,6 +123,7 @@ impl<'a> Side<'a> {
             events: Vec::new(),
             shelves: HashMap::default(),
             holders: HashMap::default(),
+            sharers: HashMap::default(),
             blurred_ms: f64::INFINITY,
             bundled_ms: f64::NEG_INFINITY,
             contenders: HashMap::default(),
@@ -265,8 +268,15 @@ impl<'a> Side<'a> {
             shelf.changed_by = ended_by.or(shelf.changed_by);
             shelf.released_ms = self.window.latest_ms;
             for unit in hold.units.iter().map(|unit| u32::from(*unit)) {
-                if self.holders.get(&(hold.pool, unit)) == Some(&booking) {
-                    self.holders.remove(&(hold.pool, unit));
+                let place = (hold.pool, unit);
+                if self.sharers.get(&place) == Some(&booking) {
+                    self.sharers.remove(&place);
+                } else if self.holders.get(&place) == Some(&booking) {
+                    if let Some(heir) = self.sharers.remove(&place) {
+                        self.holders.insert(place, heir);
+                        continue;
+                    }
+                    self.holders.remove(&place);
                     shelf.held.remove(unit);
                     shelf.free.insert(unit);
                     shelf.released.insert(unit);
@@ -286,7 +296,8 @@ impl<'a> Side<'a> {
     /// The event shows that no booking holds `units`. It breaks `promise` if one certainly does.
     fn see_unheld(&mut self, pool: Name, units: &RoaringBitmap, promise: Promise) {
         let mut clash = None;
-        for unit in units & &self.shelves[&pool].held {
+        // A shared unit passes to the replacement, which must have ended too.
+        for unit in (units & &self.shelves[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
             let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
             if self.fates[holder].may_have_ended(self.place, self.window.latest_ms) {
                 self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));
@@ -295,6 +306,7 @@ impl<'a> Side<'a> {
                 clash = Some((unit, &self.writes[holder]));
                 // Report a clash once, and go on from what the answer says.
                 self.holders.remove(&(pool, unit));
+                self.sharers.remove(&(pool, unit));
                 self.shelf(pool).held.remove(unit);
                 self.shelf(pool).unknown.insert(unit);
             }

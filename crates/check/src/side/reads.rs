@@ -57,6 +57,10 @@ impl<'a> Side<'a> {
         if self.doubt(pool).is_none() {
             for unit in self.loose(pool) & booked {
                 let Some(holder) = self.holders.get(&(pool, unit)) else { continue };
+                // The unit may be the replacement's by now, or the other ledger may have released the hold alone.
+                if self.sharers.contains_key(&(pool, unit)) || self.fates[*holder].overdue_ms <= self.window.latest_ms {
+                    continue;
+                }
                 self.replay.evidence.entry(*holder).or_default().live_until = Some((self.place, self.line));
             }
         }

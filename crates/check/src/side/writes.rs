@@ -47,13 +47,20 @@ impl Side<'_> {
     }
 
     fn book(&mut self, number: usize, op: &Request, outcome: &Outcome) {
-        let ledger = self.ledger;
+        let (ledger, original) = (self.ledger, self.fates[number].original);
         for (position, leg) in op.legs.iter().enumerate().filter(|(_, leg)| leg.ledger == ledger) {
             let holds: Vec<_> = self.holds(number).filter(|hold| hold.leg == position).collect();
             for hold in &holds {
-                self.see_free(hold.pool, &hold.set(), Promise::HeldOnce);
+                let mut units = hold.set();
+                for unit in hold.units.iter().map(|unit| u32::from(*unit)).filter(|_| original.is_some()) {
+                    if self.holders.get(&(hold.pool, unit)).copied() == original {
+                        units.remove(unit);
+                        self.sharers.insert((hold.pool, unit), number);
+                    }
+                }
+                self.see_free(hold.pool, &units, Promise::HeldOnce);
             }
-            if let Some(chosen) = chosen_option(leg, position, &outcome.holds) {
+            if let Some(chosen) = chosen_option(leg, position, &outcome.holds).filter(|_| !op.has_rival_legs()) {
                 self.check_choice(op, leg, chosen, &holds);
             }
             holds.into_iter().for_each(|hold| self.take(number, hold));
@@ -88,7 +95,8 @@ impl Side<'_> {
     fn take(&mut self, booking: usize, hold: &Hold) {
         let is_fragile = self.fates[booking].fragile_ms.is_finite();
         let units = || hold.units.iter().map(|unit| u32::from(*unit));
-        self.holders.extend(units().map(|unit| ((hold.pool, unit), booking)));
+        let own = units().map(|unit| (hold.pool, unit)).filter(|place| self.sharers.get(place) != Some(&booking));
+        self.holders.extend(own.map(|place| (place, booking)));
         let shelf = self.shelf(hold.pool);
         for unit in units() {
             shelf.free.remove(unit);
@@ -175,6 +183,9 @@ impl Side<'_> {
         }
         if outcome.status == Status::Refused && !is_for_want_of_units(outcome) {
             return self.replay.report.cannot_judge("refusals for another reason than missing units");
+        }
+        if outcome.more || outcome.unsettled {
+            return self.replay.report.cannot_judge("free units that a move left, and said so");
         }
         if outcome.pages == Some(1) && write.op.page.is_none_or(|page| page == 0) {
             let mut pools: Vec<_> = self.shelves.keys().copied().collect();

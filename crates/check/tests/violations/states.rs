@@ -56,3 +56,38 @@ fn only_holds_expire_and_overlap_must_be_asked_for() {
     wrong(book("a", 1, &[0], &[0]), json!({"expires_ms": 1}));
     wrong(book("a", 1, &[0], &[0]), json!({"assurance": "overlap"}));
 }
+
+/// Room 0 and seat 0 are booked as "a", and "b" is held in its place, with room 1 besides.
+fn beside(lines: &[Value]) -> Vec<Value> {
+    let terms = json!({"op": {"replaces": "a", "hold_ms": 5_000}, "outcome": {"expires_ms": 1_005_000}});
+    [&[book("a", 1, &[0], &[0]), with(book("b", 2, &[0, 1], &[0]), terms)], lines].concat()
+}
+
+#[test]
+fn a_booking_stands_until_its_held_replacement_is_confirmed() {
+    let (confirm, gone) = (about("confirm", "b", 3, "confirmed"), |key, state| read_booking(key, 4, state, json!([])));
+    let rooms = |booked: &[u16]| read(4, json!(Vec::from_iter((0..4).filter(|n| !booked.contains(n)))), json!(booked));
+    passes(&beside(&[confirm.clone(), gone("a", "replaced"), rooms(&[0, 1])]));
+    passes(&beside(&[pending(confirm.clone()), gone("a", "replaced"), rooms(&[0, 1])]));
+    passes(&beside(&[about("cancel", "b", 3, "released"), rooms(&[0]), about("cancel", "a", 5, "released")]));
+    passes(&beside(&[about("cancel", "a", 3, "released"), gone("b", "cancelled"), rooms(&[])]));
+    passes(&beside(&[during(9_000, 9_005, gone("b", "expired")), during(9_010, 9_015, rooms(&[0]))]));
+
+    breaks(Promise::TrueReads, &beside(&[gone("a", "replaced")]));
+    breaks(Promise::TrueReads, &beside(&[during(9_000, 9_005, rooms(&[]))]));
+    breaks(Promise::HeldOnce, &beside(&[confirm.clone(), book("c", 4, &[0], &[1])]));
+    breaks(Promise::BookingLifecycle, &beside(&[confirm, about("cancel", "a", 4, "released")]));
+    breaks(
+        Promise::BookingLifecycle,
+        &beside(&[about("cancel", "a", 3, "released"), about("confirm", "b", 4, "confirmed")]),
+    );
+}
+
+#[test]
+fn a_hold_that_one_ledger_has_released_can_only_expire() {
+    let released = during(16_000, 16_005, read_booking("a", 1, "expired", json!([])));
+    let home = during(16_010, 16_015, move_rooms(2, JOINT, "hotel", 1, &[0]));
+    let late = |line| during(20_000, 20_005, line);
+    passes(&[hold("a", 1, 5_000), released.clone(), home, late(about("cancel", "a", 5, "already_expired"))]);
+    breaks(Promise::BookingLifecycle, &[hold("a", 1, 5_000), released, late(about("confirm", "a", 5, "confirmed"))]);
+}
