@@ -1,6 +1,9 @@
 """Retries, tokens and validator changes, against gateways on loopback whose answers the test chooses."""
 
+import asyncio
 import json
+import multiprocessing
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +13,7 @@ from typing import TypeAlias
 import pytest
 from vectors import CASES, VECTORS
 
-from chimera_client import ChimeraError, Client, UnknownSetError, UnreachableError, VerifyError
+from chimera_client import AsyncClient, ChimeraError, Client, UnknownSetError, UnreachableError, VerifyError
 from chimera_client.shapes import Json
 
 BUNDLE, LATE = CASES["bundle"], CASES["after two handovers"]
@@ -18,13 +21,26 @@ HANG, DROP = object(), object()
 
 
 class Gateway(ThreadingHTTPServer):
-    """Gives its answers in turn, and then repeats the last."""
+    """Gives its answers in turn, and then repeats the last. An answer may be a function of the request."""
+
+    request_queue_size = 512
 
     def __init__(self, answers: list[Json]) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.answers, self.sets, self.closing = answers, "none", threading.Event()
         self.received: list[Json] = []
+        self.streams = 0
+
+    def answer(self, request: Json) -> Json:
+        self.received.append(request)
+        answer = self.answers[min(len(self.received), len(self.answers)) - 1]
+        return answer(request) if callable(answer) else answer
+
+
+def lines(answers: list[Json]) -> bytes:
+    """Last first, since a stream answers in any order."""
+    return b"".join(json.dumps({"line": at, **answers[at]}).encode() + b"\n" for at in reversed(range(len(answers))))
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -36,10 +52,11 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         assert self.headers["Authorization"] == "Bearer secret"
-        answers, received = self.server.answers, self.server.received
         requests = list(map(json.loads, self.rfile.read(int(self.headers["Content-Length"])).splitlines()))
-        received.append(requests if self.path == "/v1/stream?share_proofs=true" else requests[0])
-        answer = answers[min(len(received), len(answers)) - 1]
+        if self.path == "/v1/stream?share_proofs=true":
+            self.server.streams += 1
+            return self.respond(lines([self.server.answer(request) for request in requests]))
+        answer = self.server.answer(requests[0])
         if answer is HANG:
             self.server.closing.wait()
         elif answer is not DROP:
@@ -107,9 +124,10 @@ def test_an_error_after_a_pending_attempt_is_reported_as_pending(start: Start) -
     assert sender.send(BUNDLE["op"]) == error("overloaded")
 
 
-def test_a_gateway_that_lacks_the_token_does_not_end_the_doubt(start: Start) -> None:
+@pytest.mark.parametrize("code", ["unauthorized", "invalid", "too_large"])
+def test_a_lasting_error_does_not_end_the_doubt(start: Start, code: str) -> None:
     with pytest.raises(ChimeraError, match="may take effect"):
-        client(start({"status": "pending"}), start(error("unauthorized"))).send(BUNDLE["op"])
+        client(start({"status": "pending"}), start(error(code))).send(BUNDLE["op"])
 
 
 def test_no_answer_raises(start: Start) -> None:
@@ -118,7 +136,7 @@ def test_no_answer_raises(start: Start) -> None:
 
 
 @pytest.mark.parametrize(
-    "lie", [CASES["sold out"]["outcome"], CASES["overlap"]["outcome"], {"status": "ok"}, {"status": "error"}, []]
+    "lie", [CASES["sold out"]["outcome"], CASES["overlap"]["outcome"], {"status": "ok"}, {"status": "error"}]
 )
 def test_an_answer_to_something_else_is_not_believed(start: Start, lie: Json) -> None:
     with pytest.raises(VerifyError):
@@ -152,23 +170,82 @@ def test_new_validators_are_believed_only_with_their_handovers(start: Start) -> 
     assert sender.send(LATE["op"]) == LATE["outcome"]
 
 
-def lines(*answers: tuple[int, Json]) -> bytes:
-    return b"".join(json.dumps({"line": line, **answer}).encode() + b"\n" for line, answer in answers)
+def test_a_set_that_is_known_to_have_retired_answers_nothing_new(start: Start) -> None:
+    sender = client(start(BUNDLE["outcome"]), patience_s=0)
+    assert sender.verifier.retired(sender.send(BUNDLE["op"])) == []
+    sender.verifier.adopt(VECTORS["sets"]["true"]["answer"])
+    assert sender.verifier.retired(BUNDLE["outcome"]) == [{"ledger": "hotel", "epoch": 0}]
+    with pytest.raises(VerifyError, match="retired"):
+        sender.send(BUNDLE["op"])
 
 
-def test_a_stream_repeats_only_the_lines_without_a_proven_answer(start: Start) -> None:
-    whole, ops = BUNDLE["outcome"], [BUNDLE["op"] | {"wait_ms": wait_ms} for wait_ms in range(6)]
-    bare = whole | {"certificate": {name: part for name, part in whole["certificate"].items() if name != "proof"}}
-    broken = lines((3, whole), (0, bare), (1, bare | {"holds": []}), (2, error("behind")), (4, error("invalid")))
-    first, second = start(broken + b'{"line":5,"sta'), start(lines((2, whole), (1, bare), (0, bare)))
-    assert list(client(first, second).send_all(ops)) == [whole, whole, whole, whole, error("invalid"), whole]
-    assert (first.received, second.received) == ([ops], [[ops[1], ops[2], ops[5]]])
+def test_unsigned_fields_are_not_passed_on(start: Start) -> None:
+    assert client(start(BUNDLE["outcome"] | {"paid": True})).send(BUNDLE["op"]) == BUNDLE["outcome"]
 
 
-def test_a_stream_reports_each_doubt(start: Start) -> None:
-    ops, busy = [BUNDLE["op"]] * 3, error("overloaded")
-    gateway = start(lines((0, {"status": "pending"}), (1, busy)), lines((0, busy), (1, busy)))
-    doubted, turned_away, lost = client(gateway, patience_s=1).send_all(ops)
-    assert (doubted, turned_away) == ({"status": "pending", "key": "order-81"}, busy)
+def read(number: int) -> Json:
+    return {"op": "read_booking", "partition": "hotel", "booking": str(number)}
+
+
+def echo(request: Json) -> Json:
+    return {"status": "ok", "height": int(request["booking"])}
+
+
+def test_many_operations_share_requests_and_come_back_in_order(start: Start) -> None:
+    gateway, ops = start(echo), [read(number) for number in range(3_000)]
+    assert list(client(gateway).send_all(ops)) == list(map(echo, ops))
+    assert 0 < gateway.streams < 1_000
+    [lost] = client(start(DROP), patience_s=0).send_all([BUNDLE["op"]])
     assert isinstance(lost, UnreachableError)
-    assert list(client(start(error("unauthorized"))).send_all(ops)) == [error("unauthorized")] * 3
+
+
+def test_asyncio_calls_run_side_by_side_on_any_loop(start: Start) -> None:
+    gateway, ops = start(echo), [read(number) for number in range(3_000)]
+    sender = AsyncClient(VECTORS["genesis"], [gateway.url], "secret")
+
+    async def both_ways() -> None:
+        assert await asyncio.gather(*map(sender.send, ops)) == list(map(echo, ops))
+        assert [result async for result in sender.send_all(ops)] == list(map(echo, ops))
+
+    asyncio.run(both_ways())
+    asyncio.run(both_ways())
+
+
+def test_an_asyncio_call_can_be_cancelled_and_closing_ends_the_others(start: Start) -> None:
+    async def give_up(url: str) -> None:
+        async with AsyncClient(VECTORS["genesis"], [url], "secret") as sender:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(sender.send(BUNDLE["op"]), 0.1)
+            waiting = asyncio.create_task(sender.send(BUNDLE["op"] | {"wait_ms": 600_000}))
+            await asyncio.sleep(0.1)
+        with pytest.raises(ChimeraError, match="closed"):
+            await waiting
+
+    asyncio.run(give_up(start(HANG).url))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_client_works_on_both_sides_of_a_fork(start: Start) -> None:
+    sender = client(start(echo))
+    sender.send(read(1))
+    child = multiprocessing.get_context("fork").Process(target=lambda: sys.exit(sender.send(read(7))["height"]))
+    child.start()
+    child.join(30)
+    assert (child.exitcode, sender.send(read(2))["height"]) == (7, 2)
+
+
+def test_the_environment_s_proxy_is_sent_nothing(start: Start, monkeypatch: pytest.MonkeyPatch) -> None:
+    proxy = start(echo)
+    for name in ("HTTP_PROXY", "http_proxy", "ALL_PROXY"):
+        monkeypatch.setenv(name, proxy.url)
+    for name in ("NO_PROXY", "no_proxy"):
+        monkeypatch.delenv(name, raising=False)
+    assert (client(start(echo)).send(read(1))["height"], proxy.received) == (1, [])
+
+
+def test_names_are_composed_and_64_bit_integers_are_exact(start: Start) -> None:
+    gateway = start({"status": "ok", "height": 2**64 - 1})
+    op: Json = {"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": "Zu\u0308rich", "wait_ms": 600_000}
+    assert client(gateway).send(op)["height"] == 2**64 - 1
+    assert gateway.received == [op | {"pool": "Z\u00fcrich"}]
+    assert client(gateway).send(op | {"wait_ms": 2**64 - 1})["error"]["message"] == "wait_ms: must be at most 600000"

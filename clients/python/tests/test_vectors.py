@@ -12,7 +12,7 @@ def judge(case: Json) -> str:
     verifier = Verifier(VECTORS["genesis"])
     verifier.adopt(VECTORS["sets"][case["sets"]]["answer"])
     try:
-        verifier.verify(case["outcome"], case["op"])
+        verifier.verify(case["outcome"], None if case.get("alone") else case["op"], case.get("account"))
     except UnknownSetError:
         return "unknown_set"
     except VerifyError:

@@ -17,7 +17,7 @@ export interface Book {
   op: "book";
   legs: Leg[];
   traveler?: string;
-  hold_ms?: number;
+  hold_ms?: number | bigint;
   replaces?: string;
 }
 
@@ -56,7 +56,7 @@ export type Read = { partition: string; consistency?: "latest" | "local"; after?
   | { op: "feed"; ledger?: string; cursor?: string; limit?: number }
 );
 
-export type Operation = (Write | Read) & { wait_ms?: number; assurance?: Assurance };
+export type Operation = (Write | Read) & { wait_ms?: number | bigint; assurance?: Assurance };
 
 export interface Hold {
   leg: number;

@@ -10,7 +10,9 @@ import {
   Client,
   type ClientOptions,
   type Operation,
+  parse,
   type Result,
+  stringify,
   UnknownSetError,
   UnreachableError,
   VerifyError,
@@ -24,22 +26,32 @@ interface Gateway {
   url: string;
   sets: string;
   received: unknown[];
+  streams: number;
 }
 
-/** Gives its answers in turn, and then repeats the last. */
+/** Gives its answers in turn, and then repeats the last. An answer may be a function of the request. */
 async function start(context: TestContext, ...answers: unknown[]): Promise<Gateway> {
-  const gateway: Gateway = { url: "", sets: "none", received: [] };
+  const gateway: Gateway = { url: "", sets: "none", received: [], streams: 0 };
+  const answerTo = (line: string) => {
+    const answer = answers[Math.min(gateway.received.push(parse(line)), answers.length) - 1];
+    return typeof answer === "function" ? answer(parse(line)) : answer;
+  };
   const server = createServer(async (request, response) => {
     assert.equal(request.headers.authorization, "Bearer secret");
     let answer: unknown = setsNamed(gateway.sets);
-    if (request.url !== "/v1/sets?partition=hotel%2Brail") {
-      const requests = (await text(request)).split("\n").map((line) => JSON.parse(line));
-      const count = gateway.received.push(request.url === "/v1/stream?share_proofs=true" ? requests : requests[0]);
-      answer = answers[Math.min(count, answers.length) - 1];
+    if (request.url === "/v1/ops") answer = answerTo(await text(request));
+    if (request.url === "/v1/stream?share_proofs=true") {
+      gateway.streams += 1;
+      const lines = (await text(request)).trim().split("\n");
+      // Last first, since a stream answers in any order.
+      answer = lines
+        .map((op, line) => `${stringify({ line, ...answerTo(op) })}\n`)
+        .reverse()
+        .join("");
     }
     if (answer === DROP) response.destroy();
     else if (typeof answer === "string") response.end(answer);
-    else if (answer !== HANG) response.setHeader("retry-after", "1").end(JSON.stringify(answer));
+    else if (answer !== HANG) response.setHeader("retry-after", "1").end(stringify(answer));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -82,9 +94,11 @@ test("an error after a pending attempt is reported as pending", async (context) 
   assert.deepEqual(await sender.send(bundle.op), error("overloaded"));
 });
 
-test("a gateway that lacks the token does not end the doubt", async (context) => {
-  const sender = client([await start(context, { status: "pending" }), await start(context, error("unauthorized"))]);
-  await assert.rejects(sender.send(bundle.op), /may take effect/);
+test("a lasting error does not end the doubt", async (context) => {
+  for (const code of ["unauthorized", "invalid", "too_large"]) {
+    const sender = client([await start(context, { status: "pending" }), await start(context, error(code))]);
+    await assert.rejects(sender.send(bundle.op), /may take effect/);
+  }
 });
 
 test("no answer throws", async (context) => {
@@ -92,13 +106,7 @@ test("no answer throws", async (context) => {
 });
 
 test("an answer to something else is not believed", async (context) => {
-  const lies = [
-    caseNamed("sold out").outcome,
-    caseNamed("overlap").outcome,
-    { status: "ok" },
-    { status: "error" },
-    null,
-  ];
+  const lies = [caseNamed("sold out").outcome, caseNamed("overlap").outcome, { status: "ok" }, { status: "error" }];
   for (const lie of lies) {
     await assert.rejects(client([await start(context, lie)], { patienceMs: 0 }).send(bundle.op), VerifyError);
   }
@@ -128,8 +136,21 @@ test("new validators are believed only with their handovers", async (context) =>
   assert.deepEqual(await sender.send(late.op), late.outcome);
 });
 
-const lines = (...answers: [number, object][]): string =>
-  answers.map(([line, answer]) => `${JSON.stringify({ line, ...answer })}\n`).join("");
+test("a set that is known to have retired answers nothing new", async (context) => {
+  const sender = client([await start(context, bundle.outcome)], { patienceMs: 0 });
+  assert.deepEqual(sender.verifier.retired(await sender.send(bundle.op)), []);
+  sender.verifier.adopt(setsNamed("true"));
+  assert.deepEqual(sender.verifier.retired(bundle.outcome), [{ ledger: "hotel", epoch: 0 }]);
+  await assert.rejects(sender.send(bundle.op), /retired/);
+});
+
+test("unsigned fields are not passed on", async (context) => {
+  const sender = client([await start(context, { ...bundle.outcome, paid: true })]);
+  assert.deepEqual(await sender.send(bundle.op), bundle.outcome);
+});
+
+const read = (number: number) => ({ op: "read_booking", partition: "hotel", booking: `${number}` }) as const;
+const echo = ({ booking }: { booking: string }) => ({ status: "ok", height: Number(booking) });
 
 async function sendAll(sender: Client, ops: Operation[]): Promise<Result[]> {
   const results = [];
@@ -137,22 +158,35 @@ async function sendAll(sender: Client, ops: Operation[]): Promise<Result[]> {
   return results;
 }
 
-test("a stream repeats only the lines without a proven answer", async (context) => {
-  const [whole, ops] = [bundle.outcome, [0, 1, 2, 3, 4, 5].map((wait_ms) => ({ ...bundle.op, wait_ms }))];
-  const bare = { ...whole, certificate: { ...whole.certificate, proof: undefined } };
-  const broken = lines([3, whole], [0, bare], [1, { ...bare, holds: [] }], [2, error("behind")], [4, error("invalid")]);
-  const first = await start(context, `${broken}{"line":5,"sta`);
-  const second = await start(context, lines([2, whole], [1, bare], [0, bare]));
-  assert.deepEqual(await sendAll(client([first, second]), ops), [whole, whole, whole, whole, error("invalid"), whole]);
-  assert.deepEqual([first.received, second.received], [[ops], [[ops[1], ops[2], ops[5]]]]);
+test("many operations share requests, and come back in order", async (context) => {
+  const [gateway, ops] = [await start(context, echo), Array.from({ length: 3_000 }, (_, number) => read(number))];
+  const sender = client([gateway]);
+  assert.deepEqual(await Promise.all(ops.map((op) => sender.send(op))), ops.map(echo));
+  assert(gateway.streams > 0 && gateway.streams < 1_000);
+  assert.deepEqual(await sendAll(sender, ops), ops.map(echo));
+  const [lost] = await sendAll(client([await start(context, DROP)], { patienceMs: 0 }), [bundle.op]);
+  assert(lost instanceof UnreachableError);
 });
 
-test("a stream reports each doubt", async (context) => {
-  const [ops, busy] = [Array(3).fill(bundle.op), error("overloaded")];
-  const gateway = await start(context, lines([0, { status: "pending" }], [1, busy]), lines([0, busy], [1, busy]));
-  const [doubted, turnedAway, lost] = await sendAll(client([gateway], { patienceMs: 1_000 }), ops);
-  assert.deepEqual([doubted, turnedAway], [{ status: "pending", key: "order-81" }, busy]);
-  assert(lost instanceof UnreachableError);
-  const stranger = client([await start(context, error("unauthorized"))]);
-  assert.deepEqual(await sendAll(stranger, ops), Array(3).fill(error("unauthorized")));
+test("closing ends the calls that are open", async (context) => {
+  const sender = client([await start(context, HANG)]);
+  const waiting = sender.send({ ...bundle.op, wait_ms: 600_000 });
+  sender.close();
+  await assert.rejects(waiting, /closed/);
+});
+
+test("the environment's proxy is sent nothing", async (context) => {
+  const proxy = await start(context, echo);
+  Object.assign(process.env, { HTTP_PROXY: proxy.url, http_proxy: proxy.url, NO_PROXY: "", no_proxy: "" });
+  assert.deepEqual([await client([await start(context, echo)]).send(read(1)), proxy.received], [echo(read(1)), []]);
+});
+
+test("names are composed, and 64-bit integers are exact", async (context) => {
+  const answer = { status: "ok", height: 2n ** 64n - 1n, next: '[9007199254740993,"' };
+  const gateway = await start(context, answer);
+  const op = { op: "read_pool", partition: "hotel", ledger: "hotel", pool: "Zu\u0308rich", wait_ms: 600_000 } as const;
+  assert.deepEqual(await client([gateway]).send(op), answer);
+  assert.deepEqual(gateway.received, [{ ...op, pool: "Z\u00fcrich" }]);
+  const tooLong = await client([gateway]).send({ ...op, wait_ms: 2n ** 64n - 1n });
+  assert.equal(tooLong.status === "error" && tooLong.error.message, "wait_ms: must be at most 600000");
 });

@@ -3,10 +3,10 @@ import { test } from "node:test";
 import { UnknownSetError, Verifier, VerifyError } from "../src/index.js";
 import { type Case, caseNamed, setsNamed, vectors } from "./vectors.js";
 
-function judge({ sets, outcome, op }: Case, verifier = new Verifier(vectors.genesis)): string {
+function judge({ sets, outcome, op, alone, account }: Case, verifier = new Verifier(vectors.genesis)): string {
   verifier.adopt(setsNamed(sets));
   try {
-    verifier.verify(outcome, op);
+    verifier.verify(outcome, alone ? undefined : op, account ?? undefined);
     return "valid";
   } catch (error) {
     assert(error instanceof VerifyError);

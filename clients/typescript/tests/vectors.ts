@@ -9,6 +9,8 @@ export interface Case {
   expect: string;
   sets: string;
   op: Operation;
+  alone?: boolean;
+  account?: string | null;
   outcome: FinalOutcome;
 }
 

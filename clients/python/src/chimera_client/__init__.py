@@ -1,12 +1,12 @@
 """A client for Chimera that retries across gateways and verifies every certificate."""
 
-from .client import Client
+from .client import AsyncClient, Client
 from .errors import ChimeraError, UnknownSetError, UnreachableError, VerifyError
 from .shapes import Operation, Outcome
-from .tokens import ReadTokens
-from .verifier import Verifier
+from .verifier import ReadTokens, Verifier
 
 __all__ = [
+    "AsyncClient",
     "ChimeraError",
     "Client",
     "Operation",

@@ -1,6 +1,8 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from ._native import NativeError
+
 
 class ChimeraError(Exception):
     """There is no believable answer. A write may still take effect: repeat it with the same key."""
@@ -18,15 +20,18 @@ class UnknownSetError(VerifyError):
     """The certificate is signed by validators for which newer handovers are needed."""
 
 
-def require(condition: object, problem: str) -> None:
-    if not condition:
-        raise VerifyError(problem)
+_BY_KIND = {"unreachable": UnreachableError, "verify": VerifyError, "unknown_set": UnknownSetError}
+
+
+def error_of(kind: str, message: str) -> ChimeraError:
+    return _BY_KIND.get(kind, ChimeraError)(message)
 
 
 @contextmanager
-def untrusted() -> Iterator[None]:
-    """Turns whatever JSON of the wrong shape causes into a `VerifyError`."""
+def translated() -> Iterator[None]:
+    """Gives the compiled module's errors their classes."""
     try:
         yield
-    except (LookupError, TypeError, ValueError, AttributeError) as error:
-        raise VerifyError(f"malformed: {error!r}") from error
+    except NativeError as error:
+        kind, message = error.args
+        raise (ValueError(message) if kind == "config" else error_of(kind, message)) from None

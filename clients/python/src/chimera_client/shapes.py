@@ -219,6 +219,11 @@ class Movement(TypedDict):
     moved: list[Lot]
 
 
+class RetiredSet(TypedDict):
+    ledger: str
+    epoch: int
+
+
 class Outcome(TypedDict, total=False):
     """Which fields there are depends on the operation and on `status`."""
 
