@@ -1,38 +1,52 @@
 # Clients in three languages
 
-**Problem.** Three verifiers must accept exactly the same certificates. One that accepts too much can be lied to, and one that
-accepts too little stops for good at the first handover that it dislikes.
+**Problem.** Three clients must accept exactly the same certificates, and tell their callers the same thing after the same
+failures. One that accepts too much can be lied to, and one that accepts too little stops for good at the first handover that it
+dislikes.
 
-- **Native code, not bindings.** Binding the Rust verifier would need a compiled package for each platform. The price of three
-  implementations is paid with `clients/vectors.json`. The Rust tests build it with keys that they hold, state each expected
-  answer by themselves, and fail if the file is stale. The Python and TypeScript tests also put junk in every field of one
-  certificate, since JSON's types are only claimed there.
-- **Ed25519 is written out in the Python client.** A handover's new cards must be checked, or a dishonest ledger could cancel its
-  partner's keys in a sum, or claim its partner's validators as overlap. Validators use the rules of ZIP 215, under which some
-  signatures pass that stricter libraries reject. One validator could then halt every Python client. The check is 35 lines, handles
-  only public values, and has a vector with such a card.
-- **An error after a doubtful attempt becomes `pending`.** `overloaded` says that this attempt changed nothing. A caller who took that
-  for the whole call would book again under a new key.
+## One implementation or three
+
+0.1.0 had three, to avoid a compiled package for each platform, and kept them together with `clients/vectors.json`. That guess
+was wrong in two ways. The vectors held the verifiers together but not the rest: Python and TypeScript returned a final `invalid`
+after an attempt that had committed, where Rust raised, and Python sent its token to `HTTP_PROXY`. And a fault in the shared design,
+an operator's leaf that held a partner's units, had to be found and fixed three times. In a web service with 300 users, Python made
+23 holds a second and Node.js 19, because pairings ran on the caller's thread.
+
+| Option | One signature check | For | Against |
+|---|--:|---|---|
+| Keep three, and move pairings to workers | 1.5 ms in Python, 21 ms in TypeScript | No compiler to install | With a block every 10 ms in two partitions, TypeScript needs four cores, and can't add under 20 ms. Every change of format is made three times. |
+| The Rust verifier as WebAssembly | not measured | One package for all platforms, and browsers | It needs a second Rust target and a C compiler for it, and loses blst's assembly. The target's library wasn't to be had for the project's Rust version, only for older and newer ones. Retries and tokens would still be written three times. |
+| The Rust verifier as a native module | 0.9 ms | One verifier | The same, for retries, tokens, proxies and timeouts, which is where the clients had differed. |
+| **The whole Rust client as a native module** | 0.9 ms | Everything is written once, and runs off the event loop | A package for each platform, and Rust to build it. No browser, which 0.1.0 didn't promise either. |
+
+The last removed about 1,500 lines, among them a hand-written Ed25519. The modules pass JSON text, so a new operation needs no
+change in them. Python uses the stable ABI, and Node.js Node-API, so one build serves later versions of each.
+
+The client's thread never takes Python's interpreter lock, for which it could wait 5 ms at a time. It leaves replies in a queue,
+and a Python thread takes all that are there at once.
+
+## Combining calls
+
+A stream that stays open in both directions is the cheapest, but a proxy that buffers requests holds it for ever. So concurrent
+attempts at one gateway go as one finite request, below the retry loop, which is unchanged. A fixed wait to collect them would delay a
+lone call, and with a silent gateway would open 6,000 connections in one timeout at 2 ms. The wait is instead 0.5 µs times the square of the
+open requests: nothing when idle, 3.5 ms between requests when answers take 300 ms, and under 300 connections after 12 s of silence.
+
+## What callers are told
+
+- **An error after a doubtful attempt becomes `pending`, or is raised.** `overloaded` says that this attempt changed nothing. A caller
+  who took that for the whole call would book again under a new key. `unauthorized` comes in the middle of a token's rotation, and
+  `invalid` from a proxy that cut the body.
 - **Tokens go only on local reads.** A linearizable read includes all that was answered before it anyway.
+- **Proven and claimed places are kept apart.** Dropping every token that fails would lose the client's own writes, and keeping all lets
+  one gateway stop reads everywhere. A token that is handed to another process lists both, so that the claim stays droppable there.
+- **A retired set is judged by when the call began**, not the attempt. An earlier attempt of the same call may rightly be in the old
+  set's last block.
+
+## The schema
 
 Schemathesis found that the derived schema of a request, an `allOf` over bodies that forbid other fields, could be satisfied by
 nothing. At first its settings accepted any 400. Now the schema has every limit that JSON Schema can state (`ops/src/constraints.rs`), and
 a check of our own wants 400 for a body that breaks it. A body that fits may get 400 only for what the schema can't say: bytes
 rather than characters, equal keys, ranges, cursors, tokens, cards, and pools times units. The settings also allow 503 for a linearizable
 read with `wait_ms` 0, and 200 for a stream whose lines are bad.
-
-## Streams in Python and TypeScript
-
-Neither httpx nor Node's `fetch` promises to read a response while it still writes the request, so the Rust client's sliding
-window would need other HTTP libraries. These two send batches of 2,048 lines, and `send` is a batch of one in the same retry loop.
-
-| Bookings a second, `small` with WAN delay, a shared machine, taking turns | Concurrent `send` | `send_all` |
-|---|--:|--:|
-| Python, 100 threads | 318, 306, 291 | 5,322, 4,211, 4,465 |
-| TypeScript, 500 promises | 194, 143, 201 | 3,938, 4,325, 3,772 |
-
-A pairing takes 20 ms in TypeScript, of which 11 are the Miller loop and the final power. Keeping the summed key's checks and
-tables would save 3 or 4, at the price of assembling the check from the library's inner parts. It was not done.
-
-A gateway that says `unauthorized` after another left the write in doubt was first reported as a plain error. That happens in
-the middle of a token's rotation, and would make a caller book again. It now raises.

@@ -31,8 +31,15 @@ A million such rows take 18 s on a quiet machine, and took 24 s on a shared one.
 
 **Limits.** A file in which nearly every chunk has changed takes the slow path for nearly every row; that was not timed.
 A row whose units were all withdrawn is stocked again if its chunk has changed, because the ledger no longer knows them.
+In an unchanged chunk it used to be called "already there", on the word of the repeated key. Repeated chunks are now read back.
+Stocking such a row again in silence would undo a withdrawal at every nightly import, so it is an error unless `--restock` is given.
 
 **The reader.** Row numbers can't come from the CSV library, which skips empty lines without counting them as records,
 so the reader counts them. A bare `200` under `units` could mean a count or one unit, and is an error. Trying some fifty
 re-savings of each sample file found one fault: a total or a stray line in a table of round trips became a region.
 Every row must now have a column of the same name.
+
+The CSV library accepts any text: an open quote swallowed all later rows, and a space before a quote made the marks part of the name.
+It has no strict mode, so each row's own text is checked after it is read. Two stray marks in different rows make valid CSV, which is
+refused when the cell has a line break and a whole row's worth of separators. A range from 01-12 to a year is refused as a likely date;
+`1-2000` is not, since spreadsheets pad the month.
