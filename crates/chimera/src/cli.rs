@@ -1,36 +1,33 @@
 //! The command line: every command, and where it leads.
 
-use std::io::IsTerminal;
 use std::process::{ExitCode, Termination};
 
 use anyhow::Result;
+use chimera_node::DiskFailure;
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::{accounts, bookings, feed, items, pools, rebalance, retire, status, stock, validators, verify};
 use crate::setup::{configure, genesis, keygen, tokens};
-use crate::{demo, localnet, serve};
+use crate::{demo, localnet, logging, serve};
 
 /// What a shell reports of a program that SIGPIPE ended.
 const EXIT_CLOSED_PIPE: i32 = 141;
+/// `EX_IOERR` of sysexits.h. The systemd units don't restart a process that ends with it.
+const EXIT_DISK_FAILED: u8 = 74;
 
 /// Books items on separate ledgers as one atomic bundle
 #[derive(clap::Parser)]
 #[command(name = "chimera", version, max_term_width = 120)]
-#[command(after_help = "Exit codes: 0 done, 1 error, 2 wrong usage, 3 refused or not safe, 4 pending.\n\
-                        CHIMERA_LOG filters the log, as in `warn,chimera_node=debug`.")]
+#[command(
+    after_help = "Exit codes: 0 done, 1 error, 2 wrong usage, 3 refused or not safe, 4 pending, 74 disk failed.\n\
+                        CHIMERA_LOG filters the log, as in `warn,chimera_node=debug`."
+)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
     #[arg(long, global = true, env = "CHIMERA_LOG_FORMAT", default_value = "text", hide_short_help = true)]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    log_format: logging::Format,
 }
 
 #[derive(clap::Subcommand)]
@@ -107,7 +104,20 @@ enum Command {
 
 impl Cli {
     pub fn run(self) -> Result<ExitCode> {
-        start_log(self.log_format);
+        let serves = matches!(self.command, Command::Validator(_) | Command::Gateway(_));
+        let log = logging::Output::start(self.log_format, serves)?;
+        let (code, last_words) = match self.dispatch() {
+            Ok(code) => (code, String::new()),
+            Err(error) => {
+                let code = if error.is::<DiskFailure>() { EXIT_DISK_FAILED.into() } else { ExitCode::FAILURE };
+                (code, format!("error: {error:#}\n"))
+            }
+        };
+        log.finish(&last_words);
+        Ok(code)
+    }
+
+    fn dispatch(self) -> Result<ExitCode> {
         raise_file_limit();
         end_quietly_at_closed_pipe();
         localnet::die_with_supervisor()?;
@@ -149,15 +159,6 @@ impl Cli {
 fn block_on(command: impl Future<Output = Result<impl Termination>>) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(command).map(Termination::report)
-}
-
-fn start_log(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("CHIMERA_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => log.json().flatten_event(true).with_span_list(false).init(),
-    }
 }
 
 /// `println!` panics when its reader has left, as `head` does. SIGPIPE's default is no cure: sockets raise it too.

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use chimera_node::{Existing, create_durably, sync_name, write_file};
@@ -36,6 +36,12 @@ pub fn lock(path: &Path) -> Result<File> {
 pub fn remove(path: &Path) -> std::io::Result<()> {
     std::fs::remove_file(path)?;
     sync_name(path)
+}
+
+/// Makes a config and the files that it names durable. They were probably copied here, and a copy isn't synced.
+pub fn sync_all<'a>(config: &Path, mut named: impl Iterator<Item = &'a PathBuf>) -> Result<()> {
+    chimera_node::sync_path(config)?;
+    named.try_for_each(|path| chimera_node::sync_path(path))
 }
 
 /// Makes the directory and its parents, so that a power loss doesn't take them with a key inside.

@@ -6,6 +6,7 @@ mod demo;
 mod files;
 mod interrupt;
 mod localnet;
+mod logging;
 mod margins;
 mod progress;
 mod serve;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use chimera_gateway::{GatewayConfig, Server, ValidatorConfig};
 
+use crate::files;
 use crate::setup::{first_start, genesis};
 
 #[derive(clap::Args)]
@@ -25,30 +26,39 @@ pub struct ValidatorArgs {
 #[derive(clap::Subcommand)]
 enum ValidatorStep {
     /// Prepares the disk of a key that has never run. Do this once, and never after a lost disk
-    Init(ConfigFile),
+    Init {
+        #[command(flatten)]
+        file: ConfigFile,
+        /// Where NAME.key.unused has been moved to, if the key is on a read-only mount
+        #[arg(long, value_name = "FILE")]
+        pass: Option<PathBuf>,
+    },
 }
 
 pub fn validator(args: ValidatorArgs) -> Result<()> {
     forbid_core_dumps()?;
-    if let Some(ValidatorStep::Init(file)) = args.step {
-        return init(file);
+    if let Some(ValidatorStep::Init { file, pass }) = args.step {
+        return init(file, pass);
     }
-    let config = ValidatorConfig::read(&args.config.context("give --config")?)?;
+    let file = args.config.context("give --config")?;
+    let config = ValidatorConfig::read(&file)?;
+    files::sync_all(&file, config.files())?;
     first_start::ensure_done(&config.node.key)?;
     Server::validator(&config)?.run()
 }
 
-fn init(ConfigFile { config }: ConfigFile) -> Result<()> {
+fn init(ConfigFile { config }: ConfigFile, pass: Option<PathBuf>) -> Result<()> {
     // Once is enough, since the disk is then tied to this genesis.
     genesis::read_checked(&ValidatorConfig::read(&config)?.node.genesis)?;
-    first_start::run(&config)?;
+    first_start::run(&config, pass)?;
     println!("The disk is ready. From now on, start with `chimera validator --config {}`.", config.display());
     Ok(())
 }
 
-pub fn gateway(ConfigFile { config }: ConfigFile) -> Result<()> {
+pub fn gateway(ConfigFile { config: file }: ConfigFile) -> Result<()> {
     forbid_core_dumps()?;
-    let config = GatewayConfig::read(&config)?;
+    let config = GatewayConfig::read(&file)?;
+    files::sync_all(&file, config.files())?;
     genesis::read_checked(&config.node.genesis)?;
     Server::gateway(&config)?.run()
 }

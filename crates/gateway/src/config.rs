@@ -37,7 +37,7 @@ pub struct GatewayConfig {
 pub struct ApiConfig {
     #[serde(default = "loopback")]
     pub listen: SocketAddr,
-    /// A file of [`crate::Tokens`], with mode 0600.
+    /// A file of [`crate::Tokens`], which other users may not read.
     pub tokens: PathBuf,
     /// The account that the account tokens stand for. By default it is the one that the genesis names: a gateway's by
     /// its key, and on a validator the only one.
@@ -71,6 +71,10 @@ impl ApiConfig {
         ApiConfig { listen, tokens, account: None, tls: None, workers: None }
     }
 
+    fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]).chain([&self.tokens])
+    }
+
     fn relative_to(self, dir: &Path) -> ApiConfig {
         let tls = self.tls.map(|tls| Tls { certificate: dir.join(tls.certificate), key: dir.join(tls.key) });
         ApiConfig { tokens: dir.join(self.tokens), tls, ..self }
@@ -78,6 +82,11 @@ impl ApiConfig {
 }
 
 impl ValidatorConfig {
+    /// The files that it names, without which the process can't start again.
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.api.files().chain([&self.node.key, &self.node.genesis])
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<ValidatorConfig> {
         let (config, dir) = (read_toml::<ValidatorConfig>(path)?, directory_of(path));
         Ok(ValidatorConfig { node: config.node.relative_to(dir), api: config.api.relative_to(dir) })
@@ -85,6 +94,12 @@ impl ValidatorConfig {
 }
 
 impl GatewayConfig {
+    /// The files that it names, without which the process can't start again.
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        let keys = self.account_key.iter().chain(&self.traveler_key).chain(self.operator_keys.values());
+        self.api.files().chain([&self.node.key, &self.node.genesis]).chain(keys)
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<GatewayConfig> {
         let (config, dir) = (read_toml::<GatewayConfig>(path)?, directory_of(path));
         Ok(GatewayConfig {

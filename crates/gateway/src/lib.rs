@@ -9,9 +9,11 @@ mod authority;
 mod config;
 mod console;
 mod desk;
+mod drain;
 mod http;
 mod inbox;
 mod job;
+mod log;
 mod metrics;
 mod office;
 mod process;
@@ -21,5 +23,6 @@ mod tokens;
 
 pub use config::*;
 pub use http::lines;
+pub use log::Log;
 pub use process::*;
 pub use tokens::Tokens;

@@ -66,6 +66,8 @@ impl Metrics {
         registry.register("chimera_api_to_answer_seconds", "Time from a write's decision to its answer", to_answer);
         registry.register("chimera_api_outcomes", "Answers given", outcomes);
         registry.register("chimera_api_wait_seconds", "Time from a request to its answer, errors apart", waits);
+        let dropped = crate::log::DROPPED_LINES.clone();
+        registry.register("chimera_log_lines_dropped", "Lines that standard error would not take", dropped);
         metrics
     }
 

@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use crate::admission::{BULKY_WORK_IN_FLIGHT_MAX, Gate};
 use crate::authority::Authority;
 use crate::desk::{Step, Vantage};
+use crate::drain::Drain;
 use crate::inbox::Inbox;
 use crate::job::{self, Job, Query};
 use crate::reply::Outbox;
@@ -20,6 +21,7 @@ use crate::reply::Outbox;
 pub struct Office {
     pub network: Arc<Network>,
     pub authority: Authority,
+    pub drain: Drain,
     doors: Vec<Door>,
     node: OnceLock<Handle<()>>,
 }
@@ -61,7 +63,8 @@ impl Office {
             let owners = network.ledgers_of(partition).iter().copied().map(Some).chain([None]);
             Door { counters: owners.map(|owner| (owner, Counter::default())).collect(), ..Door::default() }
         };
-        Office { doors: network.partitions().map(door).collect(), network, authority, node: OnceLock::new() }
+        let doors = network.partitions().map(door).collect();
+        Office { doors, network, authority, drain: Drain::default(), node: OnceLock::new() }
     }
 
     pub fn connect(&self, node: Handle<()>) {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use chimera_node::{Node, Role, read_genesis};
@@ -12,7 +13,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::authority::Authority;
 use crate::desk::Desk;
-use crate::http::{Api, listen, routes};
+use crate::drain::Phase;
+use crate::http::listen::{self, Listener};
+use crate::http::seats::Seats;
+use crate::http::{Api, routes};
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::tokens::Keyring;
@@ -20,6 +24,10 @@ use crate::{ApiConfig, GatewayConfig, ValidatorConfig};
 
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
+/// Together these stay under the 10 s after which Docker kills a process.
+const DRAIN_MAX: Duration = Duration::from_secs(5);
+const CLOSE_MAX: Duration = Duration::from_secs(2);
+const DRAIN_POLL: Duration = Duration::from_millis(10);
 const BACKLOG: u32 = 4_096;
 
 /// A running node and its API. Dropping it stops both, and must not happen inside an async runtime.
@@ -28,6 +36,8 @@ pub struct Server {
     workers: Vec<Runtime>,
     node: Node<()>,
     address: SocketAddr,
+    office: Arc<Office>,
+    seats: Arc<Seats>,
 }
 
 impl Server {
@@ -72,11 +82,13 @@ impl Server {
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);
-        let router = routes::router(Arc::new(Api { office, keyring, metrics, registry }));
+        let router = routes::router(Arc::new(Api { office: office.clone(), keyring, metrics, registry }));
         let handles = workers.iter().map(|worker| worker.handle().clone()).collect();
-        workers[0].spawn(listen::serve(listener, tls, router, handles));
+        let seats = Seats::new();
+        workers[0]
+            .spawn(Listener { tls, router, seats: seats.clone(), office: office.clone() }.serve(listener, handles));
         tracing::info!(%address, "serving the API");
-        Ok(Server { workers, node, address })
+        Ok(Server { workers, node, address, office, seats })
     }
 
     /// Where the API listens.
@@ -84,17 +96,39 @@ impl Server {
         self.address
     }
 
-    /// Serves until the process is interrupted or terminated, or the node fails.
+    /// Serves until the node fails, or the process is interrupted or terminated and has drained. A second signal ends it
+    /// at once.
     pub fn run(self) -> Result<()> {
         let _entered = self.workers[0].enter();
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let (mut signals, node) = (signal(kind)?, self.node.handle());
-            self.workers[0].spawn(async move {
-                signals.recv().await;
-                node.stop();
-            });
-        }
+        let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (node, office, seats) = (self.node.handle(), self.office.clone(), self.seats.clone());
+        self.workers[0].spawn(async move {
+            let mut signalled = async || {
+                tokio::select! {
+                    _ = interrupts.recv() => {}
+                    _ = terminations.recv() => {}
+                }
+            };
+            signalled().await;
+            tokio::select! {
+                () = signalled() => {}
+                () = drain(&office, &seats) => {}
+            }
+            node.stop();
+        });
         self.node.handle().wait()
+    }
+}
+
+/// Returns once every client has its answers, or has had its time to take them.
+async fn drain(office: &Office, seats: &Seats) {
+    tracing::info!("stopping: answering what was accepted");
+    for (phase, time_max) in [(Phase::Draining, DRAIN_MAX), (Phase::Closing, CLOSE_MAX)] {
+        office.drain.enter(phase);
+        let start = Instant::now();
+        while seats.has_clients() && start.elapsed() < time_max {
+            tokio::time::sleep(DRAIN_POLL).await;
+        }
     }
 }
 

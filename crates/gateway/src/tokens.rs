@@ -1,7 +1,6 @@
 //! Bearer tokens, and what each one allows.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -83,10 +82,10 @@ impl Keyring {
 
 fn read_grants(path: &Path, network: &Network) -> anyhow::Result<Vec<(Credential, Option<LedgerId>)>> {
     let read = || {
-        let mode = std::fs::metadata(path)?.permissions().mode();
-        ensure!(mode & 0o077 == 0, "other users may read it; give it mode 0600");
+        let file = std::fs::File::open(path)?;
+        chimera_node::check_private(&file)?;
         // The parser's own message quotes the file, and so the tokens.
-        let tokens: Tokens = toml::from_str(&std::fs::read_to_string(path)?)
+        let tokens: Tokens = toml::from_str(&std::io::read_to_string(file)?)
             .map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))?;
         let mut grants: Vec<_> = tokens.account.iter().map(|token| (token, None)).collect();
         for (name, tokens) in &tokens.operators {

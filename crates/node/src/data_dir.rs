@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! node.toml           the format, the network and the identity that the directory belongs to
+//! unused              `init` has begun here, and no process has started since
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
-//! PARTITION.store/    a partition's log and snapshot
+//! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //! ```
 
 use std::fs::{File, TryLockError};
@@ -15,9 +16,13 @@ use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Existing, PRIVATE};
+use crate::owner;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "node.toml";
+const UNUSED: &str = "unused";
+/// What [`UNUSED`] holds once `init` has done all its work.
+const PREPARED: &[u8] = b"prepared\n";
 
 #[derive(Deserialize)]
 struct Format {
@@ -46,7 +51,7 @@ impl DataDir {
         let lock = || {
             chimera_store::create_durably(path)?;
             // An operator may have made it just now.
-            files::sync_name(path)?;
+            files::sync_path(path)?;
             let directory = File::open(path)?;
             match directory.try_lock() {
                 Ok(()) => Ok(directory),
@@ -61,15 +66,44 @@ impl DataDir {
     /// Ignores what a new file system or an interrupted write leaves.
     pub fn is_empty(&self) -> Result<bool> {
         let names = std::fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
-        Ok(names.iter().all(|name| name == "lost+found" || name.as_encoded_bytes().starts_with(b".")))
+        Ok(names.iter().all(|name| name == "lost+found" || name == UNUSED || name.as_encoded_bytes().starts_with(b".")))
     }
 
-    pub fn write_label(&self) -> Result<()> {
+    /// Labels an empty directory, and checks the label of any other.
+    pub fn claim(&self) -> Result<()> {
+        if self.is_empty()? { self.write_label() } else { self.check_label() }
+    }
+
+    /// Whether `init` has begun here, and no process has started since.
+    pub fn is_unused(&self) -> bool {
+        self.path.join(UNUSED).exists()
+    }
+
+    /// Whether that `init` has also finished.
+    pub fn is_prepared(&self) -> bool {
+        std::fs::read(self.path.join(UNUSED)).is_ok_and(|text| text == PREPARED)
+    }
+
+    pub fn mark_unused(&self, prepared: bool) -> Result<()> {
+        files::write_file(&self.path.join(UNUSED), if prepared { PREPARED } else { b"" }, PRIVATE, Existing::Replace)
+    }
+
+    /// Must come before the first vote, after which `init` may never touch these logs again.
+    pub fn mark_used(&self) -> Result<()> {
+        let path = self.path.join(UNUSED);
+        if path.exists() {
+            let removed = std::fs::remove_file(&path).and_then(|()| files::sync_name(&path));
+            removed.with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    fn write_label(&self) -> Result<()> {
         let label = Label { format: FORMAT, network: self.network.id(), identity: self.identity };
         files::write_file(&self.path.join(LABEL), toml::to_string(&label)?.as_bytes(), PRIVATE, Existing::Refuse)
     }
 
-    pub fn check_label(&self) -> Result<()> {
+    fn check_label(&self) -> Result<()> {
         let (path, shown) = (self.path.join(LABEL), self.path.display());
         ensure!(path.exists(), "{shown} is not empty and has no {LABEL}, so it is not a data directory");
         let Format { format } = files::read_toml(&path)?;
@@ -80,8 +114,11 @@ impl DataDir {
         Ok(())
     }
 
-    pub fn store(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}.store", self.network.partition_name(partition)))
+    /// A partition's folder, which is created if need be. One that was made for another owner is refused.
+    pub fn store(&self, partition: PartitionId) -> Result<PathBuf> {
+        let path = self.path.join(format!("{}.store", self.network.partition_name(partition)));
+        owner::claim(&path, &self.network, partition, self.identity)?;
+        Ok(path)
     }
 
     pub fn has_joined(&self, ledger: LedgerId) -> bool {

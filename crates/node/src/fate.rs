@@ -6,7 +6,19 @@ use std::thread::JoinHandle;
 
 use anyhow::{Result, anyhow};
 use chimera_net::Waker;
+use chimera_store::StoreError;
 use chimera_types::PartitionId;
+
+/// The error of a node that ended because its disk failed. Somebody should check that disk before the next start.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DiskFailure(String);
+
+#[derive(Clone)]
+struct Failure {
+    text: String,
+    of_disk: bool,
+}
 
 /// Whether the node has ended. One partition's failure ends them all.
 #[derive(Default)]
@@ -17,7 +29,7 @@ pub(crate) struct Fate {
 
 #[derive(Default)]
 struct FateState {
-    end: Option<Result<(), String>>,
+    end: Option<Result<(), Failure>>,
     sleepers: BTreeMap<PartitionId, Waker>,
 }
 
@@ -36,15 +48,20 @@ impl Fate {
 
     pub fn wait(&self) -> Result<()> {
         let state = self.changed.wait_while(self.state(), |state| state.end.is_none());
-        state.unwrap_or_else(PoisonError::into_inner).end.clone().unwrap_or(Ok(())).map_err(|error| anyhow!(error))
+        let end = state.unwrap_or_else(PoisonError::into_inner).end.clone().unwrap_or(Ok(()));
+        end.map_err(|Failure { text, of_disk }| if of_disk { DiskFailure(text).into() } else { anyhow!(text) })
     }
 
     /// The first failure stands.
     pub fn end(&self, outcome: Result<()>) {
         let mut state = self.state();
         if !matches!(state.end, Some(Err(_))) {
-            let outcome = outcome.map_err(|error| format!("{error:#}"));
-            state.end = Some(outcome.inspect_err(|error| tracing::error!(%error, "the node has failed")));
+            state.end = Some(outcome.map_err(|error| {
+                let of_disk = error.chain().any(|cause| matches!(cause.downcast_ref(), Some(StoreError::Io { .. })));
+                let text = format!("{error:#}");
+                tracing::error!(error = text, "the node has failed");
+                Failure { text, of_disk }
+            }));
         }
         state.sleepers.values().for_each(Waker::wake);
         self.changed.notify_all();

@@ -1,7 +1,8 @@
 //! The small files that set a process up. Each is written whole or not at all, and synced.
 
+use std::collections::BTreeSet;
 use std::fs::{File, Permissions};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::sync::Arc;
@@ -23,18 +24,24 @@ pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     read().with_context(|| format!("cannot read the genesis {}", path.display()))
 }
 
-/// Reads a key file, which is a 32-byte seed in hexadecimal. One that other users can read is refused.
+/// Reads a key file, which is a 32-byte seed in hexadecimal. One that isn't private is refused.
 pub fn read_key(path: &Path) -> Result<Secret> {
     let read = || {
         let (mut file, mut text, mut seed) = (File::open(path)?, String::new(), [0; 32]);
-        let mode = file.metadata()?.permissions().mode() & 0o777;
-        ensure!(mode & 0o077 == 0, "it has mode {mode:03o}, which lets other users at it; run chmod 600 on it");
+        check_private(&file)?;
         file.read_to_string(&mut text)?;
         // The decoder's own message would quote a part of the file.
         hex::decode_to_slice(text.trim(), &mut seed).map_err(|_| anyhow!("it is not 64 hexadecimal digits"))?;
-        Ok(Secret::from_seed(seed))
+        anyhow::Ok(Secret::from_seed(seed))
     };
     read().with_context(|| format!("cannot read the key {}", path.display()))
+}
+
+/// Its group may read a secret, since that is how containers and certificate tools share one with a service.
+pub fn check_private(file: &File) -> Result<()> {
+    let mode = file.metadata()?.permissions().mode() & 0o777;
+    ensure!(mode & 0o037 == 0, "it has mode {mode:03o}, which lets other users at it; run chmod 600 on it");
+    Ok(())
 }
 
 /// Never replaces a file.
@@ -79,6 +86,41 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> R
 /// Makes a new name durable, which syncing the file itself does not.
 pub fn sync_name(path: &Path) -> std::io::Result<()> {
     File::open(parent(path))?.sync_all()
+}
+
+/// Makes a file that somebody else has put here durable, with every directory and link on the way to it.
+///
+/// What can't be synced is passed over: a read-only mount, a pipe, or a directory that this user may only pass through.
+pub fn sync_path(path: &Path) -> Result<()> {
+    let sync = || {
+        let (given, real) = (std::path::absolute(path)?, path.canonicalize()?);
+        let steps: BTreeSet<_> = given.ancestors().chain(real.ancestors()).collect();
+        for step in steps.into_iter().rev().filter(|step| step.is_file() || step.is_dir()) {
+            let passed_over = [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem, ErrorKind::InvalidInput];
+            match File::open(step).and_then(|file| file.sync_all()) {
+                Err(error) if !passed_over.contains(&error.kind()) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    match sync() {
+        // Whoever reads the file says that better.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        synced => synced.with_context(|| format!("cannot sync {}", path.display())),
+    }
+}
+
+/// Whether the file system of an existing file can go around the page cache.
+pub(crate) fn has_direct_io(path: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{Mode, OFlags};
+        let opened = rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC | OFlags::DIRECT, Mode::empty());
+        !matches!(opened, Err(rustix::io::Errno::INVAL))
+    }
+    #[cfg(not(target_os = "linux"))]
+    false
 }
 
 fn parent(path: &Path) -> &Path {

@@ -15,6 +15,7 @@ mod hook;
 mod launcher;
 mod metrics;
 mod node;
+mod owner;
 mod partition;
 mod peers;
 mod rations;
@@ -27,9 +28,11 @@ pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
+pub use fate::DiskFailure;
 pub use files::{
-    Existing, PRIVATE, PUBLIC, random, read_genesis, read_key, read_toml, sync_name, write_file, write_key,
+    Existing, PRIVATE, PUBLIC, check_private, random, read_genesis, read_key, read_toml, sync_name, sync_path,
+    write_file, write_key,
 };
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
-pub use node::{Node, Role, initialize};
+pub use node::{Node, Role, initialize, is_initialized};

@@ -44,19 +44,33 @@ pub struct Node<R> {
 ///
 /// Without this step an empty directory is taken for a lost disk, which is always safe. With it, a key that *has* voted
 /// could contradict itself, and no disk can tell: the caller must make sure that it happens once for each key.
+/// It can be repeated until the first start.
 pub fn initialize(config: &Config) -> Result<()> {
-    let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
-    let partitions = config.check(&network)?;
-    config.served_ledgers(&network, &secret.identity())?;
-    let data = DataDir::lock(&config.data_dir, network, secret.identity())?;
-    ensure!(data.is_empty()?, "{} is not empty, so this is not the key's first start", config.data_dir.display());
+    let (data, partitions) = lock_validators_disk(config)?;
+    let shown = config.data_dir.display();
+    ensure!(data.is_empty()? || data.is_unused(), "{shown} is not empty, so this is not the key's first start");
+    data.mark_unused(false)?;
+    data.claim()?;
     // Those of other ledgers too, which the validator may join later.
     for partition in partitions {
-        let mut store = Store::open(&data.store(partition), Durability::Synced)?;
+        let mut store = Store::open(&data.store(partition)?, Durability::Synced)?;
         Record::Born.append_to(&mut store);
         store.close()?;
     }
-    data.write_label()
+    data.mark_unused(true)
+}
+
+/// Whether [`initialize`] has finished, and no process has started since.
+pub fn is_initialized(config: &Config) -> bool {
+    config.data_dir.exists() && lock_validators_disk(config).is_ok_and(|(data, _)| data.is_prepared())
+}
+
+/// Also returns the partitions that the configuration allows.
+pub(crate) fn lock_validators_disk(config: &Config) -> Result<(DataDir, Vec<PartitionId>)> {
+    let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
+    let partitions = config.check(&network)?;
+    config.served_ledgers(&network, &secret.identity())?;
+    Ok((DataDir::lock(&config.data_dir, network, secret.identity())?, partitions))
 }
 
 impl<R: Send + 'static> Node<R> {
@@ -129,13 +143,11 @@ fn genesis_card<'a>(network: &'a Network, identity: &Identity) -> Option<&'a Car
 }
 
 fn claim(data: &DataDir, validates: bool) -> Result<()> {
-    if !data.is_empty()? {
-        return data.check_label();
-    }
-    if validates {
+    if validates && data.is_empty()? {
         tracing::warn!(
             "the data directory is empty: taking it for a lost disk, and abstaining until peers have vouched"
         );
     }
-    data.write_label()
+    data.claim()?;
+    data.mark_used()
 }

@@ -58,7 +58,7 @@ fn timing(network: &Network, partition: PartitionId, block_interval_ms: Option<u
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
-    let store = Store::open(&launcher.data.store(partition), durability)?;
+    let store = Store::open(&launcher.data.store(partition)?, durability)?;
     let seed = random()?;
     let inventory = chimera_inventory::Config {
         seed: std::array::from_fn(|i| seed[i]),

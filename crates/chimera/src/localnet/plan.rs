@@ -229,7 +229,7 @@ impl Site {
 
     fn prepare(&self, member: &Member) -> Result<()> {
         self.configure(member)?;
-        member.peer.map_or(Ok(()), |_| first_start::run(&self.layout.config(&member.name)))
+        member.peer.map_or(Ok(()), |_| first_start::run(&self.layout.config(&member.name), None))
     }
 
     fn configure(&self, member: &Member) -> Result<()> {

@@ -33,15 +33,21 @@ pub fn ensure_done(key: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn run(config: &Path) -> Result<()> {
-    let node = ValidatorConfig::read(config)?.node;
-    let pass = pass_of(&node.key);
+/// `pass` is where the pass has been moved to, if not beside the key.
+pub fn run(config: &Path, pass: Option<PathBuf>) -> Result<()> {
+    let (file, config) = (config, ValidatorConfig::read(config)?);
+    files::sync_all(file, config.files())?;
+    let pass = pass.unwrap_or_else(|| pass_of(&config.node.key));
+    if !pass.exists() && chimera_node::is_initialized(&config.node) {
+        return Ok(());
+    }
+    // The file is removed below, so a wrong path must not name the key.
     ensure!(
-        pass.exists(),
-        "{} is missing, so this key may have run before. Start it without `init`: it recovers from its peers, even on \
+        std::fs::read(&pass).is_ok_and(|text| text == PASS_TEXT.as_bytes()),
+        "{} is missing or no pass, so this key may have run before. Start it without `init`: it recovers from its peers, even on \
          an empty disk. For a new key, move that file here from where `chimera keygen` made it",
         pass.display()
     );
-    chimera_node::initialize(&node)?;
+    chimera_node::initialize(&config.node)?;
     files::remove(&pass).with_context(|| format!("the disk is ready, but remove {} by hand", pass.display()))
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Now, Output};
 use chimera_node::{Hook, Replica, SharedReplica};
+use chimera_ops::limits::WAIT_MS_MAX;
 use chimera_types::{Height, LedgerId, PartitionId};
 
 pub use self::arrival::Arrival;
@@ -24,6 +25,7 @@ use self::report::Reporter;
 pub use self::report::{Report, Roll};
 pub use self::survey::Survey;
 pub use self::vantage::{Step, Vantage};
+use crate::drain::Phase;
 use crate::job::{Job, Query};
 use crate::office::Office;
 use crate::reply::{Answer, Outbox, Reply};
@@ -75,7 +77,9 @@ impl<'a> Context<'a> {
         common: &'a mut Common,
         now: Now,
     ) -> Context<'a> {
-        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64, common }
+        // Every wait runs out at once when the process is about to end.
+        let skipped_ms = if office.drain.has_reached(Phase::Closing) { WAIT_MS_MAX } else { 0 };
+        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64 + skipped_ms, common }
     }
 
     fn ledgers(&self) -> &'a [LedgerId] {

@@ -54,6 +54,9 @@ impl<'a> Intake<'a> {
             Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
         };
         let class = Class::of(&request.op);
+        if let Err(error) = self.office.drain.admit() {
+            return self.refuse(line, class, request.op.key(), error);
+        }
         let (reply, bytes) = (self.reply(line, class), json.len() as u64);
         let refusal = match class {
             Class::Read => self.read(request, bytes, reply).map_err(|error| (None, error)),

@@ -1,31 +1,42 @@
 //! Accepts connections, plain or TLS, and serves HTTP/1.1 and HTTP/2 on them.
 
+use std::io::{self, IoSlice};
 use std::os::unix::fs::PermissionsExt;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context as Task, Poll};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use super::seats::{Seat, Seats};
 use crate::config::Tls;
+use crate::office::Office;
 
-/// Further connections wait in the kernel's queue.
-const CONNECTIONS_MAX: usize = 8_192;
 const HTTP2_STREAMS_MAX: u32 = 1_024;
-/// For a handshake, for a request's headers, and between HTTP/1 requests. Any other silent client is then probed.
+/// A connection's window is that of all its streams, so that one which isn't being read holds up no other.
+const HTTP2_STREAM_WINDOW: u32 = 1 << 20;
+/// For a handshake. Any other client that is silent for this long is probed.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// Between HTTP/1 requests. A load balancer must be the one to close an idle connection, or a request could be lost on
+/// its way, and common ones keep theirs for 60 to 600 s.
+const IDLE_MAX: Duration = Duration::from_secs(620);
+/// How long a closing connection's input is still read.
+const LINGER_MAX: Duration = Duration::from_millis(500);
 /// Accepting fails when the process has run out of descriptors, which takes a while to pass.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -52,50 +63,143 @@ pub fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
     Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
-/// Gives each connection to the worker that has the fewest, for good: tasks that move between threads cost more in
-/// wake-ups and cold caches than the balance is worth.
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, workers: Vec<Handle>) {
-    let workers: Vec<_> = workers.into_iter().map(Arc::new).collect();
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => socket,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            }
-        };
-        let Some(worker) = workers.iter().min_by_key(|worker| Arc::strong_count(worker)) else { return };
-        let (tls, router, seat) = (tls.clone(), router.clone(), worker.clone());
-        worker.spawn(async move {
-            if let Err(error) = greet(socket, tls, router).await {
-                tracing::debug!(%error, "a client's connection failed");
-            }
-            drop((place, seat));
+pub struct Listener {
+    pub tls: Option<TlsAcceptor>,
+    pub router: Router,
+    pub seats: Arc<Seats>,
+    pub office: Arc<Office>,
+}
+
+impl Listener {
+    /// Gives each connection to the worker that has the fewest, for good: tasks that move between threads cost more in
+    /// wake-ups and cold caches than the balance is worth.
+    pub async fn serve(self, listener: TcpListener, workers: Vec<Handle>) {
+        let (shared, workers) = (Arc::new(self), workers.into_iter().map(Arc::new).collect::<Vec<_>>());
+        loop {
+            let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+                Ok(socket) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    tokio::time::sleep(ACCEPT_RETRY).await;
+                    continue;
+                }
+            };
+            let seat = shared.seats.take().await;
+            let Some(worker) = workers.iter().min_by_key(|worker| Arc::strong_count(worker)) else { return };
+            let (shared, load) = (shared.clone(), worker.clone());
+            worker.spawn(async move {
+                tokio::select! {
+                    () = seat.evicted() => {}
+                    ended = shared.greet(socket, &seat) => if let Err(error) = ended {
+                        tracing::debug!(%error, "a client's connection failed");
+                    },
+                }
+                drop(load);
+            });
+        }
+    }
+
+    async fn greet(&self, socket: std::net::TcpStream, seat: &Arc<Seat>) -> Result<(), axum::BoxError> {
+        let socket = TcpStream::from_std(socket)?;
+        socket.set_nodelay(true)?;
+        // An open stream has no time limit, so only the kernel can tell that its client's machine has gone.
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
+        sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 10)?;
+        match &self.tls {
+            Some(tls) => self.converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, seat).await,
+            None => self.converse(socket, seat).await,
+        }
+    }
+
+    async fn converse(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        seat: &Arc<Seat>,
+    ) -> Result<(), axum::BoxError> {
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
+        http.http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(SILENCE_MAX)
+            .max_concurrent_streams(HTTP2_STREAMS_MAX)
+            .initial_stream_window_size(HTTP2_STREAM_WINDOW)
+            .initial_connection_window_size(HTTP2_STREAM_WINDOW * HTTP2_STREAMS_MAX);
+        let (router, place) = (TowerToHyperService::new(self.router.clone()), Arc::downgrade(seat));
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(place.clone());
+            router.call(request)
         });
+        let (lender, returned) = oneshot::channel();
+        let socket = Lent { socket: Some(socket), lender: Some(lender) };
+        let mut connection = Box::pin(http.serve_connection(TokioIo::new(socket), service));
+        // One that comes while the process drains has a moment for its request, so that `/readyz` can say why.
+        let grace = if self.office.drain.admit().is_ok() { Duration::ZERO } else { LINGER_MAX };
+        let drained = async {
+            self.office.drain.begun().await;
+            tokio::time::sleep(grace).await;
+        };
+        tokio::select! {
+            ended = &mut connection => return ended,
+            () = drained => {}
+            () = seat.asked_to_leave() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await?;
+        // Closing a socket that has unread input resets it, and the client would lose the answers that it hasn't read.
+        let _ = timeout(LINGER_MAX, tokio::io::copy(&mut returned.await?, &mut tokio::io::sink())).await;
+        Ok(())
     }
 }
 
-async fn greet(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> Result<(), axum::BoxError> {
-    let socket = TcpStream::from_std(socket)?;
-    socket.set_nodelay(true)?;
-    // An open stream has no time limit, so only the kernel can tell that its client's machine has gone.
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
-    sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 10)?;
-    match tls {
-        Some(tls) => converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, router).await,
-        None => converse(socket, router).await,
+/// A socket that goes back to its lender when it is dropped.
+struct Lent<S> {
+    socket: Option<S>,
+    lender: Option<oneshot::Sender<S>>,
+}
+
+impl<S: Unpin> Lent<S> {
+    fn socket(self: Pin<&mut Self>) -> Pin<&mut S> {
+        Pin::new(self.get_mut().socket.as_mut().expect("it is there until the drop"))
     }
 }
 
-async fn converse(
-    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    router: Router,
-) -> Result<(), axum::BoxError> {
-    let mut http = Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE_MAX);
-    http.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE_MAX).max_concurrent_streams(HTTP2_STREAMS_MAX);
-    http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router)).await
+impl<S> Drop for Lent<S> {
+    fn drop(&mut self) {
+        if let Some((lender, socket)) = self.lender.take().zip(self.socket.take()) {
+            let _ = lender.send(socket);
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Lent<S> {
+    fn poll_read(self: Pin<&mut Self>, task: &mut Task<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        self.socket().poll_read(task, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Lent<S> {
+    fn poll_write(self: Pin<&mut Self>, task: &mut Task<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.socket().poll_write(task, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        task: &mut Task<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.socket().poll_write_vectored(task, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.as_ref().is_some_and(S::is_write_vectored)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, task: &mut Task<'_>) -> Poll<io::Result<()>> {
+        self.socket().poll_flush(task)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, task: &mut Task<'_>) -> Poll<io::Result<()>> {
+        self.socket().poll_shutdown(task)
+    }
 }

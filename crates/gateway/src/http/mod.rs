@@ -5,6 +5,7 @@ pub mod lines;
 pub mod listen;
 mod render;
 pub mod routes;
+pub mod seats;
 mod stream;
 
 use std::sync::Arc;

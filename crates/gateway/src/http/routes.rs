@@ -1,13 +1,13 @@
 //! The routes. The OpenAPI document is generated from them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 
 use super::intake::{Intake, Trays, unauthorized};
 use super::render::Renderer;
+use super::seats::Seat;
 use super::{Api, stream};
 use crate::metrics::{Class, exposition};
 use crate::reply::Mailbox;
@@ -102,7 +103,14 @@ impl FromRequestParts<Arc<Api>> for Caller {
             let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
             Some(Caller { roles: api.keyring.roles(&credential)?, credential })
         };
-        caller().ok_or_else(|| Failure(unauthorized("send a token of this node as `Authorization: Bearer TOKEN`")))
+        let advice = "send a token of this node as `Authorization: Bearer TOKEN`";
+        let caller = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
+        // Each new connection would make the process wait a little longer.
+        api.office.drain.admit().map_err(Failure)?;
+        match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).is_some_and(|seat| seat.admit_client()) {
+            true => Ok(caller),
+            false => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
+        }
     }
 }
 
@@ -125,7 +133,13 @@ async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Res
     match body {
         Ok(Ok(body)) => intake.take(0, &body.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
-        _ => intake.refuse(0, Class::Unparsed, None, OpError::new(ErrorCode::Invalid, "the body did not arrive whole")),
+        Err(_) => {
+            let late = OpError::new(ErrorCode::Overloaded, "the body did not arrive in time; send it again");
+            intake.refuse(0, Class::Unparsed, None, late)
+        }
+        Ok(Err(_)) => {
+            intake.refuse(0, Class::Unparsed, None, OpError::new(ErrorCode::Invalid, "the body did not arrive whole"))
+        }
     }
     intake.dispatch();
     loop {
@@ -153,6 +167,8 @@ struct StreamOptions {
         (status = 200, description = "An outcome on each line", body = String, content_type = "application/x-ndjson"),
         (status = 400, description = "`invalid`", body = Outcome),
         (status = 401, description = "`unauthorized`", body = Outcome),
+        (status = 429, description = "`overloaded`", body = Outcome, headers(("Retry-After" = u32))),
+        (status = 503, description = "`partition_unavailable`", body = Outcome, headers(("Retry-After" = u32))),
 ))]
 async fn operate_many(
     State(api): State<Arc<Api>>,
@@ -160,7 +176,9 @@ async fn operate_many(
     options: Result<Query<StreamOptions>, QueryRejection>,
     body: Body,
 ) -> Result<impl IntoResponse, Failure> {
-    Ok(([(header::CONTENT_TYPE, JSON_LINES)], stream::open(api, caller.credential, body, options?.share_proofs)))
+    // Without the second, nginx holds answers back until it has a buffer full.
+    let headers = [(header::CONTENT_TYPE, JSON_LINES), (HeaderName::from_static("x-accel-buffering"), "no")];
+    Ok((headers, stream::open(api, caller.credential, body, options?.share_proofs)))
 }
 
 /// The partitions and ledgers, as this node sees them.
@@ -209,6 +227,9 @@ async fn healthz() -> &'static str {
     (status = 503, description = "Catching up", body = String),
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
+    if api.office.drain.admit().is_err() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
+    }
     let running = api.office.running();
     let behind = running.iter().filter(|&&partition| api.office.counter(partition, None).is_err());
     let names: Vec<_> = behind.map(|&partition| api.office.network.partition_name(partition)).collect();

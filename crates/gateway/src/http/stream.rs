@@ -69,6 +69,8 @@ impl Stream {
         let (mailbox, mut ended, mut drained_at) = (self.mailbox.clone(), false, Instant::now());
         let mut watchdog = tokio::time::interval(STALL_MAX / 4);
         watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let office = self.api.office.clone();
+        let mut drain = std::pin::pin!(office.drain.begun());
         while !(ended && self.unparsed.is_empty() && self.answered == self.received && self.unsent.is_empty()) {
             if self.unsent.is_empty() {
                 drained_at = Instant::now();
@@ -88,6 +90,8 @@ impl Stream {
                 }
                 () = std::future::ready(()), if self.unrendered.len() > 0 => self.render_slice(),
                 () = std::future::ready(()), if has_room && !self.unparsed.is_empty() => {}
+                // A line that has only begun is left unanswered, like those that follow it.
+                () = &mut drain, if !ended => ended = true,
                 chunk = input.next(), if has_room && !ended && self.unparsed.is_empty() => match chunk {
                     Some(Ok(chunk)) => self.unparsed = chunk,
                     Some(Err(_)) => break,

@@ -62,7 +62,7 @@ fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
     cluster.set_account_tokens(&[new]);
     let config = cluster.gateway_config("other");
     std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o644)).unwrap();
-    assert!(format!("{:#}", Server::gateway(&config).err().unwrap()).contains("0600"));
+    assert!(format!("{:#}", Server::gateway(&config).err().unwrap()).contains("chmod 600"));
 }
 
 #[test]

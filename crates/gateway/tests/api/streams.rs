@@ -3,6 +3,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chimera_ops::{ErrorCode, Outcome, ProvenBlock, Request};
 use serde_json::json;
 
@@ -113,4 +114,33 @@ fn the_excess_is_turned_away_and_what_was_accepted_commits() {
         eventually("an accepted booking has its outcome", || state(outcome) == "refused");
     }
     assert_eq!(state(excess[0]), "unknown");
+}
+
+#[test]
+fn an_unread_http2_stream_holds_up_no_other() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    let post = |path: &str| {
+        let request = hyper::Request::post(format!("http://test{path}"));
+        request.header("authorization", format!("Bearer {ACCOUNT}")).body(()).unwrap()
+    };
+    let booking = async {
+        let socket = tokio::net::TcpStream::connect(cluster.address("gateway")).await.unwrap();
+        let handshake = h2::client::Builder::new().initial_connection_window_size(1 << 30).handshake(socket);
+        let (mut client, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let (_unread, mut lines) = client.send_request(post("/v1/stream"), false).unwrap();
+        // Each gets a long error, so the gateway soon stops reading.
+        let junk = Bytes::from(format!("{{\"op\":\"{}\"}}\n", "x".repeat(50)).repeat(1 << 10));
+        loop {
+            lines.reserve_capacity(junk.len());
+            let room = std::future::poll_fn(|task| lines.poll_capacity(task));
+            let Ok(room) = tokio::time::timeout(Duration::from_secs(2), room).await else { break };
+            lines.send_data(junk.slice(..room.unwrap().unwrap().min(junk.len())), false).unwrap();
+        }
+        let (answer, mut body) = client.send_request(post("/v1/ops"), false).unwrap();
+        body.send_data(with(bundle("behind"), json!({"wait_ms": 60_000})).to_string().into(), true).unwrap();
+        answer.await.unwrap().status()
+    };
+    assert_eq!(tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(booking), 200);
 }

@@ -1,0 +1,126 @@
+//! Setting a host up: what is durable, what can be repeated, and what is refused.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::common::*;
+use crate::site::*;
+
+const INIT: &str = "validator init --config a.validator.toml";
+
+fn copy(site: &Site, from: &str, to: &str) {
+    finish(Command::new("cp").current_dir(site.path("")).args(["-a", from, to])).ok();
+}
+
+#[test]
+fn init_and_every_start_sync_the_files_that_they_need() {
+    let mut site = Site::generate(&["a"]);
+    let check = |site: &Site, name: &str, files: &[&str]| {
+        let synced = std::fs::read_to_string(site.trouble(name, "synced")).unwrap();
+        for file in files.iter().chain(&["genesis.json", "tokens.toml", ".", "..", "../.."]) {
+            let path = site.path(file).canonicalize().unwrap();
+            assert!(synced.lines().any(|line| *line == path), "{name} has not synced {file}");
+        }
+        std::fs::write(site.trouble(name, "synced"), "").unwrap();
+    };
+    ["a", GATEWAY].iter().for_each(|name| std::fs::write(site.trouble(name, "synced"), "").unwrap());
+    finish(&mut site.shell("a", &format!("\"$0\" {INIT}"))).ok();
+    check(&site, "a", &["a.key", "a.validator.toml"]);
+    ["a", GATEWAY].iter().for_each(|name| site.start(name));
+    site.await_ready(GATEWAY);
+    check(&site, "a", &["a.key", "a.validator.toml"]);
+    check(&site, GATEWAY, &["gateway.gateway.toml", "marketplace.account.key", "hotel.operator.key"]);
+}
+
+#[test]
+fn init_can_be_repeated_after_a_kill_at_any_sync() {
+    let mut site = Site::generate(&["a"]);
+    copy(&site, "a.key.unused", "pass");
+    for syncs in 0.. {
+        std::fs::remove_dir_all(site.path("data")).ok();
+        copy(&site, "pass", "a.key.unused");
+        std::fs::write(site.trouble("a", "killed-at-sync"), vec![0; syncs]).unwrap();
+        let finished = finish(&mut site.shell("a", &format!("exec \"$0\" {INIT}"))).code == 0;
+        std::fs::remove_file(site.trouble("a", "killed-at-sync")).unwrap();
+        site.local(INIT).ok();
+        // Alone in its ledgers, it gets ready only if every log counts as intact.
+        site.start("a");
+        site.await_ready("a");
+        site.kill("a");
+        if finished {
+            assert!(syncs > 10, "nothing was interrupted");
+            break;
+        }
+    }
+    site.local(INIT).fails_with("may have run before");
+    copy(&site, "pass", "a.key.unused");
+    site.local(INIT).fails_with("not the key's first start");
+}
+
+#[test]
+fn keys_may_be_read_only_and_shared_with_a_group() {
+    let mut site = Site::generate(&["a"]);
+    let chmod = |site: &Site, file, mode| std::fs::set_permissions(site.path(file), PermissionsExt::from_mode(mode));
+    std::fs::rename(site.path("a.key.unused"), site.path("../pass")).unwrap();
+    site.local(&format!("{INIT} --pass a.key")).fails_with("no pass");
+    for mode in [0o460, 0o444] {
+        chmod(&site, "a.key", mode).unwrap();
+        site.local(&format!("{INIT} --pass ../pass")).fails_with("chmod 600");
+    }
+    ["a.key", "tokens.toml", "marketplace.account.key"].iter().for_each(|file| chmod(&site, file, 0o440).unwrap());
+    site.local(&format!("{INIT} --pass ../pass")).ok();
+    assert!(!site.path("../pass").exists());
+    site.first_start();
+    site.book("b");
+}
+
+#[test]
+fn the_start_script_fails_if_a_process_dies_at_once() {
+    let site = Site::generate(&["a"]);
+    let start = |args: &[&str]| finish(Command::new(site.path("start.sh")).args(args).env("CHIMERA", PROGRAM));
+    start(&["a"]).fails_with("a has stopped: error: ");
+    start(&["typo"]).fails_with("no config for typo");
+    start(&["--first", "a"]).ok();
+    let pid = site.read("a.pid");
+    let again = start(&["a"]);
+    signal(pid.trim().parse().unwrap(), rustix::process::Signal::KILL);
+    again.fails_with("a has stopped");
+    assert_eq!(site.read("a.pid"), pid);
+}
+
+#[test]
+fn a_partitions_folder_of_another_network_partition_or_key_is_refused() {
+    let kept = tempfile::tempdir().unwrap();
+    let foreign = kept.path().join("store").display().to_string();
+    let mut other = Site::up(&["a"]);
+    other.book("elsewhere");
+    other.kill("a");
+    copy(&other, "data/a/hotel+rail.store", &foreign);
+    drop(other);
+
+    let (mut site, store) = (Site::up(&["a"]), "data/a/hotel+rail.store");
+    site.book("here");
+    site.kill("a");
+    std::fs::rename(site.path(store), site.path("own")).unwrap();
+    let mut start_on = |folder: &str, owner: Option<&str>| {
+        std::fs::remove_dir_all(site.path(store)).ok();
+        copy(&site, folder, store);
+        owner.iter().for_each(|text| site.write(&format!("{store}/owner.toml"), text));
+        site.write("a.log", "");
+        site.start("a");
+        eventually("an answer or an error", || {
+            match site.read("a.log").lines().find(|line| line.starts_with("error")) {
+                Some(error) => Some(error.to_owned()),
+                None => site.get("a", "/readyz").filter(|answer| answer.0 == 200).map(|answer| answer.1),
+            }
+        })
+    };
+    assert!(start_on(&foreign, None).contains("belongs to another network"));
+    assert!(start_on("data/a/hotel.store", None).contains("belongs to another partition"));
+    assert!(start_on("data/gateway/hotel+rail.store", None).contains("belongs to another key"));
+    // A folder of 0.1.0 names no owner, and one whose file is damaged is judged in the same way.
+    assert!(start_on(&foreign, Some("")).contains("belongs to another network or partition"));
+    assert!(start_on("data/a/hotel.store", Some("")).contains("belongs to another network or partition"));
+    assert_eq!(start_on("own", Some("")), "ready\n");
+    site.run("account", "booking here --partition hotel+rail").ok();
+}

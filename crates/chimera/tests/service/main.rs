@@ -1,0 +1,8 @@
+//! Chimera as a service: real processes from `deploy/generate.sh`, on machines that give trouble.
+#![cfg(target_os = "linux")]
+
+#[path = "../common/mod.rs"]
+mod common;
+mod first_start;
+mod processes;
+mod site;

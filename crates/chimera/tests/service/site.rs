@@ -1,0 +1,214 @@
+//! One host's folder from `deploy/generate.sh`, whose processes a test starts and stops itself.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::common::*;
+
+pub const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+pub const GATEWAY: &str = "gateway";
+const FIRST_API_PORT: u16 = 18_400;
+
+static SITES: AtomicU32 = AtomicU32::new(0);
+/// A machine runs one site at a time for every four of its cores.
+static TURNS: LazyLock<Vec<Mutex<()>>> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (0..cores.div_ceil(4)).map(|_| Mutex::default()).collect()
+});
+static TROUBLES: LazyLock<PathBuf> = LazyLock::new(|| {
+    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("troubles.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/troubles.c");
+    finish(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library)).ok();
+    library
+});
+
+pub struct Site {
+    running: BTreeMap<String, Guard>,
+    /// A loopback address of its own, so that every site can use the same ports.
+    pub host: Ipv4Addr,
+    names: Vec<String>,
+    pub home: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Site {
+    /// Each validator has the same weight in hotel and in rail. Nothing has run yet.
+    pub fn generate(validators: &[&str]) -> Site {
+        let number = SITES.fetch_add(1, Relaxed);
+        let _turn = TURNS[number as usize % TURNS.len()].lock().unwrap_or_else(PoisonError::into_inner);
+        let host = Ipv4Addr::from_bits(0x7f40_0000 | (std::process::id() & 0x3fff) << 8 | (number + 1));
+        let home = tempfile::tempdir().unwrap();
+        let rows: String = validators.iter().map(|name| format!("{name},eu,{host},1,1\n")).collect();
+        std::fs::write(home.path().join("network.csv"), format!("name,region,host,hotel,rail\n{rows}")).unwrap();
+        let mut script = Command::new(format!("{DEPLOY}/generate.sh"));
+        script.current_dir(home.path()).args(["network.csv", "out", &format!("eu={host}")]).env("CHIMERA", PROGRAM);
+        script.envs([("LISTEN", host.to_string()), ("API_LISTEN", host.to_string())]);
+        finish(script.env("PEER_PORT", "17400").env("API_PORT", FIRST_API_PORT.to_string())).ok();
+        let names = validators.iter().chain([&GATEWAY]).map(|&name| name.into()).collect();
+        let site = Site { running: BTreeMap::new(), host, names, home, _turn };
+        let generated = format!("gateway-eu-{}", site.api(GATEWAY).port());
+        let config =
+            site.read(&format!("{generated}.gateway.toml")).replace(&format!("data/{generated}"), "data/gateway");
+        std::fs::remove_file(site.path(&format!("{generated}.gateway.toml"))).unwrap();
+        site.write("gateway.gateway.toml", config);
+        site
+    }
+
+    /// All processes ready, with a hundred rooms in `hotel+rail` and in `hotel`, and as many seats.
+    pub fn up(validators: &[&str]) -> Site {
+        let mut site = Site::generate(validators);
+        site.first_start();
+        site
+    }
+
+    pub fn first_start(&mut self) {
+        for name in self.names.clone() {
+            if name != GATEWAY {
+                self.local(&format!("validator init --config {name}.validator.toml")).ok();
+            }
+            self.start(&name);
+        }
+        self.names.iter().for_each(|name| self.await_ready(name));
+        for (ledger, rows) in
+            [("hotel", "room,0-99,hotel+rail\nhotel,home,0-99,hotel"), ("rail", "seat,0-99,hotel+rail")]
+        {
+            self.write("stock.csv", format!("ledger,pool,units,partition\n{ledger},{rows}"));
+            self.run(ledger, "stock import stock.csv").ok();
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(format!("out/{}", self.host)).join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        std::fs::read_to_string(self.path(name)).unwrap_or_default()
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.path(name), contents).unwrap();
+    }
+
+    pub fn api(&self, name: &str) -> SocketAddr {
+        (self.host, FIRST_API_PORT + self.names.iter().position(|known| known == name).unwrap() as u16).into()
+    }
+
+    /// A trouble of `troubles.c`, which lasts while the file is there.
+    pub fn trouble(&self, name: &str, trouble: &str) -> PathBuf {
+        let folder = self.path(&format!("{name}.troubles"));
+        std::fs::create_dir_all(&folder).unwrap();
+        folder.join(trouble)
+    }
+
+    /// A shell's `script`, where `$0` is the program, with the troubles of one process.
+    pub fn shell(&self, name: &str, script: &str) -> Command {
+        let mut shell = Command::new("sh");
+        shell.current_dir(self.path("")).args(["-c", script, PROGRAM]).stdin(Stdio::null());
+        shell.env("LD_PRELOAD", &*TROUBLES).env("TROUBLES", self.trouble(name, "")).env("CHIMERA_LOG", "info");
+        shell
+    }
+
+    /// `before` is for the shell that starts the process.
+    pub fn process(&self, name: &str, before: &str) -> Command {
+        let role = if name == GATEWAY { "gateway" } else { "validator" };
+        let mut process = self.shell(name, &format!("{before}\nexec \"$0\" {role} --config {name}.{role}.toml"));
+        let log = std::fs::File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
+        process.stderr(log.unwrap());
+        process
+    }
+
+    pub fn spawn(&mut self, name: &str, process: &mut Command) {
+        self.running.insert(name.into(), Guard(process.spawn().unwrap()));
+    }
+
+    pub fn start(&mut self, name: &str) {
+        self.spawn(name, &mut self.process(name, ""));
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        self.running.remove(name).unwrap();
+    }
+
+    pub fn signal(&self, name: &str, which: Signal) {
+        signal(self.running[name].0.id(), which);
+    }
+
+    pub fn await_exit(&mut self, name: &str) -> ExitStatus {
+        let mut process = self.running.remove(name).unwrap();
+        eventually("an exit", || process.0.try_wait().unwrap())
+    }
+
+    pub fn await_ready(&self, name: &str) {
+        eventually(&format!("{name} to be ready"), || self.get(name, "/readyz").filter(|answer| answer.0 == 200));
+    }
+
+    #[track_caller]
+    pub fn await_log(&self, name: &str, text: &str) {
+        eventually(&format!("{name} to log {text:?}"), || {
+            self.read(&format!("{name}.log")).contains(text).then_some(())
+        });
+    }
+
+    /// A command that needs no gateway.
+    pub fn local(&self, words: &str) -> Ran {
+        run(&self.path(""), words.split(' '))
+    }
+
+    /// A command with the token of `role`: a ledger's name, or `account`.
+    pub fn run(&self, role: &str, words: &str) -> Ran {
+        self.run_at(self.api(GATEWAY), role, words)
+    }
+
+    pub fn run_at(&self, api: SocketAddr, role: &str, words: &str) -> Ran {
+        self.local(&format!("{words} --url http://{api} --genesis genesis.json --token-file ../{role}.token"))
+    }
+
+    #[track_caller]
+    pub fn book(&self, key: &str) -> Value {
+        self.run("account", &format!("book --json --key {key} hotel:room rail:seat")).ok().json()
+    }
+
+    /// The head of an HTTP/1.1 request with the account's token, without its last line.
+    pub fn head(&self, method: &str, path: &str) -> String {
+        let token = self.read("../account.token");
+        format!("{method} {path} HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}\r\n", token.trim())
+    }
+
+    pub fn connect(&self, name: &str) -> Option<TcpStream> {
+        let socket = TcpStream::connect(self.api(name)).ok()?;
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        Some(socket)
+    }
+
+    pub fn get(&self, name: &str, path: &str) -> Option<(u16, String)> {
+        let mut socket = self.connect(name)?;
+        write!(socket, "{}connection: close\r\n\r\n", self.head("GET", path)).ok()?;
+        answer(socket)
+    }
+}
+
+/// The status and body of the one answer before the connection closes.
+pub fn answer(mut socket: TcpStream) -> Option<(u16, String)> {
+    let mut text = String::new();
+    socket.read_to_string(&mut text).ok()?;
+    Some((text.get(9..12)?.parse().ok()?, text.split_once("\r\n\r\n")?.1.into()))
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.home.disable_cleanup(true);
+            eprintln!("the logs are in {}", self.path("").display());
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Shares out the API's connections, so that clients can use up neither the process's files nor the room for its
+//! health checks. A *stranger* is a connection on which no valid token has come yet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+const CLIENTS_MAX: usize = 8_192;
+/// The connections that clients with a token can never take.
+const STRANGERS_MIN: usize = 256;
+
+pub struct Seats {
+    free: Arc<Semaphore>,
+    clients_max: usize,
+    opened: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    arrivals: u64,
+    /// By order of arrival.
+    strangers: BTreeMap<u64, Arc<Signals>>,
+    clients: BTreeMap<u64, Arc<Signals>>,
+}
+
+#[derive(Default)]
+struct Signals {
+    is_client: AtomicBool,
+    /// When its last request came, or the greatest value once it has been asked to leave.
+    used_ms: AtomicU64,
+    evicted: Notify,
+    asked_to_leave: Notify,
+}
+
+/// One connection's place. It is free again when the last clone is dropped.
+pub struct Seat {
+    seats: Arc<Seats>,
+    number: u64,
+    signals: Arc<Signals>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Seats {
+    /// Half of the process's files are left for its logs and peers.
+    pub fn new() -> Arc<Seats> {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let total = (files / 2).min(CLIENTS_MAX + STRANGERS_MIN);
+        let clients_max = total - STRANGERS_MIN.min(total / 4);
+        if clients_max < CLIENTS_MAX {
+            tracing::info!(files, connections = clients_max, "the limit on open files limits the API's connections");
+        }
+        let free = Arc::new(Semaphore::new(total));
+        Arc::new(Seats { free, clients_max, opened: Instant::now(), state: Mutex::default() })
+    }
+
+    /// Closes the oldest stranger's connection if there is no other room.
+    pub async fn take(self: &Arc<Self>) -> Arc<Seat> {
+        if self.free.available_permits() == 0
+            && let Some((_, oldest)) = self.state.lock().strangers.pop_first()
+        {
+            oldest.evicted.notify_one();
+        }
+        let _permit = self.free.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (mut state, signals) = (self.state.lock(), Arc::<Signals>::default());
+        state.arrivals += 1;
+        let number = state.arrivals;
+        state.strangers.insert(number, signals.clone());
+        Arc::new(Seat { seats: self.clone(), number, signals, _permit })
+    }
+
+    pub fn has_clients(&self) -> bool {
+        !self.state.lock().clients.is_empty()
+    }
+}
+
+impl Seat {
+    /// Notes a request with a valid token, and returns whether there is room for it. If not, the client that has been
+    /// quiet for longest is asked to leave, so that a later attempt finds some.
+    pub fn admit_client(&self) -> bool {
+        self.signals.used_ms.fetch_max(self.seats.opened.elapsed().as_millis() as u64, Relaxed);
+        if self.signals.is_client.load(Relaxed) {
+            return true;
+        }
+        let mut state = self.seats.state.lock();
+        if state.clients.len() < self.seats.clients_max {
+            if let Some(signals) = state.strangers.remove(&self.number) {
+                signals.is_client.store(true, Relaxed);
+                state.clients.insert(self.number, signals);
+            }
+        } else if let Some(quietest) = state.clients.values().min_by_key(|client| client.used_ms.load(Relaxed)) {
+            quietest.used_ms.store(u64::MAX, Relaxed);
+            quietest.asked_to_leave.notify_one();
+        }
+        self.is_client()
+    }
+
+    fn is_client(&self) -> bool {
+        self.signals.is_client.load(Relaxed)
+    }
+
+    /// The connection must close at once.
+    pub async fn evicted(&self) {
+        self.signals.evicted.notified().await;
+    }
+
+    /// The connection must close once its requests are answered.
+    pub async fn asked_to_leave(&self) {
+        self.signals.asked_to_leave.notified().await;
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let mut state = self.seats.state.lock();
+        state.strangers.remove(&self.number);
+        state.clients.remove(&self.number);
+    }
+}
