@@ -62,7 +62,7 @@ impl Cluster {
             seeds: Vec::new(),
             timing: Timing { window: 4, ..Timing::default() },
         };
-        Replica::open(config, inventory(self.partition, 1, SNAPSHOT_WORK), self.store(seat), self.now)
+        Replica::open(config, inventory(self.partition, 1, SNAPSHOT_WORK), self.store(seat), self.now).unwrap()
     }
 
     /// What a peer has got into the log must not stop the next start either.

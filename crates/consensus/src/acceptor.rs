@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Height, LedgerId, Rank, Statement};
+use chimera_types::{Hash, Height, Kind, LedgerId, Rank, Statement};
 
 use crate::VoteRefusal;
 
@@ -90,6 +90,13 @@ impl Acceptor {
     pub fn advance_to(&mut self, ledger: LedgerId, decision: Mark) {
         let votes = self.0.entry(ledger).or_default();
         (votes.voted, votes.lock) = (votes.voted.max(Some(decision)), votes.lock.max(Some(decision)));
+    }
+
+    /// Takes back into the record a vote of this key that a peer has shown, and the log had lost.
+    pub fn recall(&mut self, ledger: LedgerId, vote: &Statement) {
+        let votes = self.0.entry(ledger).or_default();
+        let highest = if vote.kind == Kind::OneB { &mut votes.voted } else { &mut votes.lock };
+        *highest = (*highest).max(Mark::of(vote, ledger));
     }
 
     fn cast(

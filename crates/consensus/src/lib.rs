@@ -11,7 +11,6 @@
 //! 4. Sleep until there is input, or until [`Replica::deadline`].
 
 pub mod acceptor;
-mod archive;
 mod bills;
 mod config;
 mod context;
@@ -21,20 +20,21 @@ mod orphans;
 mod outbox;
 mod output;
 mod placement;
-mod record;
+mod rejoin;
 mod replica;
 mod reserve;
-mod snapshot;
+mod sync;
 mod tally;
 #[cfg(test)]
 mod testing;
 mod timeliness;
 mod tree;
+mod wal;
 
 pub use bills::Payer;
 pub use config::*;
 pub use message::*;
 pub use output::*;
-pub use record::*;
 pub use replica::*;
-pub use snapshot::*;
+pub use sync::{Manifest, SnapshotJob};
+pub use wal::{OpenError, Record};

@@ -58,6 +58,7 @@ pub enum Message {
         manifest: Arc<Manifest>,
         quorum: Quorum,
     },
+    /// A peer that lacks the piece answers with its snapshot.
     FetchPiece(Hash),
     Piece(Bytes),
     /// Asks, for linearizable reads, how high each ledger may have decided.

@@ -73,6 +73,12 @@ pub enum Note {
     Overdrawn,
     /// A snapshot could not be restored.
     BadSnapshot(String),
+    /// The disk has lost so many stretches of the log, and pieces of snapshots.
+    Damaged { gaps: usize, pieces: usize },
+    /// All that was lost and is still needed has been written again.
+    Repaired,
+    /// The state at this height isn't what a quorum has certified. A certified snapshot will replace it.
+    Diverged(Height),
 }
 
 /// Why a proposal got no 1b.

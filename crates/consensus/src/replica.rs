@@ -14,7 +14,9 @@ mod pings;
 mod proposals;
 mod reads;
 mod recovery;
+mod rejoining;
 mod relay;
+mod repair;
 mod resting;
 mod seals;
 mod snapshots;
@@ -35,15 +37,18 @@ use chimera_types::{
 };
 
 pub use self::pending::Refusal;
+pub use self::repair::Repairs;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
-use crate::archive::Archive;
 use crate::context::Context;
 use crate::orphans::Orphans;
 use crate::outbox::Outbox;
+use crate::rejoin::Rejoin;
+use crate::sync::{Archive, Snapshots, WantedPieces};
 use crate::tally::Tallies;
 use crate::timeliness::Timeliness;
 use crate::tree::Tree;
+use crate::wal::{Stranded, Wal};
 use crate::{Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
@@ -73,8 +78,6 @@ struct Side {
     /// The block of this chain that was executed last.
     latest: Hash,
     standing: Standing,
-    /// The height from which a restarted validator may vote, once its nonce is decided.
-    resume_at: Option<Height>,
     /// The height that a leader must reach for some restarted validator's sake.
     pad_to: Height,
     /// The newest proposal of the current ballot.
@@ -100,7 +103,6 @@ impl Side {
             decided: (0, root),
             latest: root,
             standing,
-            resume_at: None,
             pad_to: 0,
             proposed: None,
             bequest: None,
@@ -185,9 +187,12 @@ pub struct Replica<A, D> {
     relaying: relay::Relaying,
     backlogs: resting::Backlogs,
     fetching: catch_up::Fetching,
-    snapshots: snapshots::Snapshots,
+    snapshots: Snapshots,
+    wanted_pieces: WantedPieces,
+    wal: Wal,
+    stranded: Stranded,
     reads: reads::Reads,
-    start: recovery::Start,
+    rejoin: Rejoin,
     spending: allowance::Spending,
 }
 
@@ -264,6 +269,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.prune();
         self.review_spending();
         self.audit_due();
+        self.replay_stranded();
         self.execute_wanted();
         self.vote_on_offers();
         self.lead();
@@ -274,7 +280,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.chase_pending();
             self.watch_ballots();
             self.keep_in_touch();
-            self.download_pieces();
+            self.repair();
             self.send_backlogs(&[]);
             // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
             let decided = |ledger| self.sides.get(&ledger).map_or(0, |side| side.decided.0.saturating_sub(WINDOW));
@@ -290,6 +296,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// When the next tick is due, on the monotonic clock, if no input comes first.
     pub fn deadline(&self) -> Duration {
+        if self.stranded.has_due() {
+            return self.cx.now.monotonic;
+        }
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
@@ -364,6 +373,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn is_busy(&self) -> bool {
         !self.pending.is_empty()
             || self.is_behind()
+            || !self.wanted_pieces.is_empty()
             || !self.leads.values().all(leading::Lead::is_quiet)
             || self.cx.mine().iter().any(|&ledger| self.awaits_progress(ledger))
     }
@@ -413,6 +423,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn log(&mut self, record: Record) -> Position {
-        self.replaying.unwrap_or_else(|| record.append_to(&mut self.disk))
+        let record = match record {
+            Record::Votes(votes) => Record::Voter { votes, lost: self.lost_ledgers() },
+            other => other,
+        };
+        self.replaying.unwrap_or_else(|| self.wal.append(&record, &mut self.disk))
     }
 }

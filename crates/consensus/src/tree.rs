@@ -67,6 +67,11 @@ impl Node {
         self.draft().height
     }
 
+    /// Where the log has this block and its decisions.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        std::iter::once(self.position).chain(self.decisions.iter().map(|decision| decision.position))
+    }
+
     pub fn hands_over(&self, ledger: LedgerId) -> bool {
         self.next_sets.iter().any(|set| set.id.ledger == ledger)
     }

@@ -58,7 +58,7 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
     };
     let mut log = Log::default();
     Record::Born.append_to(&mut log);
-    Replica::open(config, Inert, log, Now::default())
+    Replica::open(config, Inert, log, Now::default()).expect("the log is new")
 }
 
 /// Tells a replica that all its peers are starting too, so that it trusts its log.
@@ -129,10 +129,6 @@ pub struct Log(Vec<Bytes>);
 impl Disk for Log {
     fn recovered(&mut self) -> Vec<Position> {
         (0..self.0.len() as Position).collect()
-    }
-
-    fn damaged(&self) -> bool {
-        false
     }
 
     fn append(&mut self, record: Bytes) -> Position {

@@ -51,6 +51,11 @@ metrics! {
     double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";
     log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
     snapshots: Counter = Counter::default, "Snapshots written";
+    disk_damage_found: Counter = Counter::default, "Stretches of the log and snapshot pieces that were found damaged";
+    disk_damage_unrepaired: Gauge = Gauge::default, "Stretches of the log and snapshot pieces that await repair";
+    disk_repairs: Counter = Counter::default, "Times that all known damage had been repaired";
+    scrubbed_bytes: Counter = Counter::default, "Bytes that were read back to look for damage";
+    diverged: Gauge = Gauge::default, "1 while the state differs from the certified one";
     peer_connections: Gauge = Gauge::default, "Connections, including those that are being made";
     peer_failures: Counter = Counter::default, "Broken connections and failed dials";
     peer_messages_sent: Counter = Counter::default, "Messages sent to peers";

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use chimera_consensus::{Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
@@ -79,7 +79,8 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),
         timing,
     };
-    Ok(Replica::open(config, app, store, read_clocks(started)))
+    let opened = Replica::open(config, app, store, read_clocks(started));
+    opened.with_context(|| format!("cannot open {}", launcher.data.store(partition).display()))
 }
 
 impl<H: Hook> Partition<H> {
@@ -173,6 +174,7 @@ impl<H: Hook> Partition<H> {
         self.hook.turn(&mut self.replica, now);
         let news = self.handle_outputs()?;
 
+        self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);
         Ok(news || served == REQUESTS_PER_TURN_MAX || !self.own_messages.is_empty())
     }

@@ -63,6 +63,19 @@ impl Report {
             Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
             Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote that a peer has; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
+            Output::Noted(Note::Damaged { gaps, pieces }) => {
+                self.meters.disk_damage_found.inc_by((gaps + pieces) as u64);
+                warn!(log_gaps = gaps, pieces, "found damage on the disk; repairing it. Check the disk");
+            }
+            Output::Noted(Note::Repaired) => {
+                self.meters.disk_repairs.inc();
+                info!("repaired the damage on the disk");
+            }
+            Output::Noted(Note::Diverged(height)) => error!(
+                height,
+                "the state differs from the certified one; not voting or answering until a certified snapshot or a \
+                 restart has replaced it. Check the memory"
+            ),
             Output::Noted(Note::BadSnapshot(problem)) => warn!(problem, "cannot restore a snapshot"),
             Output::Noted(Note::LedgerForked(ledger)) => {
                 error!(ledger = name(*ledger), "a ledger decided two conflicting blocks: it is beyond its fault bound");
@@ -94,6 +107,8 @@ impl Report {
         }
         let (status, traffic, meters) = (replica.status(), endpoint.traffic(), &self.meters);
         meters.committed_height.set(status.committed as i64);
+        meters.disk_damage_unrepaired.set((status.repairs.gaps + status.repairs.pieces) as i64);
+        meters.diverged.set(status.repairs.diverged.into());
         meters.joint.set(status.joint.into());
         // A validator finds out whether it is up to date with another's ledger only when a client reads from it.
         let validates = status.ledgers.iter().any(|side| side.standing.is_some());

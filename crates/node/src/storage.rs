@@ -15,6 +15,7 @@ use chimera_types::{Identity, Shelf};
 
 use crate::fate::Fate;
 use crate::metrics::Meters;
+use crate::random;
 
 /// Writes that no message waits for go out after this long, or at this size.
 const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
@@ -31,6 +32,11 @@ const SWEEPERS_MAX: usize = 4;
 const SNAPSHOT_PACE: f64 = 2.5;
 const SNAPSHOT_BYTES_PER_S_MIN: f64 = 2e6;
 const SNAPSHOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// Reading a piece back costs about this many times less than writing it.
+const SNAPSHOT_READ_SPEEDUP: f64 = 4.0;
+/// The scrub checks 11 GB in two days, and a small store within a minute.
+const SCRUB_BYTES_PER_S: f64 = 65_536.0;
+const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(5);
 const STALL_CHECK_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) type Letter = (Vec<Identity>, Message);
@@ -48,6 +54,8 @@ pub(crate) struct Storage {
     logged: (Instant, usize),
     held: VecDeque<(Ticket, Letter)>,
     snapshot: Option<(JoinHandle<()>, Receiver<Arc<Manifest>>)>,
+    scrub: Option<(JoinHandle<()>, Receiver<usize>)>,
+    scrub_at: Duration,
 }
 
 impl Storage {
@@ -73,6 +81,9 @@ impl Storage {
             logged: (Instant::now(), 0),
             held: VecDeque::new(),
             snapshot: None,
+            scrub: None,
+            // Replicas have the same files, and shouldn't all read them at the same time.
+            scrub_at: SCRUB_PAUSE_MIN.mul_f64(1.0 + f64::from(random()?[0]) / 256.0),
         })
     }
 
@@ -124,15 +135,12 @@ impl Storage {
         let (finished, manifest) = sync_channel(1);
         let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.runner.meters.clone());
         let thread = self.fate.spawn("snapshot".into(), move || {
-            // Linux keeps a priority for each thread. Failing to lower it harms nothing.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(10);
+            lower_priority();
             let start = Instant::now();
             let mut due = start;
             let written = job.run(|hash, piece| {
-                if !pieces.has(&hash) {
-                    due += Duration::from_secs_f64(piece.len() as f64 / bytes_per_s);
-                }
+                let speedup = if pieces.has(&hash) { SNAPSHOT_READ_SPEEDUP } else { 1.0 };
+                due += Duration::from_secs_f64(piece.len() as f64 / bytes_per_s / speedup);
                 while Instant::now() < due && !fate.has_ended() {
                     std::thread::sleep(SNAPSHOT_CHECK_PERIOD);
                 }
@@ -159,14 +167,43 @@ impl Storage {
         self.snapshot.as_ref()?.1.try_recv().ok().inspect(|_| self.snapshot = None)
     }
 
-    /// Waits for the running write, snapshot and removals.
+    /// Has the next file checked when it is time. The replica learns of any damage from the store.
+    pub fn scrub(&mut self, store: &mut Store, now: Duration) -> Result<()> {
+        if let Some(bytes) = self.scrub.as_ref().and_then(|(_, checked)| checked.try_recv().ok()) {
+            self.runner.meters.scrubbed_bytes.inc_by(bytes as u64);
+            self.scrub_at = now + SCRUB_PAUSE_MIN.max(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
+            self.scrub = None;
+        }
+        if self.scrub.is_none()
+            && now >= self.scrub_at
+            && let Some(scrub) = store.next_scrub()
+        {
+            let (done, checked) = sync_channel(1);
+            let thread = self.fate.spawn("scrub".into(), move || {
+                lower_priority();
+                let _ = done.send(scrub.run());
+                Ok(())
+            })?;
+            self.scrub = Some((thread, checked));
+        }
+        Ok(())
+    }
+
+    /// Waits for the running write, snapshot, scrub and removals.
     pub fn finish(self) {
         drop(self.jobs);
-        for thread in self.snapshot.map(|(thread, _)| thread).into_iter().chain([self.writer]) {
+        let (snapshot, scrub) = (self.snapshot.map(|(thread, _)| thread), self.scrub.map(|(thread, _)| thread));
+        for thread in snapshot.into_iter().chain(scrub).chain([self.writer]) {
             let _ = thread.join();
         }
         self.runner.sweepers().drain(..).for_each(|sweeper| drop(sweeper.join()));
     }
+}
+
+/// Linux keeps a priority for each thread. Failing to lower it harms nothing.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
 }
 
 /// Runs jobs, on the log's thread or on the partition's.

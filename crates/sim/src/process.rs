@@ -188,7 +188,7 @@ impl World {
         let records = copy.map_err(|error| error.to_string())?.recovered().len();
         for &ledger in self.network.ledgers_of(partition) {
             let seat = Seat { process: id, partition };
-            self.restarts.begin(seat, ledger, records == 0 || store.damaged(), self.now);
+            self.restarts.begin(seat, ledger, records == 0, self.now);
         }
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
@@ -209,7 +209,8 @@ impl World {
             seeds: Vec::new(),
             timing: self.timing,
         };
-        let replica = Replica::open(config, inventory, store, process.now(self.now));
+        let replica =
+            Replica::open(config, inventory, store, process.now(self.now)).map_err(|error| error.to_string())?;
         let exempt = process.adversary.is_some();
         let ledgers =
             self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));

@@ -154,6 +154,7 @@ impl World {
             Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
             Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
             Note::Wished(_) | Note::RefusedVote(..) => return Ok(()),
+            Note::Damaged { .. } | Note::Repaired if process.tampered => return Ok(()),
             Note::BadSnapshot(_) if process.tampered => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),
         };

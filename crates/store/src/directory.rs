@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 /// The unit of direct IO.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -73,6 +74,11 @@ pub(crate) fn pages_in(memory: &mut Vec<u8>, length: usize) -> &mut [u8] {
     memory.resize(length + PAGE_BYTES, 0);
     let skip = memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
     &mut memory[skip..][..length]
+}
+
+/// Whether a read failed because of the file or the disk, and not for a passing want of descriptors or memory.
+pub(crate) fn is_damage(cause: &io::Error) -> bool {
+    !matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 pub(crate) fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {

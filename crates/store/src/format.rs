@@ -95,6 +95,16 @@ impl Header {
         }
         Ok(Header { number, previous_end: position(word(bytes, 20), word(bytes, 16) as usize), salt: word(bytes, 24) })
     }
+
+    /// A header with one wrong bit, which would otherwise take its whole segment with it.
+    pub fn correct(number: SegmentNumber, bytes: &[u8]) -> Option<Header> {
+        let damaged: [u8; HEADER_BYTES] = *bytes.first_chunk()?;
+        (0..8 * HEADER_BYTES).find_map(|bit| {
+            let mut bytes = damaged;
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Header::decode(number, &bytes).ok()
+        })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -24,6 +24,7 @@ mod memory;
 mod os;
 mod pieces;
 mod recovery;
+mod scrub;
 mod store;
 mod writer;
 
@@ -33,6 +34,7 @@ pub use format::RECORD_BYTES_MAX;
 pub use memory::MemoryDirectory;
 pub use os::create_durably;
 pub use pieces::Pieces;
+pub use scrub::Scrub;
 pub use store::{Durability, Store, Ticket};
 pub use writer::{Job, Litter};
 

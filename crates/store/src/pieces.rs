@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use chimera_types::{Hash, Shelf, Workers};
 
+use crate::directory::is_damage;
 use crate::{Access, Directory, File, StoreError, Ticket, lock};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -21,8 +23,8 @@ pub struct Pieces(Arc<Shared>);
 struct Shared {
     directory: Arc<dyn Directory>,
     files: Mutex<BTreeMap<Hash, Status>>,
-    /// Those that were there at the start, and haven't been read since.
-    unchecked: Mutex<BTreeSet<Hash>>,
+    /// Those that were found damaged or missing, until the replica asks.
+    lost: Mutex<Vec<Hash>>,
     temporaries: AtomicU64,
     last_read: Mutex<Option<(Hash, Box<dyn File>)>>,
 }
@@ -49,24 +51,22 @@ fn file_name(hash: &Hash) -> String {
 impl Pieces {
     pub(crate) fn open(directory: Arc<dyn Directory>, names: &[String]) -> Pieces {
         let hashes = names.iter().filter_map(|name| name.strip_suffix(PIECE_SUFFIX)?.parse().ok());
-        let unchecked = Mutex::new(hashes.clone().collect());
         let files = Mutex::new(hashes.map(|hash| (hash, Status::Stored)).collect());
         Pieces(Arc::new(Shared {
             directory,
             files,
-            unchecked,
+            lost: Mutex::default(),
             temporaries: AtomicU64::new(0),
             last_read: Mutex::default(),
         }))
     }
 
-    /// Writes a piece under its [`Hash::of_bulk`], unless it is there already. It counts as stored after [`Self::sync`].
+    /// Writes a piece under its [`Hash::of_bulk`], unless a whole copy is there already, and reads it back. It counts as
+    /// stored after [`Self::sync`].
     pub fn put(&self, hash: Hash, piece: &[u8]) -> Result<(), StoreError> {
         // Its records may be dropped from memory next, so a damaged file must not stand in for it.
-        if lock(&self.0.unchecked).contains(&hash) {
-            self.get(&hash);
-        }
-        if let Some(status) = lock(&self.0.files).get_mut(&hash) {
+        let whole = self.read_if(&hash, |stored| stored == piece).is_some();
+        if let Some(status) = lock(&self.0.files).get_mut(&hash).filter(|_| whole) {
             if *status != Status::Named {
                 *status = Status::Stored;
             }
@@ -75,6 +75,9 @@ impl Pieces {
         let temporary = self.temporary_name();
         let write = || {
             self.0.directory.create(&temporary, piece)?;
+            if self.0.directory.read(&temporary)? != piece {
+                return Err(io::Error::other("it reads back differently"));
+            }
             let mut files = lock(&self.0.files);
             self.0.directory.rename(&temporary, &file_name(&hash))?;
             files.insert(hash, Status::Named);
@@ -100,14 +103,31 @@ impl Pieces {
 
     /// A damaged piece is forgotten, so that putting it again repairs it.
     pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
-        lock(&self.0.unchecked).remove(hash);
+        self.read_if(hash, |piece| Hash::of_bulk(piece) == *hash)
+    }
+
+    fn read_if(&self, hash: &Hash, is_right: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
         lock(&self.0.files).get(hash)?;
-        let read = self.0.directory.read(&file_name(hash));
-        let piece = read.ok().filter(|piece| Hash::of_bulk(piece) == *hash);
-        if piece.is_none() {
-            lock(&self.0.files).remove(hash);
+        match self.0.directory.read(&file_name(hash)) {
+            Ok(piece) if is_right(&piece) => return Some(piece),
+            Err(cause) if !is_damage(&cause) => return None,
+            _ => {}
         }
-        piece
+        // One that is gone from the list was removed on purpose meanwhile.
+        if lock(&self.0.files).remove(hash).is_some() {
+            lock(&self.0.lost).push(*hash);
+        }
+        None
+    }
+
+    pub(crate) fn take_lost(&self) -> Vec<Hash> {
+        std::mem::take(&mut lock(&self.0.lost))
+    }
+
+    /// The first stored piece with a higher hash.
+    pub(crate) fn next_after(&self, hash: Option<Hash>) -> Option<Hash> {
+        let (files, after) = (lock(&self.0.files), hash.map_or(Bound::Unbounded, Bound::Excluded));
+        files.range((after, Bound::Unbounded)).find(|(_, status)| **status == Status::Stored).map(|(hash, _)| *hash)
     }
 
     pub(crate) fn keep(&self, keep: &BTreeSet<Hash>, after: Ticket) {

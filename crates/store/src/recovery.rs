@@ -1,92 +1,144 @@
 //! Reads a log back, and tells a torn tail from damage.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
 
 use chimera_types::Position;
 
-use crate::directory::read_whole;
+use crate::directory::{PAGE_BYTES, is_damage, read_whole};
 use crate::format::{self, BadHeader, FRAME_ALIGNMENT, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SegmentNumber};
-use crate::{Access, Directory, StoreError};
+use crate::{Access, Directory, File, StoreError};
+
+/// What it takes to read a segment.
+#[derive(Debug, Clone, Copy)]
+pub struct Segment {
+    pub salt: u32,
+    /// The offset at which its frames end.
+    pub end: usize,
+}
 
 #[derive(Default)]
 pub struct Recovered {
     pub records: Vec<Position>,
-    /// Of each segment whose header is whole.
-    pub salts: BTreeMap<SegmentNumber, u32>,
+    /// Those whose header can be read.
+    pub segments: BTreeMap<SegmentNumber, Segment>,
     pub floor: Position,
     /// How far the log is known to have reached. Damage there stays visible to later starts, until it is dropped.
     pub end: Position,
-    /// The end of the last stretch that was synced and can't be read.
-    last_gap_end: Position,
+    /// The stretches above the floor that were synced and can't be read.
+    pub gaps: Vec<Range<Position>>,
 }
 
 impl Recovered {
-    pub fn read(directory: &dyn Directory, segments: &[SegmentNumber]) -> Result<Recovered, StoreError> {
+    /// Goes from the last segment to the first, since each header says where the segment before it ended.
+    pub fn read(directory: &dyn Directory, numbers: &[SegmentNumber]) -> Result<Recovered, StoreError> {
         let mut log = Recovered::default();
-        let mut readable_end = 0;
-        for &number in segments {
-            let read = || {
-                let mut file = directory.open(&format::segment_name(number), Access::Read)?;
-                if Some(&number) == segments.last() {
-                    // A killed process leaves its unsynced writes readable, and from now on they are relied on.
-                    file.sync()?;
-                }
-                read_whole(&*file)
-            };
-            let bytes = read().map_err(|cause| StoreError::io(directory.name(), "read the log", cause))?;
-            match Header::decode(number, &bytes) {
-                Ok(header) => {
-                    log.note_gap(readable_end, header.previous_end);
-                    let end = log.read_frames(&header, &bytes);
-                    let last = Some(&number) == segments.last();
-                    readable_end = format::position(number, end);
-                    log.end = format::position(number, if last { synced_end(&header, &bytes, end) } else { end });
-                }
-                // A segment gets its name only once its header is synced.
-                Err(BadHeader::Damaged) => log.end = format::position(number, u32::MAX as usize),
+        // How far the log had been synced when the earliest segment read so far was begun.
+        let mut synced: Option<Position> = None;
+        for &number in numbers.iter().rev() {
+            let last = Some(&number) == numbers.last();
+            let (bytes, bad_end) = read_segment(directory, number, last)
+                .map_err(|cause| StoreError::io(directory.name(), "read the log", cause))?;
+            let at = |offset| format::position(number, offset);
+            let header = match Header::decode(number, &bytes) {
+                Ok(header) => Some(header),
+                Err(BadHeader::Damaged) => Header::correct(number, &bytes).inspect(|_| log.gaps.push(at(0)..at(1))),
                 Err(BadHeader::Version(found)) => {
                     return Err(StoreError::Format { directory: directory.name(), found });
                 }
-            }
+            };
+            let Some(header) = header else {
+                // A segment gets its name only once its header is synced.
+                log.end = log.end.max(at(u32::MAX as usize));
+                synced.get_or_insert(log.end);
+                continue;
+            };
+            let known_end = synced.filter(|&end| format::segment_of(end) == number).map(format::offset_of);
+            let scan = Scan::of(number, header.salt, &bytes, known_end);
+            // A page that the disk can't read may have held later frames.
+            let end = if known_end.is_none() { scan.end.max(bad_end) } else { scan.end };
+            log.gaps.extend(scan.gaps);
+            log.gaps.push(at(scan.end)..synced.unwrap_or(at(end)));
+            log.records.extend(scan.records);
+            log.segments.insert(number, Segment { salt: header.salt, end: scan.end });
+            (log.floor, log.end, synced) = (log.floor.max(scan.floor), log.end.max(at(end)), Some(header.previous_end));
         }
-        log.note_gap(readable_end, log.end);
+        log.gaps.push(0..synced.unwrap_or(0));
+        log.gaps.retain(|gap| gap.end > gap.start.max(log.floor));
+        log.gaps.sort_by_key(|gap| gap.start);
         log.records.retain(|&position| position >= log.floor);
+        log.records.sort_unstable();
         Ok(log)
     }
+}
 
-    pub fn damaged(&self) -> bool {
-        self.last_gap_end > self.floor
+/// A segment's bytes, with zeros for the pages that the disk can't read, and where the last of those ends.
+fn read_segment(directory: &dyn Directory, number: SegmentNumber, last: bool) -> io::Result<(Vec<u8>, usize)> {
+    let mut file = directory.open(&format::segment_name(number), Access::Read)?;
+    if last {
+        // A killed process leaves its unsynced writes readable, and from now on they are relied on.
+        file.sync()?;
     }
+    salvage(&*file)
+}
 
-    fn note_gap(&mut self, readable_end: Position, synced_end: Position) {
-        if readable_end < synced_end {
-            self.last_gap_end = synced_end;
+pub fn salvage(file: &dyn File) -> io::Result<(Vec<u8>, usize)> {
+    match read_whole(file) {
+        Err(cause) if is_damage(&cause) => {}
+        whole => return whole.map(|bytes| (bytes, 0)),
+    }
+    let (size, mut bytes, mut bad_end) = (file.size()? as usize, Vec::new(), 0);
+    for offset in (0..size).step_by(PAGE_BYTES) {
+        let end = size.min(offset + PAGE_BYTES);
+        match file.read_at(offset as u64, end - offset) {
+            Ok(page) => bytes.extend(page),
+            Err(cause) if is_damage(&cause) => bad_end = end,
+            Err(cause) => return Err(cause),
         }
+        bytes.resize(end, 0);
     }
+    Ok((bytes, bad_end))
+}
 
-    /// Reads up to the first frame that isn't whole, and returns its offset.
-    fn read_frames(&mut self, header: &Header, bytes: &[u8]) -> usize {
-        self.salts.insert(header.number, header.salt);
-        let mut offset = HEADER_BYTES;
-        while let Some(frame) = frame_at(header, bytes, offset)
-            && let Some(body) = bytes[offset + FRAME_BYTES..].get(..frame.length).filter(|body| frame.holds(body))
-        {
-            match frame.kind {
-                Kind::Record => self.records.push(format::position(header.number, offset)),
-                Kind::Floor => self.floor = self.floor.max(body.try_into().map_or(0, Position::from_le_bytes)),
+/// What one segment holds.
+#[derive(Default)]
+pub struct Scan {
+    records: Vec<Position>,
+    floor: Position,
+    pub gaps: Vec<Range<Position>>,
+    end: usize,
+}
+
+impl Scan {
+    /// Steps over what can't be read as long as it had been synced, and stops at a torn write. The segment was synced
+    /// up to `known_end`, or if that isn't known, as far as its own frames say.
+    pub fn of(number: SegmentNumber, salt: u32, bytes: &[u8], mut known_end: Option<usize>) -> Scan {
+        let at = |offset| format::position(number, offset);
+        let frame_at = |offset: usize| Frame::decode(salt, at(offset), bytes.get(offset..)?);
+        let whole_at = |offset: usize| {
+            let frame = frame_at(offset)?;
+            bytes[offset + FRAME_BYTES..].get(..frame.length).filter(|body| frame.holds(body)).map(|body| (frame, body))
+        };
+        let offsets_from = |offset: usize| (offset..bytes.len()).step_by(FRAME_ALIGNMENT);
+        let mut scan = Scan { end: HEADER_BYTES, ..Scan::default() };
+        loop {
+            while let Some((frame, body)) = whole_at(scan.end) {
+                match frame.kind {
+                    Kind::Record => scan.records.push(at(scan.end)),
+                    Kind::Floor => scan.floor = scan.floor.max(body.try_into().map_or(0, Position::from_le_bytes)),
+                }
+                scan.end += format::framed_bytes(frame.length);
             }
-            offset += format::framed_bytes(frame.length);
+            let marks = offsets_from(scan.end).filter_map(frame_at).map(|frame| frame.synced);
+            let synced = *known_end.get_or_insert_with(|| marks.max().unwrap_or(0));
+            if scan.end >= synced {
+                return scan;
+            }
+            let next = offsets_from(scan.end).take_while(|&offset| offset < synced).find(|&at| whole_at(at).is_some());
+            let next = next.unwrap_or(synced);
+            scan.gaps.push(at(scan.end)..at(next));
+            scan.end = next;
         }
-        offset
     }
-}
-
-fn frame_at(header: &Header, bytes: &[u8], offset: usize) -> Option<Frame> {
-    Frame::decode(header.salt, format::position(header.number, offset), bytes.get(offset..)?)
-}
-
-/// How far the frames beyond `readable_end` show the segment to have been synced.
-fn synced_end(header: &Header, bytes: &[u8], readable_end: usize) -> usize {
-    let offsets = (readable_end..bytes.len()).step_by(FRAME_ALIGNMENT);
-    offsets.filter_map(|offset| frame_at(header, bytes, offset)).fold(readable_end, |end, frame| end.max(frame.synced))
 }

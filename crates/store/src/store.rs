@@ -1,19 +1,22 @@
 //! The half of the store that a replica sees. It reads the disk, and leaves all writing to jobs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::{Disk, Hash, Position, Shelf};
+use chimera_types::{Damage, Disk, Hash, Position, Shelf};
 
+use crate::directory::is_damage;
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::os::OsDirectory;
 use crate::pieces::TEMPORARY_SUFFIX;
-use crate::recovery::Recovered;
+use crate::recovery::{Recovered, Segment};
+use crate::scrub::{Check, Gaps, Target};
 use crate::writer::{Append, Batch, Writer};
-use crate::{Access, Directory, File, Job, Pieces, RECORD_BYTES_MAX, StoreError};
+use crate::{Access, Directory, File, Job, Pieces, RECORD_BYTES_MAX, Scrub, StoreError, lock};
 
 /// Segments start small, so that an idle log is, and grow fourfold.
 const SEGMENT_BYTES_MIN: usize = 32 << 10;
@@ -38,16 +41,23 @@ pub struct Store {
     writer: Arc<Mutex<Writer>>,
     recovered: Vec<Position>,
     damaged: bool,
-    salts: BTreeMap<SegmentNumber, u32>,
+    /// Found and not yet reported.
+    gaps: Gaps,
+    segments: BTreeMap<SegmentNumber, Segment>,
+    scrubbed: Option<Target>,
     floor: Position,
     end: Position,
     /// Zero at first: each start begins a segment, so that nothing is ever written over a torn tail.
     segment_bytes: usize,
+    /// The open segment is damaged, so nothing more is entrusted to it.
+    leaves_segment: bool,
     buffered: Batch,
     /// The last job's writes, which may not have reached the files yet.
     taken: Arc<Batch>,
     ticket: Ticket,
     taken_ticket: Ticket,
+    /// Where the log ends without the last job, and with it.
+    taken_ends: (Position, Position),
     completed: Arc<AtomicU64>,
     last_read: Option<(SegmentNumber, Box<dyn File>)>,
 }
@@ -75,19 +85,47 @@ impl Store {
             directory,
             pieces,
             writer: Arc::new(Mutex::new(writer)),
-            damaged: log.damaged(),
+            damaged: !log.gaps.is_empty(),
             recovered: log.records,
-            salts: log.salts,
+            gaps: Arc::new(Mutex::new(log.gaps)),
+            segments: log.segments,
+            scrubbed: None,
             floor: log.floor,
             end: log.end,
             segment_bytes: 0,
+            leaves_segment: false,
             buffered: Batch::default(),
             taken: Arc::default(),
             ticket: 0,
             taken_ticket: 0,
+            taken_ends: (log.end, log.end),
             completed: Arc::default(),
             last_read: None,
         })
+    }
+
+    /// Whether opening found that records were lost which may have been synced.
+    pub fn damaged(&self) -> bool {
+        self.damaged
+    }
+
+    /// The check of the next file. After the last one comes `None`, and then the first again.
+    pub fn next_scrub(&mut self) -> Option<Scrub> {
+        let written = if self.completed() < self.taken_ticket { self.taken_ends.0 } else { self.taken_ends.1 };
+        let mut segments = self.segments.range(..=format::segment_of(written));
+        if let Some((&number, &segment)) = segments.find(|(number, _)| Some(Target::Segment(**number)) > self.scrubbed)
+        {
+            self.scrubbed = Some(Target::Segment(number));
+            let end = format::offset_of(written.min(format::position(number, segment.end)));
+            let before = self.segments.range(..number).next_back();
+            let start = before.map_or(0, |(&number, segment)| format::position(number, segment.end));
+            let (directory, gaps, segment) = (self.directory.clone(), self.gaps.clone(), Segment { end, ..segment });
+            return Some(Scrub(Check::Segment { directory, number, segment, start, gaps }));
+        }
+        let last = if let Some(Target::Piece(hash)) = self.scrubbed { Some(hash) } else { None };
+        let next = self.pieces.next_after(last);
+        self.scrubbed = next.map(Target::Piece);
+        next.map(|hash| Scrub(Check::Piece(self.pieces.clone(), hash)))
     }
 
     /// Stands for every write so far. They are done once [`Store::completed`] has reached it.
@@ -105,7 +143,7 @@ impl Store {
             return None;
         }
         self.taken = Arc::new(std::mem::take(&mut self.buffered));
-        self.taken_ticket = self.ticket;
+        (self.taken_ticket, self.taken_ends) = (self.ticket, (self.taken_ends.1, self.end));
         let (writer, completed) = (self.writer.clone(), self.completed.clone());
         Some(Job { batch: self.taken.clone(), ticket: self.ticket, writer, completed })
     }
@@ -143,32 +181,37 @@ impl Store {
     fn append_frame(&mut self, kind: Kind, body: Bytes) -> Position {
         assert!(body.len() <= RECORD_BYTES_MAX, "a record of {} bytes is too large for the log", body.len());
         let length = format::framed_bytes(body.len());
-        if format::offset_of(self.end) + length > self.segment_bytes {
+        if std::mem::take(&mut self.leaves_segment) || format::offset_of(self.end) + length > self.segment_bytes {
             let (number, salt) = (format::segment_of(self.end) + 1, self.directory.salt());
             self.segment_bytes = (self.segment_bytes * 4).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
             self.buffered
                 .segments
                 .insert(number, (Header { number, previous_end: self.end, salt }, self.segment_bytes));
-            self.salts.insert(number, salt);
+            self.segments.insert(number, Segment { salt, end: HEADER_BYTES });
             self.end = format::position(number, HEADER_BYTES);
         }
         let position = self.end;
         self.buffered.appends.push(Append { position, kind, body });
         self.end += length as u64;
+        self.segments.entry(format::segment_of(position)).and_modify(|segment| segment.end += length);
         self.ticket += 1;
         position
     }
 
-    fn read_file(&mut self, position: Position) -> Option<Bytes> {
+    fn read_file(&mut self, position: Position) -> io::Result<Option<Bytes>> {
         let (number, offset) = (format::segment_of(position), format::offset_of(position) as u64);
-        let salt = *self.salts.get(&number)?;
-        if self.last_read.as_ref().is_none_or(|(open, _)| *open != number) {
-            self.last_read = Some((number, self.directory.open(&format::segment_name(number), Access::Read).ok()?));
+        let Some(segment) = self.segments.get(&number) else { return Ok(None) };
+        let (_, file) = match self.last_read.take().filter(|(open, _)| *open == number) {
+            Some(open) => self.last_read.insert(open),
+            None => self.last_read.insert((number, self.directory.open(&format::segment_name(number), Access::Read)?)),
+        };
+        let frame = Frame::decode(segment.salt, position, &file.read_at(offset, FRAME_BYTES)?);
+        let frame = frame.ok_or(io::ErrorKind::InvalidData)?;
+        let body = file.read_at(offset + FRAME_BYTES as u64, frame.length)?;
+        match frame.holds(&body) {
+            true => Ok((frame.kind == Kind::Record).then(|| body.into())),
+            false => Err(io::ErrorKind::InvalidData.into()),
         }
-        let (_, file) = self.last_read.as_ref()?;
-        let frame = Frame::decode(salt, position, &file.read_at(offset, FRAME_BYTES).ok()?)?;
-        let body = file.read_at(offset + FRAME_BYTES as u64, frame.length).ok()?;
-        (frame.kind == Kind::Record && frame.holds(&body)).then(|| body.into())
     }
 
     fn unwritten_piece(&self, hash: &Hash) -> Option<&Bytes> {
@@ -178,7 +221,7 @@ impl Store {
 }
 
 /// Removes half-written pieces, makes the names that a killed process left durable, and lists them in order.
-fn tidy(directory: &dyn Directory) -> std::io::Result<Vec<String>> {
+fn tidy(directory: &dyn Directory) -> io::Result<Vec<String>> {
     let mut names = directory.list()?;
     names.sort();
     names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)).try_for_each(|name| directory.remove(name))?;
@@ -193,8 +236,15 @@ impl Disk for Store {
         std::mem::take(&mut self.recovered)
     }
 
-    fn damaged(&self) -> bool {
-        self.damaged
+    fn take_damage(&mut self) -> Damage {
+        let mut gaps = std::mem::take(&mut *lock(&self.gaps));
+        // A segment may have been dropped while it was checked.
+        gaps.retain(|gap| gap.end > self.floor);
+        if let Some(last) = gaps.iter().map(|gap| gap.end).max() {
+            self.leaves_segment |= format::segment_of(last) == format::segment_of(self.end);
+            self.last_read = None;
+        }
+        Damage { gaps, pieces: self.pieces.take_lost() }
     }
 
     /// Panics if the record exceeds [`RECORD_BYTES_MAX`], which is several times the largest block.
@@ -211,7 +261,13 @@ impl Disk for Store {
                 return (appends[index].kind == Kind::Record).then(|| appends[index].body.clone());
             }
         }
-        self.read_file(position)
+        match self.read_file(position) {
+            Ok(record) => record,
+            Err(cause) => {
+                lock(&self.gaps).extend(is_damage(&cause).then_some(position..position + 1));
+                None
+            }
+        }
     }
 
     fn drop_before(&mut self, position: Position) {
@@ -219,7 +275,7 @@ impl Disk for Store {
             self.floor = position.min(self.end);
             self.append_floor();
             self.buffered.floor = Some(self.floor);
-            self.salts = self.salts.split_off(&format::segment_of(self.floor));
+            self.segments = self.segments.split_off(&format::segment_of(self.floor));
             self.last_read = None;
         }
     }

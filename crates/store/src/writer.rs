@@ -70,11 +70,16 @@ pub struct Litter {
 
 impl Litter {
     pub fn clear(self) -> Result<(), StoreError> {
-        let removed = self.segments.iter().try_for_each(|name| self.directory.remove(name));
+        let removed = self.segments.iter().try_for_each(|name| unless_missing(self.directory.remove(name)));
         removed
             .and_then(|()| self.unwanted.iter().try_for_each(|hash| self.pieces.remove_unwanted(hash, self.synced)))
             .map_err(|cause| StoreError::io(self.directory.name(), "remove old files", cause))
     }
+}
+
+/// A file that was lost needn't be dropped.
+fn unless_missing(done: io::Result<()>) -> io::Result<()> {
+    done.or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
 
 pub(crate) struct Writer {
@@ -144,7 +149,7 @@ impl Writer {
         while let Some(number) = self.segments.pop_front_if(|number| *number < first_kept) {
             let (name, spare) = (format::segment_name(number), format!("{number}{SPARE_SUFFIX}"));
             if self.spares.len() < SPARES_MAX && !self.spares.contains(&spare) {
-                self.directory.rename(&name, &spare)?;
+                unless_missing(self.directory.rename(&name, &spare))?;
                 self.spares.push(spare);
             } else {
                 surplus.push(name);

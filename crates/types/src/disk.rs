@@ -1,6 +1,7 @@
 //! What a replica needs from storage.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -8,6 +9,14 @@ use crate::Hash;
 
 /// Where a record lies in a log. Later records have greater positions, across restarts too.
 pub type Position = u64;
+
+/// What a disk had stored and can no longer read. A torn tail is no damage.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// Stretches of the log. They may be reported again until they are dropped.
+    pub gaps: Vec<Range<Position>>,
+    pub pieces: Vec<Hash>,
+}
 
 /// One partition's log and snapshot pieces.
 ///
@@ -17,8 +26,10 @@ pub trait Disk {
     /// The records that were there when the log was opened, in order. Called once.
     fn recovered(&mut self) -> Vec<Position>;
 
-    /// Whether opening found that records were lost which may have been synced. A torn tail is no damage.
-    fn damaged(&self) -> bool;
+    /// What has been found since the last call. The first call gives what opening the log found.
+    fn take_damage(&mut self) -> Damage {
+        Damage::default()
+    }
 
     fn append(&mut self, record: Bytes) -> Position;
 

@@ -96,10 +96,6 @@ impl Disk for Log {
         (0..self.records.len() as Position).collect()
     }
 
-    fn damaged(&self) -> bool {
-        false
-    }
-
     fn append(&mut self, record: Bytes) -> Position {
         self.appended_bytes += record.len() as u64;
         let record = match record.get(..BLOCK_PREFIX_BYTES) {

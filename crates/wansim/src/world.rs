@@ -101,7 +101,11 @@ impl World {
                 let mut log = Log::new(blocks.clone());
                 Record::Born.append_to(&mut log);
                 seat_of.insert((process.secret.identity(), partition), seats.len());
-                seats.push(Seat::new(id, partition, Replica::open(config, Counter::default(), log, clock(0))));
+                seats.push(Seat::new(
+                    id,
+                    partition,
+                    Replica::open(config, Counter::default(), log, clock(0)).expect("the log is new"),
+                ));
             }
         }
         // A partition that runs alone would have had a third of the cores.

@@ -8,8 +8,8 @@ use chimera_types::{Application, Block, Disk, Hash, Height, Identity, Kind, Ledg
 
 use super::Replica;
 use crate::Message;
-use crate::archive::{FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 use crate::orphans::{Lineage, Whole};
+use crate::sync::{FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 use crate::tree::Node;
 
 /// A quorum often overtakes its block by a moment.
@@ -107,7 +107,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.fetching.finish();
         }
         if now < *self.fetching.next_at.get_or_insert(now + GRACE + self.ambient.delay)
-            || self.snapshots.is_downloading()
+            || self.snapshots.holds_up_blocks()
             || self.fetching.are_on_their_way(&wanted, now)
         {
             return;
@@ -187,7 +187,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
-        let message = if above < self.archive.floor() {
+        // Damage may have kept this replica from restoring its snapshot, most of which it can still serve.
+        let unrestored = Some(self.snapshots.certified_height()).filter(|&height| height > self.tree.root().height());
+        let message = if above < unrestored.unwrap_or(self.archive.floor()) {
             self.snapshots.offer()
         } else if above < self.tree.root().height() {
             Some(self.archive.read_above(above, &mut self.disk))
@@ -219,7 +221,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         quorums: Vec<Quorum>,
         settled_to: Height,
     ) {
-        if !self.fetching.was_asked(&from) || blocks.len() > 2 * FETCH_BLOCKS_MAX {
+        if blocks.len() > 2 * FETCH_BLOCKS_MAX {
+            return;
+        }
+        self.take_lost_blocks(from, &blocks, &quorums);
+        if !self.fetching.was_asked(&from) {
             return;
         }
         let progress = |replica: &Self| {

@@ -117,6 +117,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Takes in a verified quorum of `ledgers`.
     pub(super) fn learn(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
+        self.check_signers(&quorum);
         let statement = &quorum.statement;
         let Some(payer) = self.payer_of_quorum(&quorum, &ledgers) else { return };
         match statement.kind {
@@ -353,8 +354,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let frozen = settled.iter().take_while(|node| !node.draft().is_merge()).find(|node| node.frozen.is_some());
         let frozen = frozen.map(|node| node.hash);
         for node in settled.iter().rev() {
-            self.archive.push(node.height(), node.position);
-            node.decisions.iter().for_each(|decision| self.archive.push(node.height(), decision.position));
+            self.archive.add_block(node.height(), node.hash, node.position);
+            node.decisions.iter().for_each(|decision| self.archive.add_decision(node.height(), decision.position));
         }
         if let Some(hash) = frozen {
             self.queue_snapshot(hash);
@@ -363,6 +364,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
         self.timeliness.forget_below(height);
+        self.stranded.drop_up_to(height);
         self.learning.known.retain(|statement, _| statement.height >= height);
         for side in self.sides.values_mut().filter(|side| !self.tree.contains(&side.latest)) {
             side.latest = side.decided.1;

@@ -16,7 +16,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let offered = self.sides.values().flat_map(|side| [side.offers.front(), side.offers.back()]).flatten();
         let statements = self.learning.waiting.iter().map(|(quorum, _)| &quorum.statement).chain(offered);
         let waypoints = self.learning.waypoints.iter().map(|waypoint| (waypoint.height, waypoint.block));
-        let mut wanted: Vec<_> = statements.map(|s| (s.height, s.block)).chain(waypoints).collect();
+        let mut wanted: Vec<_> =
+            statements.map(|s| (s.height, s.block)).chain(waypoints).chain(self.stranded.holes()).collect();
         wanted.retain(|(height, block)| *height > self.tree.root().height() && !self.tree.contains(block));
         wanted.sort_unstable();
         wanted.dedup();
@@ -32,6 +33,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Lineage::Dead => false,
             };
             if !alive {
+                self.stranded.abandon(&hash);
                 self.learning.waiting.retain(|(quorum, _)| quorum.statement.block != hash);
                 self.learning.waypoints.retain(|waypoint| waypoint.block != hash);
                 self.sides.values_mut().for_each(|side| side.offers.retain(|offer| offer.block != hash));
@@ -49,7 +51,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         line.iter().enumerate().all(|(index, &hash)| {
             let Some(whole) = self.orphans.take(&hash) else { return false };
             let payer = self.payer_of_block(&whole, Some(index) < last_joint, wanted, &vouchers);
-            payer.filter(|_| self.execute(whole, checked)).map(|payer| self.change_payer(hash, payer)).is_some()
+            let (Some(payer), height) = (payer, whole.block.header.draft.height) else { return false };
+            let valid = self.execute(whole, checked);
+            if valid {
+                self.change_payer(hash, payer);
+            } else if checked {
+                self.diverge(height, 0);
+            }
+            valid
         })
     }
 
@@ -114,7 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Adds a block that the application has executed.
     pub(super) fn adopt_block(&mut self, hash: Hash, block: Arc<Block>, entry_hashes: Vec<Hash>, execution: Execution) {
-        let position = self.log(Record::Block(block.clone()));
+        let position = self.stranded.release(&hash).unwrap_or_else(|| self.log(Record::Block(block.clone())));
         let (draft, window) = (&block.header.draft, self.cx.config.timing.window);
         for link in &draft.links {
             let side = self.side_mut(link.set.ledger);

@@ -95,7 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let unknown =
             |side: &SideStatus| !self.cx.members.is_disputed(side.set.ledger) && self.cx.sets().get(side.set).is_none();
         let behind = status.sides.iter().any(unknown);
-        self.check_for_rollback(&status);
+        self.check_for_rollback(from, &status);
         // While proposals flow they bring all that is needed, and each newer quorum here would cost a pairing.
         let routine = |quorum: &Quorum| {
             matches!(quorum.statement.kind, Kind::OneB | Kind::TwoA) && self.is_flowing(&quorum.statement.ballot)

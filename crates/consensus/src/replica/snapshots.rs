@@ -1,92 +1,30 @@
-//! Makes snapshots, has them certified, prunes the log behind them, and downloads one when blocks are gone.
+//! Makes snapshots, has them certified, prunes the log behind them, and installs one when blocks are gone or the state
+//! is wrong.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_types::{Application, Disk, Hash, Height, Identity, Quorum, Statement};
+use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum};
 
 use super::Replica;
-use super::leading::distinct;
-use crate::tree::Tree;
+use crate::sync::{Archive, Certified};
+use crate::tree::{Node, Tree};
 use crate::{Manifest, Message, Note, Now, Output, Record, SnapshotJob};
-
-const PIECES_IN_FLIGHT_MAX: usize = 8;
-const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
-/// With no piece for this long, peers have probably moved on to a newer snapshot.
-const DOWNLOAD_STALL: Duration = Duration::from_secs(4);
-
-struct Download {
-    manifest: Arc<Manifest>,
-    quorum: Quorum,
-    missing: BTreeSet<Hash>,
-    asked: BTreeMap<Hash, (Identity, Duration)>,
-    progressed_at: Duration,
-}
-
-#[derive(Default)]
-pub(super) struct Snapshots {
-    due: Option<SnapshotJob>,
-    writing: bool,
-    /// The newest snapshot on this disk.
-    pub written: Option<Arc<Manifest>>,
-    /// The newest snapshot on this disk that has a quorum, and the one before, which peers may still be fetching.
-    certified: Option<(Arc<Manifest>, Quorum)>,
-    previous: Option<Arc<Manifest>>,
-    /// The newest quorum, whether or not this disk has its snapshot.
-    quorum: Option<Quorum>,
-    download: Option<Download>,
-}
-
-impl Snapshots {
-    pub fn is_news(&self, statement: &Statement) -> bool {
-        self.quorum.as_ref().is_none_or(|known| known.statement.height < statement.height)
-    }
-
-    pub fn newest_quorum(&self) -> Option<&Quorum> {
-        self.quorum.as_ref()
-    }
-
-    pub fn is_downloading(&self) -> bool {
-        self.download.is_some()
-    }
-
-    pub fn offer(&self) -> Option<Message> {
-        self.certified.clone().map(|(manifest, quorum)| Message::Snapshot { manifest, quorum })
-    }
-
-    pub fn certified_manifest(&self) -> Option<Arc<Manifest>> {
-        self.certified.as_ref().map(|(manifest, _)| manifest.clone())
-    }
-
-    pub fn certified_height(&self) -> Height {
-        self.certified.as_ref().map_or(0, |(manifest, _)| manifest.header.draft.height)
-    }
-
-    /// The newest snapshot on this disk, if it still lacks its quorum.
-    pub fn uncertified(&self) -> Option<&Arc<Manifest>> {
-        self.written.as_ref().filter(|written| written.header.draft.height > self.certified_height())
-    }
-
-    pub fn set_certified(&mut self, manifest: Arc<Manifest>, quorum: Quorum) {
-        self.previous = self.certified.replace((manifest, quorum)).map(|(previous, _)| previous);
-    }
-}
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn queue_snapshot(&mut self, block: Hash) {
-        let written = self.snapshots.written.as_ref().map_or(0, |manifest| manifest.header.draft.height);
-        if let Some(node) = self.tree.get_mut(&block).filter(|node| node.height() > written) {
-            self.snapshots.due =
-                node.frozen.take().map(|frozen| SnapshotJob { header: node.block.header.clone(), frozen });
+        if let Some(node) = self.tree.get_mut(&block).filter(|node| node.height() > self.snapshots.written_height())
+            && let Some(frozen) = node.frozen.take()
+        {
+            self.snapshots.queue(SnapshotJob { header: node.block.header.clone(), frozen });
         }
         self.start_snapshot();
     }
 
     pub(super) fn start_snapshot(&mut self) {
-        if let Some(job) = self.snapshots.due.take_if(|_| !self.snapshots.writing && self.replaying.is_none()) {
-            self.snapshots.writing = true;
+        if self.replaying.is_none()
+            && let Some(job) = self.snapshots.next_job()
+        {
             self.outbox.emit(Output::Snapshot(job));
         }
     }
@@ -94,17 +32,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes the result of a [`SnapshotJob`], whose pieces are all durable.
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
         self.cx.now = now;
-        self.snapshots.writing = false;
-        let statement = manifest.statement();
-        if self.snapshots.written.as_ref().is_none_or(|old| old.header.draft.height < statement.height) {
-            self.log(Record::Snapshot(manifest.clone()));
+        if self.snapshots.finish_job(&manifest) {
+            let statement = manifest.statement();
             self.app.snapshot_stored(&manifest.pieces);
-            self.snapshots.written = Some(manifest);
+            self.log(Record::Snapshot(manifest));
             if self.cx.sets().voters(&statement.ballot).is_ok_and(|voters| voters.index_of(&self.cx.me).is_some()) {
                 self.send_vote(statement);
             }
-            self.certify_snapshot();
         }
+        self.review_pieces();
+        self.compare_snapshot();
         self.drop_unused_pieces();
         self.start_snapshot();
     }
@@ -116,49 +53,57 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut to = self.cx.members.everyone().audience(&self.sides[&self.cx.ledgers()[0]].hubs, &self.cx.me);
         to.extend(self.gossip.subscribers(false));
         self.outbox.send(to, Message::Quorum(quorum.clone()));
-        self.snapshots.quorum = Some(quorum);
-        if self.replaying.is_none() {
-            self.certify_snapshot();
+        self.snapshots.note_quorum(quorum);
+        self.compare_snapshot();
+    }
+
+    /// Compares the newest snapshot with what a quorum has signed for that height.
+    fn compare_snapshot(&mut self) {
+        let Some(snapshot) = self.snapshots.to_compare() else { return };
+        if snapshot.manifest.statement() == snapshot.quorum.statement {
+            return self.certify(snapshot);
+        }
+        // With this in the log, no restart builds on the wrong snapshot.
+        self.log(Record::Quorum(snapshot.quorum.clone()));
+        self.diverge(snapshot.height(), snapshot.height());
+    }
+
+    /// The state was found wrong at `height`. Nothing is voted on or answered until a snapshot from `least` up replaces it.
+    pub(super) fn diverge(&mut self, height: Height, least: Height) {
+        if !self.snapshots.has_diverged() {
+            self.snapshots.diverge(least);
+            self.outbox.note(Note::Diverged(height));
+            self.start_over();
         }
     }
 
-    /// Once the snapshot on disk has its quorum, the log is needed only from the certified one before it.
-    fn certify_snapshot(&mut self) {
-        let Some((manifest, quorum)) = self.snapshots.written.clone().zip(self.snapshots.quorum.clone()) else {
-            return;
-        };
-        if manifest.statement() != quorum.statement
-            || self.snapshots.certified.as_ref().is_some_and(|(old, _)| *old == manifest)
-        {
-            return;
+    /// Once a snapshot has its quorum, the log is needed only from the certified one before it.
+    fn certify(&mut self, snapshot: Certified) {
+        self.snapshots.set_certified(snapshot);
+        self.review_pieces();
+        let restated = self.restate();
+        // The log may be all that can still replace a piece.
+        if self.wanted_pieces.own() == 0 {
+            self.archive.drop_up_to(self.snapshots.previous_height());
+            let root = self.tree.root().hash;
+            let unsettled = self.tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
+            let needed = unsettled.chain(self.archive.positions_above(0)).chain(self.stranded.first_position());
+            self.wal.drop_before(needed.fold(restated, Position::min), &mut self.disk);
         }
-        self.snapshots.set_certified(manifest.clone(), quorum.clone());
-        self.archive.drop_up_to(self.snapshots.previous.as_ref().map_or(0, |previous| previous.header.draft.height));
-
-        // All that outlives blocks is written again, behind the records that may go.
-        let restated = self.log(Record::Snapshot(manifest));
-        let tickets = distinct(self.sides.values().flat_map(|side| [&side.ticket, &side.best]).flatten());
-        let rivals: Vec<_> = self.cx.members.rivals().cloned().map(Record::Rival).collect();
-        let handovers = self.cx.sets().history().into_iter().map(Record::Handover).chain(rivals);
-        let votes = [Record::Votes(self.acceptor.clone()), Record::Lost(self.lost_ledgers()), Record::Quorum(quorum)];
-        for record in handovers.chain(tickets.into_iter().map(Record::Quorum)).chain(votes) {
-            self.log(record);
-        }
-        let root = self.tree.root().hash;
-        let unsettled = self.tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
-        self.disk.drop_before(unsettled.chain(self.archive.first_position()).fold(restated, u64::min));
         self.drop_unused_pieces();
     }
 
     fn drop_unused_pieces(&mut self) {
-        let Snapshots { written, certified, previous, download, writing: false, .. } = &self.snapshots else { return };
-        let manifests = [
-            written.as_ref(),
-            previous.as_ref(),
-            certified.as_ref().map(|(m, _)| m),
-            download.as_ref().map(|d| &d.manifest),
-        ];
-        self.disk.keep_pieces(manifests.into_iter().flatten().flat_map(|manifest| &manifest.pieces).copied().collect());
+        if let Some(keep) = self.snapshots.pieces_to_keep() {
+            self.disk.keep_pieces(keep);
+        }
+    }
+
+    /// Finds the pieces that this disk should have, or is downloading, and lacks.
+    pub(super) fn review_pieces(&mut self) {
+        let own = self.snapshots.own_pieces().copied().filter(|hash| !self.disk.has_piece(hash)).collect();
+        let downloaded = self.snapshots.downloading().into_iter().flat_map(|snapshot| &snapshot.manifest.pieces);
+        self.wanted_pieces.want_only(own, downloaded.copied().filter(|hash| !self.disk.has_piece(hash)));
     }
 
     pub(super) fn on_fetch_piece(&mut self, from: Identity, hash: Hash) {
@@ -169,76 +114,119 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, mut quorum: Quorum) {
-        let wanted = self.snapshots.download.as_ref().map_or(self.fetching.was_asked(&from), |download| {
-            download.asked.values().any(|(peer, _)| *peer == from)
-                && download.quorum.statement.height < quorum.statement.height
-        });
         let height = manifest.header.draft.height;
-        if !wanted || height <= self.tree.root().height() || manifest.statement() != quorum.statement {
+        let for_blocks = !self.snapshots.holds_up_blocks() && self.fetching.was_asked(&from);
+        let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
+        let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
+        let newer = self.snapshots.downloading().is_none_or(|old| old.height() < height);
+        self.wanted_pieces.on_refusal(&from);
+        if !asked || !newer || manifest.statement() != quorum.statement {
             return;
         }
-        if self.tree.contains(&manifest.header.hash()) {
-            return self.fetching.skip_to(from, height, self.cx.now.monotonic);
-        }
-        if self.cx.members.unwrap_enclosed(&mut quorum)
+        if !self.would_install(&manifest) {
+            if for_blocks && height > self.tree.root().height() {
+                self.fetching.skip_to(from, height, self.cx.now.monotonic);
+            }
+        } else if self.cx.members.unwrap_enclosed(&mut quorum)
             && self.is_of_every_ledger(&quorum)
             && self.cx.sets().verify(&quorum).is_ok()
         {
-            // A piece that can be read may be about to be dropped, and one that is there may be damaged.
-            let lacks = |hash: &Hash| !self.disk.has_piece(hash) || self.disk.piece(hash).is_none();
-            let missing = manifest.pieces.iter().copied().filter(lacks).collect();
-            let progressed_at = self.cx.now.monotonic;
-            self.snapshots.download =
-                Some(Download { manifest, quorum, missing, asked: BTreeMap::new(), progressed_at });
-            self.download_pieces();
+            self.download(Certified { manifest, quorum });
+            self.fetch_pieces();
         }
     }
 
+    /// Restoring must take no decision back, unless the state is wrong. A chain that has passed the snapshot by is a
+    /// forked ledger's.
+    pub(super) fn would_install(&self, Manifest { header, .. }: &Manifest) -> bool {
+        match self.snapshots.has_diverged() {
+            true => self.snapshots.ends_divergence(header.draft.height),
+            false => header.draft.height > self.tree.root().height() && !self.tree.contains(&header.hash()),
+        }
+    }
+
+    pub(super) fn download(&mut self, snapshot: Certified) {
+        // Reading finds the damaged ones, which then count as absent.
+        snapshot.manifest.pieces.iter().for_each(|hash| drop(self.disk.piece(hash)));
+        self.snapshots.begin_download(snapshot, self.cx.now.monotonic);
+        self.review_pieces();
+    }
+
     pub(super) fn on_piece(&mut self, from: Identity, piece: Bytes) {
-        let Some(download) = &mut self.snapshots.download else { return };
+        if self.wanted_pieces.is_empty() {
+            return;
+        }
         let hash = Hash::of_bulk(&piece);
-        if download.missing.remove(&hash) {
-            download.asked.remove(&hash);
-            download.progressed_at = self.cx.now.monotonic;
+        if self.wanted_pieces.receive(&hash) {
+            self.snapshots.note_progress(self.cx.now.monotonic);
             self.disk.put_piece(hash, piece);
             self.ask_for_piece(Some(from));
-            self.download_pieces();
+            if self.wanted_pieces.is_empty() {
+                self.fetch_pieces();
+            }
         }
     }
 
     /// Asks for one more piece, of a peer that has just delivered or else of the next in turn.
     fn ask_for_piece(&mut self, peer: Option<Identity>) -> Option<()> {
-        let download =
-            self.snapshots.download.as_ref().filter(|download| download.asked.len() < PIECES_IN_FLIGHT_MAX)?;
-        let hash = *download.missing.iter().find(|hash| !download.asked.contains_key(hash))?;
+        let hash = self.wanted_pieces.next()?;
         let peer = peer.unwrap_or_else(|| self.next_peer());
-        self.snapshots.download.as_mut()?.asked.insert(hash, (peer, self.cx.now.monotonic));
+        self.wanted_pieces.note_asked(hash, peer, self.cx.now.monotonic);
         self.outbox.send([peer], Message::FetchPiece(hash));
         Some(())
     }
 
-    pub(super) fn download_pieces(&mut self) {
+    /// Keeps the questions for pieces going, and installs a download that has all of its own.
+    pub(super) fn fetch_pieces(&mut self) {
         let now = self.cx.now.monotonic;
-        let Some(download) = &mut self.snapshots.download else { return };
-        for (_, (peer, _)) in download.asked.extract_if(.., |_, (_, at)| now >= *at + PIECE_TIMEOUT) {
-            self.fetching.pass_over(peer);
+        self.wanted_pieces.expire(now).into_iter().for_each(|peer| self.fetching.pass_over(peer));
+        let is_whole = |snapshot: &Certified| !snapshot.manifest.pieces.iter().any(|p| self.wanted_pieces.contains(p));
+        let whole = self.snapshots.downloading().is_some_and(is_whole);
+        if (whole || self.snapshots.has_stalled(now))
+            && let Some(snapshot) = self.snapshots.end_download()
+        {
+            if whole && self.would_install(&snapshot.manifest) {
+                self.install(snapshot);
+            }
+            self.review_pieces();
+            self.resume_own_download();
         }
-        if !download.missing.is_empty() && now < download.progressed_at + DOWNLOAD_STALL {
-            while self.ask_for_piece(None).is_some() {}
+        if self.snapshots.needs_offer(now) {
+            // No piece has this hash, so the peer answers with its snapshot.
+            let peer = self.next_peer();
+            self.snapshots.note_offer_asked(peer, now);
+            self.outbox.send([peer], Message::FetchPiece(Hash::ZERO));
+        }
+        while self.ask_for_piece(None).is_some() {}
+    }
+
+    /// If damage kept the disk's own certified snapshot from being restored, that follows once it is repaired.
+    pub(super) fn resume_own_download(&mut self) {
+        let awaited = |own: &&Certified| self.wanted_pieces.own() > 0 && self.would_install(&own.manifest);
+        if let Some(own) = self.snapshots.certified().filter(awaited).cloned() {
+            self.download(own);
+        }
+    }
+
+    fn install(&mut self, snapshot: Certified) {
+        // After a divergence the blocks above the snapshot are here already, and are executed again.
+        let mut nodes: Vec<_> = self.tree.nodes().filter(|node| node.hash != self.tree.root().hash).collect();
+        nodes.retain(|node| self.snapshots.has_diverged() && node.height() > snapshot.height());
+        nodes.sort_by_key(|node| node.height());
+        let logged: Vec<_> = self
+            .archive
+            .positions_above(snapshot.height())
+            .chain(nodes.into_iter().flat_map(Node::positions))
+            .collect();
+        if !self.restore(&snapshot.manifest) {
             return;
         }
-        let Some(Download { manifest, quorum, missing, .. }) = self.snapshots.download.take() else { return };
-        // Restoring must take no decision back. A chain that has passed the snapshot by is a forked ledger's.
-        let ahead =
-            manifest.header.draft.height > self.tree.root().height() && !self.tree.contains(&manifest.header.hash());
-        if missing.is_empty() && ahead && self.restore(&manifest) {
-            self.outbox.emit(Output::Restored);
-            self.snapshots.quorum = Some(quorum);
-            self.certify_snapshot();
-            self.fetching.finish();
-            let ledgers = self.cx.ledgers().to_vec();
-            self.reoffer_pending(&ledgers);
-        }
+        self.stranded.replay_later(logged);
+        self.outbox.emit(Output::Restored);
+        self.certify(snapshot);
+        self.fetching.finish();
+        let ledgers = self.cx.ledgers().to_vec();
+        self.reoffer_pending(&ledgers);
     }
 
     /// Replaces the state and the tree with a snapshot whose pieces are on disk.
@@ -253,11 +241,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let (height, root) = (manifest.header.draft.height, manifest.header.hash());
         self.tree = Tree::rooted_at(root, manifest.header.clone());
-        self.archive.drop_up_to(height);
+        self.archive = Archive::above(height);
         self.orphans.drop_up_to(height);
+        self.stranded.release(&root);
+        self.stranded.drop_up_to(height);
         self.learning.restart_at(height, root);
         self.sides.values_mut().for_each(|side| (side.decided, side.latest) = ((height, root), root));
-        (self.snapshots.written, self.snapshots.due) = (Some(manifest.clone()), None);
+        self.snapshots.on_restored(manifest);
         true
     }
 }

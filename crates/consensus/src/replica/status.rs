@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chimera_types::{Application, Card, Disk, Height, Identity, LedgerId, SetId};
 
-use super::Replica;
+use super::{Repairs, Replica};
 use crate::Standing;
 
 #[derive(Debug, Clone)]
@@ -17,6 +17,7 @@ pub struct PartitionStatus {
     pub behind: bool,
     /// How long this replica's oldest entry has waited.
     pub oldest_pending: Option<Duration>,
+    pub repairs: Repairs,
     pub ledgers: Vec<LedgerStatus>,
 }
 
@@ -67,6 +68,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             committed: self.learning.committed,
             behind: self.is_behind(),
             oldest_pending: self.pending.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
+            repairs: self.repairs(),
             ledgers: self.cx.ledgers().iter().map(ledger_status).collect(),
         }
     }

@@ -30,7 +30,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             signers: signers.clone(),
             below_joint: false,
         });
-        direct.chain(self.learning.waypoints.iter().filter(|waypoint| waypoint.block == *block).cloned()).collect()
+        // This replica has paid for a hole in its own log before.
+        let holes = self.stranded.holes().filter(|(_, hole)| hole == block);
+        let own = holes.map(|(height, block)| Vouched {
+            height,
+            block,
+            signers: self.cx.ledgers().to_vec(),
+            below_joint: false,
+        });
+        let waypoints = self.learning.waypoints.iter().filter(|waypoint| waypoint.block == *block);
+        direct.chain(waypoints.cloned()).chain(own).collect()
     }
 
     /// The lowest waypoint that the same ledgers vouch for as for `target`, or else `target`.

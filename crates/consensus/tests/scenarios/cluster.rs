@@ -159,7 +159,7 @@ impl Cluster {
             seeds: Vec::new(),
             timing: self.timing,
         };
-        self.replicas[index] = Some(Replica::open(config, self.tape, self.disks[index].clone(), self.clock()));
+        self.replicas[index] = Some(Replica::open(config, self.tape, self.disks[index].clone(), self.clock()).unwrap());
     }
 
     pub fn restart_with(&mut self, timing: Timing) {

@@ -30,9 +30,6 @@ impl Disk for MemoryDisk {
     fn recovered(&mut self) -> Vec<Position> {
         (self.0.borrow().first..self.0.borrow().records.len() as Position).collect()
     }
-    fn damaged(&self) -> bool {
-        false
-    }
     fn append(&mut self, record: Bytes) -> Position {
         self.0.borrow_mut().records.push(record);
         self.0.borrow().records.len() as Position - 1

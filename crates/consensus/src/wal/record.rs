@@ -1,7 +1,8 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Block, Disk, Handover, Hash, LedgerId, Position, Quorum, encode};
+use chimera_types::{Block, Disk, Handover, Hash, Header, Height, LedgerId, Position, Quorum, encode};
 
 use crate::acceptor::Acceptor;
 use crate::{Manifest, Payer};
@@ -9,11 +10,11 @@ use crate::{Manifest, Payer};
 /// One record of a partition's log, encoded with borsh.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// A block that was executed. Its parents come before it.
+    /// A block that was executed. Its parents come before it, unless they were written again after damage.
     Block(Arc<Block>),
     /// A ticket, polka, decision or snapshot quorum that was verified.
     Quorum(Quorum),
-    /// All votes so far. The last such record counts.
+    /// All votes so far. The last such record counts. It is logged as a part of [`Record::Voter`].
     Votes(Acceptor),
     /// The ledgers for which this log may lack votes. The last such record counts; with none, that is all of them.
     Lost(Vec<LedgerId>),
@@ -28,11 +29,24 @@ pub enum Record {
     Rival(Arc<Handover>),
     /// Who pays for the block before this record, if not the usual payer.
     Payer(Hash, Payer),
+    /// [`Record::Votes`] and [`Record::Lost`] in one, so that no damage before it can hide either.
+    Voter {
+        votes: Acceptor,
+        lost: Vec<LedgerId>,
+    },
+    /// The gaps in this log whose records have been written again, or were never needed. The last such record counts.
+    Repaired(Vec<Range<Position>>),
 }
 
 impl Record {
     pub fn append_to(&self, disk: &mut impl Disk) -> Position {
         disk.append(encode(self).into())
+    }
+
+    /// The height of the block in an encoded record, without decoding its entries.
+    pub(crate) fn height_of_block(bytes: &[u8]) -> Option<Height> {
+        let mut block = bytes.strip_prefix(&[0])?;
+        Header::deserialize(&mut block).ok().map(|header| header.draft.height)
     }
 
     pub fn read(disk: &mut impl Disk, position: Position) -> Option<Record> {

@@ -1,0 +1,178 @@
+//! When a validator may vote again, after a start or after it has found its log to be old.
+//!
+//! It can't know that its disk is its latest. So it asks each ledger to decide a block with a new nonce, without its
+//! help. All of its earlier votes are for blocks that don't extend that one, and none of those can win a later ballot.
+//! It then sits out a window of heights, so that it never signs twice at one height. Only when the ledger can't move
+//! without it does it trust its log, and then only if its peers, the *witnesses*, show no vote that the log lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, ValidatorSet};
+
+use crate::Standing;
+
+/// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+/// How long unheard members get. The only witness may be the farthest, and a connection to it may lose two packets.
+const WITNESS_WAIT: Duration = Duration::from_secs(4);
+const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the members of one set have said. It says nothing about a later set.
+#[derive(Default)]
+struct Hearing {
+    asked_at: Option<Duration>,
+    standings: BTreeMap<Identity, Standing>,
+}
+
+pub(crate) struct Rejoin {
+    nonce: Hash,
+    /// When the first turn began. Replaying the log may have taken long.
+    since: Option<Duration>,
+    query_at: Duration,
+    hearings: BTreeMap<SetId, Hearing>,
+    /// The markers that this replica has asked for.
+    markers: BTreeMap<LedgerId, Hash>,
+    /// The height from which it may vote, for each ledger that has decided its nonce.
+    resume_at: BTreeMap<LedgerId, Height>,
+    /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
+    trusted: BTreeSet<LedgerId>,
+    /// What it had decided before it started over. It answers from nothing older.
+    reached: BTreeMap<LedgerId, Height>,
+}
+
+impl Rejoin {
+    pub fn new(nonce: Hash) -> Rejoin {
+        let (hearings, markers, resume_at, trusted, reached) = Default::default();
+        Rejoin { nonce, since: None, query_at: Duration::ZERO, hearings, markers, resume_at, trusted, reached }
+    }
+
+    /// Begins again, with a nonce that no block has. Returns the markers that are no longer of use.
+    ///
+    /// A resumed virtual machine has the memory of one that ran on, so the new nonce depends on the clocks.
+    pub fn start_over(&mut self, clocks: (Duration, u64), decided: BTreeMap<LedgerId, Height>) -> Vec<Hash> {
+        let nonce = Hash::of("chimera/1/rejoin", &(self.nonce, clocks.0.as_nanos(), clocks.1));
+        let old = std::mem::replace(self, Rejoin::new(nonce));
+        let highest = |(ledger, height): (_, Height)| (ledger, height.max(old.reached(ledger)));
+        self.reached = decided.into_iter().map(highest).collect();
+        old.markers.into_values().collect()
+    }
+
+    pub fn reached(&self, ledger: LedgerId) -> Height {
+        self.reached.get(&ledger).copied().unwrap_or(0)
+    }
+
+    pub fn is_trusted(&self, ledger: LedgerId) -> bool {
+        self.trusted.contains(&ledger)
+    }
+
+    /// Whether it is time to ask again.
+    pub fn is_query_due(&mut self, now: Duration) -> bool {
+        self.since.get_or_insert(now);
+        let due = now >= self.query_at;
+        if due {
+            self.query_at = now + QUERY_INTERVAL;
+        }
+        due
+    }
+
+    /// Whether witnesses have yet to answer the first query.
+    pub fn is_early(&self, now: Duration) -> bool {
+        self.since.is_none_or(|since| now < since + QUERY_INTERVAL)
+    }
+
+    pub fn marker(&self, ledger: LedgerId) -> Entry {
+        Entry::Marker { ledger, nonce: self.nonce, rejoin: true }
+    }
+
+    pub fn offered_marker(&self, ledger: LedgerId) -> Option<&Hash> {
+        self.markers.get(&ledger)
+    }
+
+    pub fn note_offered(&mut self, ledger: LedgerId, marker: Hash) {
+        self.markers.insert(ledger, marker);
+    }
+
+    pub fn on_decided(&mut self, ledger: LedgerId, block: &Block, window: Height) {
+        if block.entries.contains(&self.marker(ledger)) {
+            self.resume_at.entry(ledger).or_insert(block.header.draft.height + window);
+        }
+    }
+
+    pub fn resume_at(&self, ledger: LedgerId) -> Option<Height> {
+        self.resume_at.get(&ledger).copied()
+    }
+
+    pub fn on_witness(&mut self, set: SetId, witness: Identity, standing: Standing) {
+        self.hearings.entry(set).or_default().standings.insert(witness, standing);
+    }
+
+    /// The members to ask for their status.
+    pub fn ask(&mut self, set: &ValidatorSet, now: Duration) -> Vec<Identity> {
+        let hearing = self.hearings.entry(set.id).or_default();
+        hearing.asked_at.get_or_insert(now);
+        let members = set.validators.iter().map(|validator| validator.card.identity);
+        members.filter(|member| !hearing.standings.contains_key(member)).collect()
+    }
+
+    /// Whether the witnesses have had their say, and the ledger needs `me` or has stood still since `progressed_at`.
+    pub fn may_trust_log(&self, set: &ValidatorSet, me: Identity, progressed_at: Duration, now: Duration) -> bool {
+        let hearing = self.hearings.get(&set.id);
+        let weight = |counts: &dyn Fn(Option<Standing>) -> bool| -> u64 {
+            let others = set.validators.iter().filter(|validator| validator.card.identity != me);
+            let standing = |member: &Identity| hearing?.standings.get(member).copied();
+            others.filter(|other| counts(standing(&other.card.identity))).map(|other| u64::from(other.weight)).sum()
+        };
+        let own = u64::from(set.weight_of(&me));
+        let quorum = chimera_trust::quorum(own + weight(&|_| true));
+        let heard = own + weight(&|standing| standing.is_some_and(|standing| standing != Standing::Lost)) >= quorum;
+        let waited = hearing.and_then(|hearing| hearing.asked_at).is_some_and(|at| now >= at + WITNESS_WAIT);
+        let needed = weight(&|standing| standing.is_none_or(|standing| standing == Standing::Ready)) < quorum;
+        let stalled = self.since.is_some_and(|since| now >= since.max(progressed_at) + PATIENCE);
+        heard && (waited || weight(&|standing| standing.is_none()) == 0) && (needed || stalled)
+    }
+
+    /// It votes for a ledger again. Returns its marker, if one is still on offer.
+    pub fn finish(&mut self, ledger: LedgerId, trusted: bool) -> Option<Hash> {
+        self.trusted.extend(trusted.then_some(ledger));
+        self.hearings.retain(|set, _| set.ledger != ledger);
+        self.markers.remove(&ledger)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Card, Secret, Validator};
+
+    use super::*;
+
+    fn four() -> (ValidatorSet, Vec<Identity>) {
+        let card = |seed| Card::new(format!("v{seed}"), "r".into(), "v:0".into(), &Secret::from_seed([seed; 32]));
+        let validators: Vec<_> = (0..4).map(|seed| Validator { card: card(seed), weight: 1 }).collect();
+        let members = validators.iter().map(|validator| validator.card.identity).collect();
+        (ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false }, members)
+    }
+
+    #[test]
+    fn a_log_is_trusted_once_every_member_is_heard_or_has_had_its_time() {
+        let ((set, members), mut rejoin, zero) = (four(), Rejoin::new(Hash::ZERO), Duration::ZERO);
+        assert!(rejoin.is_query_due(zero) && rejoin.ask(&set, zero).len() == 4);
+        rejoin.on_witness(set.id, members[1], Standing::Starting);
+        assert!(!rejoin.may_trust_log(&set, members[0], zero, 10 * WITNESS_WAIT), "two are no quorum");
+        rejoin.on_witness(set.id, members[2], Standing::Starting);
+        assert!(!rejoin.may_trust_log(&set, members[0], zero, PATIENCE));
+        assert!(rejoin.may_trust_log(&set, members[0], zero, WITNESS_WAIT));
+        rejoin.on_witness(set.id, members[3], Standing::Lost);
+        assert!(rejoin.may_trust_log(&set, members[0], zero, zero));
+    }
+
+    #[test]
+    fn two_runs_of_one_memory_image_start_over_with_different_markers() {
+        let marker = |wall_ms| {
+            let mut rejoin = Rejoin::new(Hash::ZERO);
+            rejoin.start_over((Duration::ZERO, wall_ms), BTreeMap::new());
+            rejoin.marker(0)
+        };
+        assert!(marker(1) != marker(2) && marker(1) != Rejoin::new(Hash::ZERO).marker(0));
+    }
+}

@@ -1,0 +1,11 @@
+//! What a replica keeps in order to fetch blocks and snapshots from its peers, and to serve theirs.
+
+mod archive;
+mod manifest;
+mod pieces;
+mod snapshots;
+
+pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+pub use self::manifest::{Manifest, SnapshotJob};
+pub(crate) use self::pieces::WantedPieces;
+pub(crate) use self::snapshots::{Certified, Snapshots};

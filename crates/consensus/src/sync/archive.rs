@@ -1,0 +1,159 @@
+//! Where the log holds the blocks and decisions up to the root, for peers that are behind.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use chimera_types::{Disk, Hash, Height, Identity, Position};
+
+use crate::{Message, Record};
+
+/// Bounds on one answer to a fetch. The last height is always sent whole.
+pub(crate) const FETCH_BYTES_MAX: usize = 2 << 20;
+pub(crate) const FETCH_BLOCKS_MAX: usize = 256;
+/// How long a peer has to supply a lost block.
+const REPAIR_TIMEOUT: Duration = Duration::from_millis(750);
+
+struct Archived {
+    height: Height,
+    position: Position,
+    /// `None` for a decision.
+    block: Option<Hash>,
+}
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    /// Every block above this height, up to the root, is here or is lost.
+    floor: Height,
+    /// Ascending by height.
+    records: VecDeque<Archived>,
+    /// The blocks that damage has taken.
+    lost: BTreeMap<Hash, Height>,
+    /// Who was last asked for those, and when to ask again.
+    asked: Option<Identity>,
+    ask_at: Duration,
+}
+
+impl Archive {
+    pub fn above(floor: Height) -> Archive {
+        Archive { floor, ..Archive::default() }
+    }
+
+    pub fn floor(&self) -> Height {
+        self.floor
+    }
+
+    pub fn add_block(&mut self, height: Height, hash: Hash, position: Position) {
+        self.lost.remove(&hash);
+        self.add(Archived { height, position, block: Some(hash) });
+    }
+
+    pub fn add_decision(&mut self, height: Height, position: Position) {
+        self.add(Archived { height, position, block: None });
+    }
+
+    fn add(&mut self, record: Archived) {
+        self.records.insert(self.first_above(record.height), record);
+    }
+
+    fn first_above(&self, height: Height) -> usize {
+        self.records.partition_point(|record| record.height <= height)
+    }
+
+    pub fn drop_up_to(&mut self, height: Height) {
+        self.floor = self.floor.max(height);
+        self.records.drain(..self.first_above(height));
+        self.lost.retain(|_, at| *at > height);
+    }
+
+    pub fn positions_above(&self, height: Height) -> impl Iterator<Item = Position> {
+        self.records.range(self.first_above(height)..).map(|record| record.position)
+    }
+
+    pub fn read_above(&self, height: Height, disk: &mut impl Disk) -> Message {
+        let (mut blocks, mut quorums, mut bytes, mut last) = (Vec::new(), Vec::new(), 0, height);
+        let hole = self.lost.values().copied().filter(|&at| at > height).min().unwrap_or(Height::MAX);
+        for record in self.records.range(self.first_above(height)..).take_while(|record| record.height < hole) {
+            if record.height > last && (bytes >= FETCH_BYTES_MAX || blocks.len() >= FETCH_BLOCKS_MAX) {
+                break;
+            }
+            last = record.height;
+            match Record::read(disk, record.position) {
+                Some(Record::Block(block)) => {
+                    bytes += borsh::object_length(&block).unwrap_or(FETCH_BYTES_MAX);
+                    blocks.push(block);
+                }
+                Some(Record::Quorum(quorum)) => quorums.push(quorum),
+                _ if record.block.is_none() => {}
+                _ => break,
+            }
+        }
+        Message::Blocks { blocks, quorums, settled_to: last }
+    }
+
+    /// Forgets the records in a gap. Blocks up to `certified` aren't worth fetching: peers can have the snapshot.
+    pub fn lose(&mut self, gap: &Range<Position>, certified: Height) {
+        let taken = self.records.iter().filter(|record| gap.contains(&record.position));
+        self.lost.extend(taken.filter_map(|record| Some((record.block?, record.height))));
+        self.records.retain(|record| !gap.contains(&record.position));
+        if self.lost.values().any(|&height| height <= certified) {
+            self.drop_up_to(certified);
+        }
+    }
+
+    pub fn lost_blocks(&self) -> usize {
+        self.lost.len()
+    }
+
+    pub fn has_lost(&self, block: &Hash) -> bool {
+        self.lost.contains_key(block)
+    }
+
+    pub fn is_repair_due(&self, now: Duration) -> bool {
+        !self.lost.is_empty() && now >= self.ask_at
+    }
+
+    /// The question that brings the lowest lost block, and those that follow it.
+    pub fn ask(&mut self, peer: Identity, now: Duration) -> Option<Message> {
+        (self.asked, self.ask_at) = (Some(peer), now + REPAIR_TIMEOUT);
+        self.lost.values().min().map(|lowest| Message::Fetch { above: lowest - 1, block: None })
+    }
+
+    /// Whether this is the answer that was asked for. It counts only once.
+    pub fn take_answer(&mut self, from: &Identity) -> bool {
+        self.asked.take_if(|asked| asked == from).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Blocks at ten times their height, each followed by a decision.
+    fn archive() -> Archive {
+        let mut archive = Archive::default();
+        for height in 1..=9 {
+            archive.add_block(height, Hash::of("block", &height), 10 * height);
+            archive.add_decision(height, 10 * height + 5);
+        }
+        archive
+    }
+
+    #[test]
+    fn a_lost_block_is_asked_for_and_takes_its_old_place() {
+        let (mut archive, peer) = (archive(), Identity([1; 32]));
+        archive.lose(&(65..75), 3);
+        assert_eq!(archive.ask(peer, Duration::ZERO), Some(Message::Fetch { above: 6, block: None }));
+        assert!(!archive.is_repair_due(Duration::ZERO) && archive.take_answer(&peer) && !archive.take_answer(&peer));
+        archive.add_block(7, Hash::of("block", &7u64), 100);
+        assert_eq!((archive.lost_blocks(), archive.floor()), (0, 0));
+        assert!(archive.positions_above(5).eq([60, 75, 100, 80, 85, 90, 95]));
+    }
+
+    #[test]
+    fn a_snapshot_stands_in_for_lost_blocks_below_it() {
+        let mut archive = archive();
+        archive.lose(&(20..25), 3);
+        assert_eq!((archive.lost_blocks(), archive.floor()), (0, 3));
+    }
+}

@@ -1,0 +1,99 @@
+//! The pieces that a replica wants from its peers. A piece proves itself by its hash, so any peer may supply it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Hash, Identity};
+
+const IN_FLIGHT_MAX: usize = 8;
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct WantedPieces {
+    missing: BTreeSet<Hash>,
+    own: usize,
+    /// Who was asked for each, and until when it may answer.
+    asked: BTreeMap<Hash, (Identity, Duration)>,
+    /// Pieces take turns, so that those which nobody has can't hold up the rest.
+    last_asked: Option<Hash>,
+}
+
+impl WantedPieces {
+    /// Wants those that the disk's `own` snapshots lack, and those of a download.
+    pub fn want_only(&mut self, own: BTreeSet<Hash>, downloaded: impl Iterator<Item = Hash>) {
+        (self.own, self.missing) = (own.len(), own);
+        self.missing.extend(downloaded);
+        self.asked.retain(|hash, _| self.missing.contains(hash));
+    }
+
+    /// How many of the disk's own were missing at the last [`WantedPieces::want_only`].
+    pub fn own(&self) -> usize {
+        self.own
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.missing.contains(hash)
+    }
+
+    /// The piece to ask for next, unless enough are on their way.
+    pub fn next(&self) -> Option<Hash> {
+        if self.asked.len() >= IN_FLIGHT_MAX {
+            return None;
+        }
+        let later = self.missing.range(self.last_asked.unwrap_or(Hash::ZERO)..);
+        let later = later.filter(|hash| Some(**hash) != self.last_asked);
+        later.chain(&self.missing).copied().find(|hash| !self.asked.contains_key(hash))
+    }
+
+    pub fn note_asked(&mut self, hash: Hash, peer: Identity, now: Duration) {
+        self.asked.insert(hash, (peer, now + TIMEOUT));
+        self.last_asked = Some(hash);
+    }
+
+    pub fn was_asked(&self, peer: &Identity) -> bool {
+        self.asked.values().any(|(asked, _)| asked == peer)
+    }
+
+    /// Returns whether the piece was wanted.
+    pub fn receive(&mut self, hash: &Hash) -> bool {
+        self.asked.remove(hash);
+        self.missing.remove(hash)
+    }
+
+    /// A peer lacks a piece. It answers in order, so that is the one which it was asked for first.
+    pub fn on_refusal(&mut self, from: &Identity) {
+        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && !until.is_zero());
+        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = Duration::ZERO);
+    }
+
+    /// Takes back the questions that were in vain, and returns whom they went to.
+    pub fn expire(&mut self, now: Duration) -> Vec<Identity> {
+        self.asked.extract_if(.., |_, (_, until)| now >= *until).map(|(_, (peer, _))| peer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_that_nobody_has_hold_up_no_others() {
+        let (mut wanted, peer, mut asked) = (WantedPieces::default(), Identity([1; 32]), BTreeSet::new());
+        wanted.want_only(BTreeSet::new(), (1..=20).map(|number| Hash([number; 32])));
+        for second in 0..3 {
+            let now = Duration::from_secs(second);
+            wanted.expire(now);
+            while let Some(hash) = wanted.next() {
+                wanted.note_asked(hash, peer, now);
+                asked.insert(hash);
+            }
+            assert_eq!(asked.len(), 20.min(IN_FLIGHT_MAX * (second as usize + 1)));
+        }
+        wanted.on_refusal(&peer);
+        assert_eq!(wanted.expire(Duration::from_secs(2)), [peer]);
+    }
+}

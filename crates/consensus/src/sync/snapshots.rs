@@ -1,0 +1,215 @@
+//! Which snapshots a replica has, which it is writing or fetching, and whether its state is the certified one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Hash, Height, Identity, Quorum, Statement};
+
+use crate::{Manifest, Message, SnapshotJob};
+
+/// With no piece for this long, peers have probably moved on to a newer snapshot.
+const DOWNLOAD_STALL: Duration = Duration::from_secs(4);
+/// How long a peer has to offer its snapshot to a replica that has diverged.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(crate) struct Certified {
+    pub manifest: Arc<Manifest>,
+    pub quorum: Quorum,
+}
+
+impl Certified {
+    pub fn height(&self) -> Height {
+        self.quorum.statement.height
+    }
+}
+
+struct Download {
+    snapshot: Certified,
+    /// When it is given up, unless a piece comes. The disk's own certified snapshot never is.
+    stalls_at: Option<Duration>,
+}
+
+/// The state is wrong, and must be replaced.
+struct Divergence {
+    /// The lowest snapshot that will do.
+    least: Height,
+    asked: Option<Identity>,
+    ask_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    due: Option<SnapshotJob>,
+    writing: bool,
+    /// What is being written was frozen from a state that has since been replaced.
+    writing_is_stale: bool,
+    /// The newest snapshot that the state has passed through, and this disk has.
+    written: Option<Arc<Manifest>>,
+    /// The newest snapshot on this disk that has a quorum, and the one before, which peers may still be fetching.
+    certified: Option<Certified>,
+    previous: Option<Arc<Manifest>>,
+    /// The newest quorum, whether or not this disk has its snapshot.
+    quorum: Option<Quorum>,
+    download: Option<Download>,
+    divergence: Option<Divergence>,
+    /// The snapshot that ended the last divergence. If that didn't help, installing it again won't.
+    reinstalled: Height,
+}
+
+fn height_of(manifest: &Option<Arc<Manifest>>) -> Height {
+    manifest.as_ref().map_or(0, |manifest| manifest.header.draft.height)
+}
+
+impl Snapshots {
+    pub fn is_news(&self, statement: &Statement) -> bool {
+        self.quorum.as_ref().is_none_or(|known| known.statement.height < statement.height)
+    }
+
+    pub fn newest_quorum(&self) -> Option<&Quorum> {
+        self.quorum.as_ref()
+    }
+
+    pub fn note_quorum(&mut self, quorum: Quorum) {
+        self.quorum = Some(quorum);
+    }
+
+    pub fn certified(&self) -> Option<&Certified> {
+        self.certified.as_ref()
+    }
+
+    pub fn certified_height(&self) -> Height {
+        self.certified.as_ref().map_or(0, Certified::height)
+    }
+
+    pub fn previous_height(&self) -> Height {
+        height_of(&self.previous)
+    }
+
+    pub fn written_height(&self) -> Height {
+        height_of(&self.written)
+    }
+
+    pub fn offer(&self) -> Option<Message> {
+        self.certified.clone().map(|Certified { manifest, quorum }| Message::Snapshot { manifest, quorum })
+    }
+
+    /// The newest snapshot on this disk, if it still lacks its quorum.
+    pub fn uncertified(&self) -> Option<&Arc<Manifest>> {
+        self.written.as_ref().filter(|_| self.written_height() > self.certified_height() && !self.has_diverged())
+    }
+
+    /// The newest snapshot on this disk, with a quorum of the same height, unless that is known to be its own.
+    pub fn to_compare(&self) -> Option<Certified> {
+        let (manifest, quorum) = (self.uncertified()?, self.quorum.as_ref()?);
+        let snapshot = || Certified { manifest: manifest.clone(), quorum: quorum.clone() };
+        (manifest.header.draft.height == quorum.statement.height).then(snapshot)
+    }
+
+    pub fn set_certified(&mut self, snapshot: Certified) {
+        if snapshot.height() > self.certified_height() {
+            if self.is_news(&snapshot.quorum.statement) {
+                self.quorum = Some(snapshot.quorum.clone());
+            }
+            self.previous = self.certified.replace(snapshot).map(|previous| previous.manifest);
+        }
+    }
+
+    pub fn queue(&mut self, job: SnapshotJob) {
+        self.due = Some(job);
+    }
+
+    /// The job to run now. One runs at a time.
+    pub fn next_job(&mut self) -> Option<SnapshotJob> {
+        let job = self.due.take_if(|_| !self.writing && self.divergence.is_none())?;
+        self.writing = true;
+        Some(job)
+    }
+
+    /// Takes a job's result, and returns whether it is now the newest snapshot.
+    pub fn finish_job(&mut self, manifest: &Arc<Manifest>) -> bool {
+        self.writing = false;
+        let sound = !std::mem::take(&mut self.writing_is_stale) && !self.has_diverged();
+        let newest = sound && manifest.header.draft.height > self.written_height();
+        if newest {
+            self.written = Some(manifest.clone());
+        }
+        newest
+    }
+
+    /// The state is now that of this snapshot.
+    pub fn on_restored(&mut self, manifest: &Arc<Manifest>) {
+        if self.divergence.take().is_some() {
+            self.reinstalled = manifest.header.draft.height;
+        }
+        (self.written, self.due, self.writing_is_stale) = (Some(manifest.clone()), None, self.writing);
+    }
+
+    /// The pieces that this disk should have.
+    pub fn own_pieces(&self) -> impl Iterator<Item = &Hash> {
+        let written = self.written.as_ref().filter(|_| !self.has_diverged());
+        written.into_iter().chain(self.certified.iter().map(|own| &own.manifest)).flat_map(|own| &own.pieces)
+    }
+
+    /// The pieces that must stay. While a snapshot is being written, that isn't known.
+    pub fn pieces_to_keep(&self) -> Option<BTreeSet<Hash>> {
+        let certified = self.certified.iter().chain(self.downloading()).map(|snapshot| &snapshot.manifest);
+        let manifests = certified.chain(&self.written).chain(&self.previous);
+        (!self.writing).then(|| manifests.flat_map(|manifest| &manifest.pieces).copied().collect())
+    }
+
+    pub fn downloading(&self) -> Option<&Certified> {
+        self.download.as_ref().map(|download| &download.snapshot)
+    }
+
+    /// Whether blocks would be of no use now. A replica that repairs its own snapshot may yet be offered a newer one.
+    pub fn holds_up_blocks(&self) -> bool {
+        self.has_diverged() || self.download.as_ref().is_some_and(|download| download.stalls_at.is_some())
+    }
+
+    pub fn begin_download(&mut self, snapshot: Certified, now: Duration) {
+        let is_own = snapshot.height() == self.certified_height() && !self.has_diverged();
+        self.download = Some(Download { snapshot, stalls_at: (!is_own).then_some(now + DOWNLOAD_STALL) });
+    }
+
+    pub fn note_progress(&mut self, now: Duration) {
+        let stalls_at = self.download.as_mut().and_then(|download| download.stalls_at.as_mut());
+        stalls_at.into_iter().for_each(|at| *at = now + DOWNLOAD_STALL);
+    }
+
+    pub fn has_stalled(&self, now: Duration) -> bool {
+        self.download.as_ref().and_then(|download| download.stalls_at).is_some_and(|at| now >= at)
+    }
+
+    pub fn end_download(&mut self) -> Option<Certified> {
+        self.download.take().map(|download| download.snapshot)
+    }
+
+    pub fn has_diverged(&self) -> bool {
+        self.divergence.is_some()
+    }
+
+    /// The state is known to be wrong, and a snapshot of this height or more will be right.
+    pub fn diverge(&mut self, least: Height) {
+        let least = least.max(self.certified_height()).max(self.reinstalled + 1);
+        self.divergence = Some(Divergence { least, asked: None, ask_at: Duration::ZERO });
+    }
+
+    pub fn ends_divergence(&self, height: Height) -> bool {
+        self.divergence.as_ref().is_some_and(|divergence| height >= divergence.least)
+    }
+
+    pub fn needs_offer(&self, now: Duration) -> bool {
+        self.download.is_none() && self.divergence.as_ref().is_some_and(|divergence| now >= divergence.ask_at)
+    }
+
+    pub fn note_offer_asked(&mut self, peer: Identity, now: Duration) {
+        self.divergence.iter_mut().for_each(|own| (own.asked, own.ask_at) = (Some(peer), now + OFFER_TIMEOUT));
+    }
+
+    /// Whether this is the offer that was asked for. It counts only once.
+    pub fn take_offer(&mut self, from: &Identity) -> bool {
+        self.divergence.as_mut().and_then(|divergence| divergence.asked.take_if(|asked| asked == from)).is_some()
+    }
+}

@@ -1,0 +1,137 @@
+//! The first pass over a log, which finds all that it says apart from blocks and their quorums.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use chimera_types::{Disk, Handover, Height, Kind, LedgerId, Position, Quorum};
+
+use super::Record;
+use crate::acceptor::{Acceptor, Mark};
+use crate::{Manifest, Standing};
+
+/// A log whose checksums are right, and which this program can't follow. Starting on it could only do harm.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error(
+        "the log has a record that this program can't decode, at position {position:#x}: a later version probably wrote \
+         it. Start that version; nothing was changed"
+    )]
+    Undecodable { position: Position },
+    #[error(
+        "the log's block at height {height} has a quorum, and this program gives it other results. Start the version \
+         that wrote the log; nothing was changed"
+    )]
+    Mismatch { height: Height },
+}
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    pub acceptor: Acceptor,
+    /// Every vote, not only the highest.
+    pub votes: BTreeSet<(LedgerId, Mark)>,
+    pub handovers: Vec<Arc<Handover>>,
+    pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
+    /// The last sealed polka of each ledger.
+    pub sealed: BTreeMap<LedgerId, Quorum>,
+    /// The blocks, quorums and payers to replay, with the blocks' heights.
+    pub chain: Vec<(Position, Height)>,
+    pub gaps: Vec<Range<Position>>,
+    pub repaired: Vec<Range<Position>>,
+    manifests: BTreeMap<Height, Arc<Manifest>>,
+    certificates: BTreeMap<Height, Quorum>,
+    lost: Option<Vec<LedgerId>>,
+    /// Where the last votes and the last list of lost ledgers are.
+    votes_at: Position,
+    lost_at: Position,
+}
+
+impl Survey {
+    pub fn of(disk: &mut impl Disk) -> Result<Survey, OpenError> {
+        let mut survey = Survey::default();
+        for position in disk.recovered() {
+            // One that has just become unreadable is among the gaps.
+            let Some(bytes) = disk.read(position) else { continue };
+            match Record::height_of_block(&bytes) {
+                Some(height) => survey.chain.push((position, height)),
+                None => survey.add(position, borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))?),
+            }
+        }
+        survey.gaps = disk.take_damage().gaps;
+        Ok(survey)
+    }
+
+    fn add(&mut self, position: Position, record: Record) {
+        match record {
+            Record::Block(block) => self.chain.push((position, block.header.draft.height)),
+            Record::Quorum(quorum) if quorum.statement.kind == Kind::Snapshot => {
+                self.certificates.insert(quorum.statement.height, quorum);
+            }
+            Record::Quorum(_) | Record::Payer(..) => self.chain.push((position, Height::MAX)),
+            Record::Voter { votes, lost } => {
+                [Record::Votes(votes), Record::Lost(lost)].into_iter().for_each(|half| self.add(position, half))
+            }
+            Record::Votes(acceptor) => {
+                self.votes.extend(acceptor.marks());
+                (self.acceptor, self.votes_at) = (acceptor, position);
+            }
+            Record::Lost(ledgers) => (self.lost, self.lost_at) = (Some(ledgers), position),
+            Record::Born => self.add(position, Record::Voter { votes: Acceptor::default(), lost: Vec::new() }),
+            Record::Handover(handover) => self.handovers.push(handover),
+            Record::Rival(rival) => _ = self.rivals.insert(rival.set.id.ledger, rival),
+            Record::Snapshot(manifest) => _ = self.manifests.insert(manifest.header.draft.height, manifest),
+            Record::Sealed(polka) => self.sealed.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone()))),
+            Record::Repaired(gaps) => self.repaired = gaps,
+        }
+    }
+
+    /// Only a gap after the last votes can have held later ones.
+    pub fn standing(&self, ledger: LedgerId) -> Standing {
+        let has_latest_votes = self.gaps.iter().all(|gap| gap.end <= self.votes_at.min(self.lost_at));
+        match &self.lost {
+            Some(lost) if has_latest_votes && !lost.contains(&ledger) => Standing::Starting,
+            _ => Standing::Lost,
+        }
+    }
+
+    /// The snapshots that have a quorum, oldest first.
+    pub fn certified(&self) -> impl DoubleEndedIterator<Item = (&Arc<Manifest>, &Quorum)> {
+        let pairs = self.manifests.iter().filter_map(|(height, own)| Some((own, self.certificates.get(height)?)));
+        pairs.filter(|(manifest, quorum)| manifest.statement() == quorum.statement)
+    }
+
+    /// The snapshots to start from, best first. The certified ones lead, since peers that fetch one need every block
+    /// above it from this log. If there has never been one, they need every block from the origin, and none was dropped.
+    pub fn bases(&self) -> impl Iterator<Item = &Arc<Manifest>> {
+        let is_open = |height: &Height| !self.certificates.is_empty() && !self.certificates.contains_key(height);
+        let uncertified = self.manifests.iter().rev().filter(move |(height, _)| is_open(height));
+        self.certified().rev().map(|(manifest, _)| manifest).chain(uncertified.map(|(_, manifest)| manifest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn standing(records: Vec<Record>, gap: Range<Position>) -> Standing {
+        let mut survey = Survey { gaps: vec![gap], ..Survey::default() };
+        (10..).step_by(10).zip(records).for_each(|(position, record)| survey.add(position, record));
+        survey.standing(0)
+    }
+
+    #[test]
+    fn only_a_gap_that_may_hide_later_votes_costs_the_standing() {
+        let voter = |lost: &[LedgerId]| Record::Voter { votes: Acceptor::default(), lost: lost.to_vec() };
+        assert_eq!(standing(vec![Record::Born, voter(&[])], 15..20), Standing::Starting);
+        assert_eq!(standing(vec![Record::Born, voter(&[])], 25..30), Standing::Lost);
+        assert_eq!(standing(vec![Record::Born, voter(&[0])], 15..20), Standing::Lost);
+        assert_eq!(standing(vec![], 0..0), Standing::Lost);
+    }
+
+    #[test]
+    fn in_a_log_of_version_0_1_0_a_gap_may_hide_that_a_ledger_was_lost() {
+        let log = || vec![Record::Lost(Vec::new()), Record::Votes(Acceptor::default())];
+        assert_eq!(standing(log(), 5..10), Standing::Starting);
+        assert_eq!(standing(log(), 15..20), Standing::Lost);
+    }
+}

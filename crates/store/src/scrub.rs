@@ -1,0 +1,77 @@
+//! Reads a store's files back one at a time, to find damage while peers still have what it took.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use chimera_types::{Hash, Position};
+
+use crate::directory::is_damage;
+use crate::format::{self, Header, SegmentNumber};
+use crate::recovery::{Scan, Segment, salvage};
+use crate::{Access, Directory, Pieces, lock};
+
+/// A file, in the order in which they are checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    Segment(SegmentNumber),
+    Piece(Hash),
+}
+
+/// The check of one file, which may run on any thread. [`chimera_types::Disk::take_damage`] gives what it finds.
+#[must_use = "nothing is checked until this has run"]
+pub struct Scrub(pub(crate) Check);
+
+pub(crate) enum Check {
+    /// `start` is where the segment before it ends.
+    Segment {
+        directory: Arc<dyn Directory>,
+        number: SegmentNumber,
+        segment: Segment,
+        start: Position,
+        gaps: Gaps,
+    },
+    Piece(Pieces, Hash),
+}
+
+pub(crate) type Gaps = Arc<Mutex<Vec<Range<Position>>>>;
+
+impl Scrub {
+    /// Returns how many bytes it has checked.
+    pub fn run(self) -> usize {
+        match self.0 {
+            Check::Piece(pieces, hash) => pieces.get(&hash).map_or(0, |piece| piece.len()),
+            Check::Segment { directory, number, segment, start, gaps } => {
+                let found = check_segment(&*directory, number, segment, start);
+                lock(&gaps).extend(found);
+                segment.end
+            }
+        }
+    }
+}
+
+fn check_segment(
+    directory: &dyn Directory,
+    number: SegmentNumber,
+    segment: Segment,
+    start: Position,
+) -> Vec<Range<Position>> {
+    let (name, at) = (format::segment_name(number), |offset| format::position(number, offset));
+    let salvaged = || Ok(salvage(&*directory.open(&name, Access::Read)?)?.0.into());
+    let bytes = match directory.read(&name).or_else(|_| salvaged()) {
+        Ok(bytes) => bytes,
+        Err(cause) if is_damage(&cause) => Default::default(),
+        Err(_) => return Vec::new(),
+    };
+    // What lies beyond the end may be being written.
+    let mut gaps = Scan::of(number, segment.salt, &bytes[..segment.end.min(bytes.len())], Some(segment.end)).gaps;
+    if Header::decode(number, &bytes).is_err() {
+        // The next start won't know the salt, unless it can correct the header.
+        if Header::correct(number, &bytes).is_none() {
+            gaps.clear();
+            gaps.push(start..at(segment.end));
+        } else {
+            gaps.push(at(0)..at(1));
+        }
+    }
+    gaps
+}
