@@ -171,7 +171,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 continue;
             }
             let nearest = everyone.nearest_quorum(slot, &responsive);
-            if (repeated || nearest.is_none()) && may_widen {
+            // A steady reader repeats no round, and would never get past a validator that answers with false heights.
+            let open = self.reads.rounds.iter().find(|round| !self.read_is_fresh(round.id, ledger));
+            let overdue = open.is_some_and(|round| now >= round.asked_at + self.patience());
+            if (repeated || overdue || nearest.is_none()) && may_widen {
                 self.reads.widened_at = now;
                 seats
                     .extend((0..committee.members().len()).filter(|&seat| committee.members()[seat].weights[slot] > 0));
