@@ -58,7 +58,8 @@ fn timing(network: &Network, partition: PartitionId, block_interval_ms: Option<u
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
-    let store = Store::open(&launcher.data.store(partition)?, durability)?;
+    let path = launcher.data.store(partition)?;
+    let store = Store::open(&path, durability)?;
     let seed = random()?;
     let inventory = chimera_inventory::Config {
         seed: std::array::from_fn(|i| seed[i]),
@@ -80,7 +81,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         timing,
     };
     let opened = Replica::open(config, app, store, read_clocks(started));
-    opened.with_context(|| format!("cannot open {}", launcher.data.store(partition).display()))
+    opened.with_context(|| format!("cannot open {}", path.display()))
 }
 
 impl<H: Hook> Partition<H> {
