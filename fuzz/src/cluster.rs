@@ -56,7 +56,7 @@ impl Cluster {
             network: NETWORK.clone(),
             partition: self.partition,
             secret: secret(SEATS[seat]).clone(),
-            account: (seat == SEATS.len() - 1).then(|| secret(ACCOUNT_SEED).clone()),
+            accounts: Vec::from_iter((seat == SEATS.len() - 1).then(|| secret(ACCOUNT_SEED).clone())),
             region: "here".into(),
             nonce: Hash::of("nonce", &(seat as u64, self.sent.len() as u64)),
             seeds: Vec::new(),

@@ -21,8 +21,9 @@ pub struct Config {
     pub partition: PartitionId,
     /// A replica votes while this key is in a ledger's set, and follows otherwise.
     pub secret: Secret,
-    /// A follower's right to follow: the key of an admitted account or an operator, which its processes may share.
-    pub account: Option<Secret>,
+    /// A follower's right to follow: keys of admitted accounts or operators, which their processes may share. One that
+    /// is still admitted is enough, and the last such counts.
+    pub accounts: Vec<Secret>,
     pub region: String,
     /// Random, and new at every start.
     pub nonce: Hash,

@@ -85,6 +85,8 @@ pub enum Message {
     Spoiled(Statement),
     /// The 1b votes of over a third of a ledger, which the leader relays for a block whose time others may doubt.
     PartialPolka(Quorum),
+    /// Asks or tells how a process is doing. Only the drivers read it.
+    RollCall(Bytes),
 }
 
 impl Message {

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use bytes::Bytes;
 use chimera_types::{Block, Evidence, Hash, Height, Identity, LedgerId};
 
 use crate::{Message, SnapshotJob};
@@ -45,6 +46,11 @@ pub enum Output {
     Changed,
     /// More reads are fresh; see `read_is_fresh`.
     ReadsFresh,
+    /// A peer, perhaps an unknown one, has sent [`Message::RollCall`].
+    RollCall {
+        from: Identity,
+        bytes: Bytes,
+    },
     Noted(Note),
 }
 

@@ -218,6 +218,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, *status),
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),

@@ -22,13 +22,14 @@ impl Authority {
         !self.signers.is_empty()
     }
 
-    /// An account's key is for every partition, and an operator's only for its ledger's.
-    pub fn keys_to_follow(&self, network: &Network) -> BTreeMap<PartitionId, Secret> {
-        let key = |partition| {
-            let mut roles = [None].into_iter().chain(network.ledgers_of(partition).iter().copied().map(Some));
-            roles.find_map(|role| self.signers.get(&role)).map(|(_, secret)| (partition, secret.clone()))
+    /// An account's key is for every partition, and an operator's only for its ledger's. Each is shown to validators, so
+    /// that an operator who has admitted a wrong key for the account can still undo that.
+    pub fn keys_to_follow(&self, network: &Network) -> BTreeMap<PartitionId, Vec<Secret>> {
+        let keys = |partition| {
+            let roles = network.ledgers_of(partition).iter().copied().map(Some).chain([None]);
+            (partition, roles.filter_map(|role| Some(self.signers.get(&role)?.1.clone())).collect())
         };
-        network.partitions().filter_map(key).collect()
+        network.partitions().map(keys).collect()
     }
 
     pub fn of_validator(config: &ValidatorConfig, network: &Network) -> Authority {

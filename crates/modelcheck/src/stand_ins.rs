@@ -50,7 +50,7 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
         network: network.clone(),
         partition: PARTITION,
         secret: secret.clone(),
-        account: None,
+        accounts: Vec::new(),
         region: region.into(),
         nonce: Hash(secret.identity().0),
         seeds: Vec::new(),

@@ -3,6 +3,7 @@ use std::time::Duration;
 use chimera_consensus::{Now, Output};
 use chimera_inventory::Inventory;
 use chimera_store::Store;
+use chimera_types::Identity;
 
 pub type Replica = chimera_consensus::Replica<Inventory, Store>;
 /// Its partition's thread holds the lock except while it sleeps, and waits for it when it wakes.
@@ -20,6 +21,9 @@ pub trait Hook: 'static {
 
     /// Runs just before the replica does what is due, such as asking for a read barrier.
     fn collect(&mut self, _replica: &mut Replica, _now: Now) {}
+
+    /// The connection to `peer` broke, or could not be made.
+    fn peer_down(&mut self, _peer: &Identity) {}
 
     /// Sees every output, in order, except messages and snapshot jobs.
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now);

@@ -13,6 +13,7 @@ use crate::courier::Slot;
 use crate::data_dir::DataDir;
 use crate::handle::Shared;
 use crate::partition::Partition;
+use crate::peers::NewestSets;
 use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica, Role};
 
 type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
@@ -30,6 +31,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub threads: Mutex<BTreeMap<PartitionId, Thread<H::Request>>>,
     /// The newest parcel of each slot, for partitions that may not be running yet.
     pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
+    pub newest_sets: NewestSets,
 }
 
 pub(crate) struct Thread<R> {
@@ -49,7 +51,7 @@ impl<H: Hook> Launcher<H> {
 
     /// A gateway runs the partitions that it has a key for, and a validator those of the ledgers that it is or was in.
     pub fn is_wanted(&self, partition: PartitionId) -> bool {
-        self.role.account_in(partition).is_some()
+        !self.role.accounts_in(partition).is_empty()
             || self.shared.network.ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
     }
 

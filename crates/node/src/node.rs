@@ -18,17 +18,17 @@ use crate::{Config, Handle, Hook, Replica, read_genesis, read_key};
 
 pub enum Role {
     Validator,
-    /// Follows these partitions without voting, each with the key of an account or an operator that it admits.
+    /// Follows these partitions without voting, each with keys of accounts or operators, of which it must admit one.
     Follower {
-        accounts: BTreeMap<PartitionId, Secret>,
+        accounts: BTreeMap<PartitionId, Vec<Secret>>,
     },
 }
 
 impl Role {
-    pub(crate) fn account_in(&self, partition: PartitionId) -> Option<&Secret> {
+    pub(crate) fn accounts_in(&self, partition: PartitionId) -> &[Secret] {
         match self {
-            Role::Validator => None,
-            Role::Follower { accounts } => accounts.get(&partition),
+            Role::Validator => &[],
+            Role::Follower { accounts } => accounts.get(&partition).map_or(&[], Vec::as_slice),
         }
     }
 }
@@ -114,6 +114,7 @@ impl<R: Send + 'static> Node<R> {
             make_hook: Box::new(make_hook),
             threads: Default::default(),
             parcels: Default::default(),
+            newest_sets: Default::default(),
         });
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };

@@ -74,7 +74,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         network,
         partition,
         secret: launcher.secret.clone(),
-        account: launcher.role.account_in(partition).cloned(),
+        accounts: launcher.role.accounts_in(partition).to_vec(),
         region: config.region.clone().unwrap_or_default(),
         nonce: Hash(random()?),
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),
@@ -188,7 +188,10 @@ impl<H: Hook> Partition<H> {
         for event in events.drain(..) {
             match event {
                 Event::Frame(from, frame) => self.receive(from, &frame, now),
-                Event::Down(peer) => self.replica.peer_down(peer, now),
+                Event::Down(peer) => {
+                    self.replica.peer_down(peer, now);
+                    self.hook.peer_down(&peer);
+                }
             }
         }
         if let Some(manifest) = self.storage.finished_snapshot() {
@@ -213,7 +216,7 @@ impl<H: Hook> Partition<H> {
 
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self) -> Result<bool> {
-        if self.peers.update(self.replica.sets(), &mut self.endpoint) {
+        if self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint) {
             self.launcher.notice_membership(self.replica.sets())?;
         }
         let mut news = Vec::new();

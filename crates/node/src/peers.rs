@@ -1,33 +1,66 @@
 //! Tells the transport who is known, and where to find them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_net::Endpoint;
-use chimera_types::{Identity, SetId, Sets};
+use chimera_types::{Identity, LedgerId, SetId, Sets, ValidatorSet};
+use parking_lot::Mutex;
 
 use crate::{Replica, Seed};
+
+/// The newest set of each ledger that any of the process's partitions has verified. A partition that slept through a
+/// change of all its validators finds the new ones here.
+#[derive(Default)]
+pub(crate) struct NewestSets {
+    sets: Mutex<BTreeMap<LedgerId, Arc<ValidatorSet>>>,
+    version: AtomicU64,
+}
+
+impl NewestSets {
+    /// Adds what a partition knows, and returns the sets of its ledgers that are newer still.
+    fn exchange(&self, known: &Sets) -> Vec<Arc<ValidatorSet>> {
+        let (mut sets, mut newer) = (self.sets.lock(), Vec::new());
+        for own in known.ledgers().iter().map(|&ledger| known.latest(ledger)) {
+            let newest = sets.entry(own.id.ledger).or_insert_with(|| known.network().ledger(own.id.ledger).set.clone());
+            if newest.id < own.id {
+                *newest = own.clone();
+                self.version.fetch_add(1, Relaxed);
+            }
+            newer.extend((newest.id > own.id).then(|| newest.clone()));
+        }
+        newer
+    }
+}
 
 pub(crate) struct Peers {
     seeds: Vec<Seed>,
     sets: Vec<SetId>,
+    /// The version of [`NewestSets`] that was last looked at.
+    version: u64,
     addresses: BTreeMap<Identity, Vec<String>>,
     followers: Vec<Identity>,
 }
 
 impl Peers {
     pub fn new(seeds: Vec<Seed>) -> Peers {
-        Peers { seeds, sets: Vec::new(), addresses: BTreeMap::new(), followers: Vec::new() }
+        Peers { seeds, sets: Vec::new(), version: 0, addresses: BTreeMap::new(), followers: Vec::new() }
     }
 
     /// Follows the validator sets, and returns whether they have changed.
-    pub fn update(&mut self, sets: &Sets, endpoint: &mut Endpoint) -> bool {
-        if sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied()) {
+    pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, endpoint: &mut Endpoint) -> bool {
+        let (sets, version) = (replica.sets(), newest.version.load(Relaxed));
+        let changed = !sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied());
+        if !changed && version == self.version {
             return false;
         }
-        self.sets = sets.latest_ids();
+        (self.sets, self.version) = (sets.latest_ids(), version);
+        let newer = newest.exchange(sets);
         // Those who have just left may still hold blocks that others need.
         let previous = self.sets.iter().map(|&id| SetId { epoch: id.epoch.saturating_sub(1), ..id });
-        let validators = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id));
+        let validators = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id)).chain(&newer);
         let cards = validators.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card.address));
         let mut addresses = BTreeMap::<_, Vec<_>>::new();
         for (identity, address) in self.seeds.iter().map(|seed| (seed.identity, &seed.address)).chain(cards) {
@@ -37,7 +70,9 @@ impl Peers {
         self.addresses.keys().filter(|old| !addresses.contains_key(old)).for_each(|old| endpoint.forget(old));
         addresses.iter().for_each(|(&identity, list)| endpoint.know(identity, list.clone()));
         self.addresses = addresses;
-        true
+        let hinted = newer.iter().flat_map(|set| &set.validators).map(|validator| validator.card.identity);
+        replica.set_seeds(self.seeds.iter().map(|seed| seed.identity).chain(hinted).collect());
+        changed
     }
 
     /// Makes a stranger known once the replica has accepted it as a follower, in place of any that it has let go.

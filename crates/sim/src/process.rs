@@ -203,7 +203,9 @@ impl World {
             network: self.network.clone(),
             partition,
             secret: process.secret.clone(),
-            account: process.validator.is_none().then(|| KEYS.ring(&Author::Account(HOUSE.into()))[0].clone()),
+            accounts: Vec::from_iter(
+                process.validator.is_none().then(|| KEYS.ring(&Author::Account(HOUSE.into()))[0].clone()),
+            ),
             region: process.region.clone(),
             nonce,
             seeds: Vec::new(),

@@ -130,7 +130,7 @@ impl World {
             }
             Output::Noted(note) => self.take_note(seat, note)?,
             Output::Changed => self.notice_membership(seat)?,
-            Output::Dropped(_) | Output::ReadsFresh => {}
+            Output::Dropped(_) | Output::ReadsFresh | Output::RollCall { .. } => {}
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ impl World {
                     network: network.clone(),
                     partition,
                     secret: process.secret.clone(),
-                    account: process.is_gateway().then(|| ACCOUNT.clone()),
+                    accounts: Vec::from_iter(process.is_gateway().then(|| ACCOUNT.clone())),
                     region: layout.regions[process.region].clone(),
                     nonce: Hash::of("nonce", &(scenario.seed, seats.len() as u64)),
                     seeds: Vec::new(),

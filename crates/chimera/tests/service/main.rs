@@ -4,5 +4,6 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod first_start;
+mod operators;
 mod processes;
 mod site;

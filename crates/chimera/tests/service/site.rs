@@ -87,6 +87,37 @@ impl Site {
         }
     }
 
+    /// Sets up a key that no ledger has yet, and starts it.
+    pub fn add_validator(&mut self, name: &str, ledgers: &str, init: bool) {
+        self.configure_validator(name, ledgers);
+        match init {
+            true => drop(self.local(&format!("validator init --config {name}.validator.toml")).ok()),
+            false => std::fs::remove_file(self.path(&format!("{name}.key.unused"))).unwrap(),
+        }
+        self.start(name);
+        eventually("its API", || self.get(name, "/healthz"));
+    }
+
+    pub fn configure_validator(&mut self, name: &str, ledgers: &str) {
+        let (files, address) = (self.enrol(name), format!("{}:{}", self.host, self.api(name).port() - 1_000));
+        self.local(&format!("keygen validator {name} --region eu --address {address}")).ok();
+        let own = format!("--key {name}.key --listen {address} --ledger {}", ledgers.replace(',', " --ledger "));
+        self.local(&format!("configure validator --out {name}.validator.toml {files} {own}")).ok();
+    }
+
+    /// Sets up another gateway of the account, and doesn't start it.
+    pub fn add_gateway(&mut self, name: &str) {
+        let (files, own) = (self.enrol(name), "--region eu --account-key marketplace.account.key");
+        self.local(&format!("keygen gateway {name}")).ok();
+        self.local(&format!("configure gateway --out {name}.gateway.toml --key {name}.gateway.key {files} {own}")).ok();
+    }
+
+    /// Returns the flags that every config needs.
+    fn enrol(&mut self, name: &str) -> String {
+        self.names.push(name.into());
+        format!("--genesis genesis.json --data-dir data/{name} --tokens tokens.toml --api {}", self.api(name))
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.home.path().join(format!("out/{}", self.host)).join(name)
     }
@@ -120,7 +151,7 @@ impl Site {
 
     /// `before` is for the shell that starts the process.
     pub fn process(&self, name: &str, before: &str) -> Command {
-        let role = if name == GATEWAY { "gateway" } else { "validator" };
+        let role = if self.path(&format!("{name}.gateway.toml")).exists() { "gateway" } else { "validator" };
         let mut process = self.shell(name, &format!("{before}\nexec \"$0\" {role} --config {name}.{role}.toml"));
         let log = std::fs::File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
         process.stderr(log.unwrap());

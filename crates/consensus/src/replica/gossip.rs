@@ -117,6 +117,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_stranger(&mut self, from: Identity, message: Message) {
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::RollCall(bytes) => self.outbox.emit(crate::Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Status(status) if status.sides.len() == self.cx.ledgers().len() => {

@@ -1,6 +1,6 @@
 //! How a follower shows that an admitted account stands behind it.
 
-use chimera_types::{Application, Disk, Hash, Identity, Signature};
+use chimera_types::{Application, Disk, Hash, Identity, Secret, Signature};
 
 use super::Replica;
 use crate::{Message, Output};
@@ -23,16 +23,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// This follower's credentials, for those of `peers` that may not have them.
-    pub(super) fn introduction_to(&mut self, peers: &[Identity]) -> Option<Output> {
-        let account = self.cx.config.account.as_ref()?;
+    pub(super) fn introduction_to(&mut self, peers: &[Identity]) -> Vec<Output> {
+        if self.cx.config.accounts.is_empty() {
+            return Vec::new();
+        }
         let is_new = |peer: &Identity| !self.peers.get(peer).is_some_and(|peer| peer.introduced);
         let to: Vec<_> =
             peers.iter().copied().filter(|peer| self.cx.members.is_validator(peer) && is_new(peer)).collect();
         to.iter().for_each(|&peer| self.peers.entry(peer).or_default().introduced = true);
-        (!to.is_empty()).then(|| {
+        let introduce = |account: &Secret| {
             let signature = self.cx.config.network.scheme().sign(account, &self.credential_digest(&self.cx.me));
-            Output::Send { to, message: Message::Introduce { account: account.identity(), signature }, durable: false }
-        })
+            let message = Message::Introduce { account: account.identity(), signature };
+            Output::Send { to: to.clone(), message, durable: false }
+        };
+        self.cx.config.accounts.iter().filter(|_| !to.is_empty()).map(introduce).collect()
     }
 
     pub(super) fn on_introduction(&mut self, from: Identity, account: Identity, signature: &Signature) {

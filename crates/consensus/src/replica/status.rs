@@ -48,6 +48,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.cx.sets().latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.cx.me) > 0)
     }
 
+    /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
+    pub fn is_lost(&self, ledger: LedgerId) -> bool {
+        self.sides[&ledger].standing == Standing::Lost
+    }
+
+    pub fn send_roll_call(&mut self, to: impl IntoIterator<Item = Identity>, bytes: bytes::Bytes) {
+        self.outbox.send(to, crate::Message::RollCall(bytes));
+    }
+
+    /// Replaces [`crate::Config::seeds`].
+    pub fn set_seeds(&mut self, seeds: Vec<Identity>) {
+        self.cx.config.seeds = seeds;
+    }
+
     pub fn status(&self) -> PartitionStatus {
         let ledger_status = |&ledger: &LedgerId| {
             let (ballot, side) = (self.ballot_of(ledger), &self.sides[&ledger]);

@@ -153,7 +153,7 @@ impl Cluster {
             network: self.network.clone(),
             partition: self.partition,
             secret: self.secrets[index].clone(),
-            account: (index == GATEWAY).then(|| ACCOUNT.clone()),
+            accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             region: format!("r{}", index % 3),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             seeds: Vec::new(),
