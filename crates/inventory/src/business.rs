@@ -150,7 +150,7 @@ impl Office<'_> {
                 return Err(Reason::Retired);
             }
             let issued = pool.and_then(|pool| pools.issued(pool));
-            if !seen.insert(name) || issued.is_some_and(|issued| !issued.intersection(units).is_empty()) {
+            if !seen.insert(name) || issued.is_some_and(|issued| issued.intersects(units)) {
                 return Err(Reason::AlreadyStocked);
             }
         }

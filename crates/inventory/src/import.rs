@@ -158,13 +158,13 @@ impl Side {
         match item {
             Item::Units(lot) => {
                 let pool = pools.find_or_create(&lot.pool);
-                pools.change(pool, Change::Arrive, &lot.units.without(&pools.present(pool)));
+                pools.change(pool, Change::Arrive, &lot.units.without(&pools.present(pool).intersection(&lot.units)));
             }
             Item::Withdrawn(lot) => {
                 if let Some(pool) = pools.find(&PoolDigest::of(&lot.pool))
-                    && let Some(issued) = pools.issued(pool)
+                    && let Some(issued) = pools.issued(pool).map(|issued| issued.intersection(&lot.units))
                 {
-                    pools.change(pool, Change::Revoke, &issued.intersection(&lot.units));
+                    pools.change(pool, Change::Revoke, &issued);
                 }
             }
             Item::Retire(name) => {

@@ -29,6 +29,7 @@ mod sweep;
 mod table;
 mod taking;
 mod track;
+mod unit_set;
 mod upgrade;
 mod validators;
 

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use chimera_ops::{Run, Units};
 
 use crate::storage::Paged;
+use crate::unit_set::UnitSet;
 
 /// It is no run, since it ends before it starts.
 const UNUSED: Run = Run { first: 1, last: 0 };
@@ -15,15 +16,15 @@ const SPILLED: u16 = 1 << HALF_BITS;
 /// The sets that have too many runs.
 #[derive(Default)]
 pub struct Spill {
-    slots: Paged<Units>,
+    slots: Paged<UnitSet>,
     vacant: Vec<u32>,
     /// In all the slots.
     pub runs: usize,
 }
 
 impl Spill {
-    fn insert(&mut self, units: Units) -> u32 {
-        self.runs += units.runs().len();
+    fn insert(&mut self, units: UnitSet) -> u32 {
+        self.runs += units.run_count();
         let Some(slot) = self.vacant.pop() else {
             self.slots.push(units);
             return self.slots.len() - 1;
@@ -33,7 +34,7 @@ impl Spill {
     }
 
     fn remove(&mut self, slot: u32) {
-        self.runs -= std::mem::take(&mut self.slots[slot]).runs().len();
+        self.runs -= std::mem::take(&mut self.slots[slot]).run_count();
         self.vacant.push(slot);
     }
 
@@ -54,7 +55,7 @@ impl<const N: usize> Packed<N> {
 
     pub fn new(units: Units, spill: &mut Spill) -> Packed<N> {
         Packed::fitting(&units).unwrap_or_else(|| {
-            let slot = spill.insert(units);
+            let slot = spill.insert(units.into());
             Packed([Run { first: SPILLED | (slot >> HALF_BITS) as u16, last: slot as u16 & !SPILLED }; N])
         })
     }
@@ -68,21 +69,31 @@ impl<const N: usize> Packed<N> {
         Units::of_runs(&self.0[..self.0.iter().filter(|run| run.first <= run.last).count()])
     }
 
-    pub fn units<'a>(&self, spill: &'a Spill) -> Cow<'a, Units> {
-        self.slot().map_or_else(|| Cow::Owned(self.inline()), |slot| Cow::Borrowed(&spill.slots[slot]))
+    pub fn units<'a>(&self, spill: &'a Spill) -> Cow<'a, UnitSet> {
+        self.slot().map_or_else(|| Cow::Owned(UnitSet::Listed(self.inline())), |slot| Cow::Borrowed(&spill.slots[slot]))
     }
 
-    pub fn edit(&mut self, spill: &mut Spill, change: impl FnOnce(&mut Units)) {
+    /// 0 unless the set is in the spill.
+    #[inline]
+    pub fn spilled_runs(&self, spill: &Spill) -> usize {
+        self.slot().map_or(0, |slot| spill.slots[slot].run_count())
+    }
+
+    /// Puts a run in, or else takes it out.
+    pub fn set(&mut self, spill: &mut Spill, run: Run, member: bool) {
         let Some(slot) = self.slot() else {
             let mut units = self.inline();
-            change(&mut units);
+            units.set(run, member);
             *self = Packed::new(units, spill);
             return;
         };
-        spill.runs -= spill.slots[slot].runs().len();
-        change(&mut spill.slots[slot]);
-        spill.runs += spill.slots[slot].runs().len();
-        if let Some(packed) = Packed::fitting(&spill.slots[slot]) {
+        let set = &mut spill.slots[slot];
+        spill.runs -= set.run_count();
+        set.set(run, member);
+        spill.runs += set.run_count();
+        if let UnitSet::Listed(units) = set
+            && let Some(packed) = Packed::fitting(units)
+        {
             *self = packed;
             spill.remove(slot);
         }
@@ -105,12 +116,12 @@ pub struct Column {
 }
 
 impl Column {
-    pub fn get(&self, pool: u32) -> Cow<'_, Units> {
+    pub fn get(&self, pool: u32) -> Cow<'_, UnitSet> {
         self.sets[pool].units(&self.spill)
     }
 
-    pub fn edit(&mut self, pool: u32, change: impl FnOnce(&mut Units)) {
-        self.sets[pool].edit(&mut self.spill, change);
+    pub fn set(&mut self, pool: u32, run: Run, member: bool) {
+        self.sets[pool].set(&mut self.spill, run, member);
     }
 
     pub fn spilled_runs(&self) -> usize {

@@ -9,9 +9,11 @@ use chimera_ops::codec::append;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Run, Units};
 use chimera_types::Piece;
+use smallvec::SmallVec;
 
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces};
 use crate::table::{Pool, Row, STAMP_MASK, Table};
+use crate::unit_set::UnitSet;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Change {
@@ -149,16 +151,28 @@ impl Pools {
         String::from_utf8_lossy(&self.name(number)).into_owned()
     }
 
-    pub fn free(&self, number: u32) -> Cow<'_, Units> {
+    pub fn free(&self, number: u32) -> Cow<'_, UnitSet> {
         self.table.free(number)
     }
 
-    pub fn present(&self, number: u32) -> Units {
-        self.table.present.get(number).into_owned()
+    /// How many runs a pool's free units have, or 0 if they are few.
+    #[inline]
+    pub fn fragments(&self, number: u32) -> usize {
+        self.table.fragments(number)
     }
 
-    pub fn issued(&self, number: u32) -> Option<Units> {
-        self.table.issued.as_ref().map(|issued| issued.get(number).into_owned())
+    /// The lowest `count` units that are free in all these pools, or all of those if there are fewer.
+    pub fn lowest_in_all(&self, numbers: &[u32], count: usize) -> Units {
+        let sets: SmallVec<[_; 8]> = numbers.iter().map(|&number| self.free(number)).collect();
+        UnitSet::lowest_in_all(&sets, count)
+    }
+
+    pub fn present(&self, number: u32) -> Cow<'_, UnitSet> {
+        self.table.present.get(number)
+    }
+
+    pub fn issued(&self, number: u32) -> Option<Cow<'_, UnitSet>> {
+        self.table.issued.as_ref().map(|issued| issued.get(number))
     }
 
     pub fn retired_ms(&self, number: u32) -> Option<u64> {
@@ -258,15 +272,13 @@ impl Pools {
 
     /// The free units that no booking gave back at or after `unsettled` in the journal.
     pub fn movable(&self, pool: u32, unsettled: u64) -> Units {
-        let mut units = self.free(pool).into_owned();
         let freed = self.history(pool, unsettled).filter(|(_, effect)| effect.change == Change::Free);
-        freed.for_each(|(_, effect)| units.remove(effect.run));
-        units
+        self.free(pool).to_units().without(&freed.map(|(_, effect)| effect.run).collect())
     }
 
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.
     pub fn view(&self, pool: u32, pending: Range<u64>) -> PoolView {
-        let (mut free, mut present) = (self.free(pool).into_owned(), self.present(pool));
+        let (mut free, mut present) = (self.free(pool).to_units(), self.present(pool).to_units());
         let (mut waiting, mut retired) = (Units::default(), self.get(pool).is_retired());
         for (position, &Effect { change, run, .. }) in self.history(pool, pending.start) {
             if position >= pending.end {

@@ -9,6 +9,7 @@ use chimera_ops::{Run, Units};
 use crate::packed::{Column, Packed, Spill};
 use crate::pools::Change;
 use crate::storage::{Paged, Sparse};
+use crate::unit_set::UnitSet;
 
 /// A pool remembers this much of a position in the journal.
 pub const STAMP_MASK: u32 = u32::MAX >> 1;
@@ -73,8 +74,14 @@ impl Table {
         Table { issued: on_base.then(Column::default), ..Table::default() }
     }
 
-    pub fn free(&self, pool: u32) -> Cow<'_, Units> {
+    pub fn free(&self, pool: u32) -> Cow<'_, UnitSet> {
         self.pools[pool].free.units(&self.free)
+    }
+
+    /// How many runs a pool's free units have, or 0 if they are few.
+    #[inline]
+    pub fn fragments(&self, pool: u32) -> usize {
+        self.pools[pool].free.spilled_runs(&self.free)
     }
 
     pub fn spilled_runs(&self) -> usize {
@@ -83,9 +90,9 @@ impl Table {
 
     pub fn row(&self, pool: u32) -> Row {
         Row {
-            free: self.free(pool).into_owned(),
-            present: self.present.get(pool).into_owned(),
-            issued: self.issued.as_ref().map(|issued| issued.get(pool).into_owned()).unwrap_or_default(),
+            free: self.free(pool).to_units(),
+            present: self.present.get(pool).to_units(),
+            issued: self.issued.as_ref().map(|issued| issued.get(pool).to_units()).unwrap_or_default(),
             retired_ms: self.pools[pool].is_retired().then(|| self.retired_ms.get(pool).copied()).flatten(),
         }
     }
@@ -115,12 +122,11 @@ impl Table {
     #[inline]
     pub fn apply(&mut self, pool: u32, change: Change, run: Run, time_ms: u64) {
         if matches!(change, Change::Take | Change::Free | Change::Arrive | Change::Leave) {
-            self.pools[pool].free.edit(&mut self.free, |free| change.apply_to_free(free, run));
+            self.pools[pool].free.set(&mut self.free, run, matches!(change, Change::Free | Change::Arrive));
         }
         match (change, &mut self.issued) {
-            (Change::Arrive | Change::Leave, _) => self.present.edit(pool, |units| change.apply_to_present(units, run)),
-            (Change::Issue, Some(issued)) => issued.edit(pool, |units| units.insert(run)),
-            (Change::Revoke, Some(issued)) => issued.edit(pool, |units| units.remove(run)),
+            (Change::Arrive | Change::Leave, _) => self.present.set(pool, run, change == Change::Arrive),
+            (Change::Issue | Change::Revoke, Some(issued)) => issued.set(pool, run, change == Change::Issue),
             (Change::Retire, _) => self.retire(pool, time_ms),
             (Change::Reopen, _) => {
                 self.pools[pool].marks &= !RETIRED;

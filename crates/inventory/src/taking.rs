@@ -52,8 +52,7 @@ fn take_option(pools: &mut Pools, choice: &Choice, numbers: &[u32], answer: &mut
         Want::Lowest(_) => (None, Reason::SoldOut),
         Want::Units(units) => (Some(units), Reason::UnitUnavailable),
         Want::Same(_) => {
-            let shared = |all: Units, &number: &u32| all.intersection(&pools.free(number));
-            common = numbers.iter().fold(pools.free(numbers[0]).into_owned(), shared).lowest(count);
+            common = pools.lowest_in_all(numbers, count);
             (Some(&common), Reason::SoldOut)
         }
     };

@@ -55,17 +55,28 @@ impl Units {
 
     /// The lowest `count` units, or all if there are fewer.
     #[inline]
-    pub fn lowest(&self, mut count: usize) -> Units {
+    pub fn lowest(&self, count: usize) -> Units {
+        Units::lowest_of(self.0.iter().copied(), count)
+    }
+
+    /// The lowest `count` units of runs that are ascending and apart.
+    #[inline]
+    pub fn lowest_of(mut runs: impl Iterator<Item = Run>, mut count: usize) -> Units {
         let mut lowest = Units::default();
-        for run in &self.0 {
-            if count == 0 {
-                break;
-            }
+        while count > 0
+            && let Some(run) = runs.next()
+        {
             let taken = count.min(run.size());
             lowest.0.push(Run { first: run.first, last: run.first + (taken - 1) as u16 });
             count -= taken;
         }
         lowest
+    }
+
+    /// Puts a run in, or else takes it out.
+    #[inline]
+    pub fn set(&mut self, run: Run, member: bool) {
+        if member { self.insert(run) } else { self.remove(run) }
     }
 
     pub fn insert(&mut self, run: Run) {
@@ -134,7 +145,9 @@ impl From<Run> for Units {
 
 impl FromIterator<Run> for Units {
     fn from_iter<I: IntoIterator<Item = Run>>(runs: I) -> Units {
-        let mut units = Units::default();
+        // In ascending order each is inserted at the end, which moves nothing.
+        let (mut units, mut runs) = (Units::default(), SmallVec::<[Run; 16]>::from_iter(runs));
+        runs.sort_unstable_by_key(|run| run.first);
         runs.into_iter().for_each(|run| units.insert(run));
         units
     }
