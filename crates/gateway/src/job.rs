@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use chimera_ops::wire::{Command, Key};
 use chimera_ops::{Assurance, ErrorCode, OpError, Outcome, PoolNames, Salt};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{Height, LedgerId, Network, PartitionId};
 use tokio::sync::oneshot;
 
 use crate::admission::Permit;
@@ -31,6 +31,8 @@ pub struct Write {
     pub wait_ms: u64,
     /// When its batch left for the leader.
     pub sealed: Option<Instant>,
+    /// The height of the block that first put it off. Anybody who has that batch can send it again.
+    pub put_off_at: Option<Height>,
     /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
     pub reply: Option<Reply>,
     pub permit: Permit,
@@ -52,8 +54,14 @@ pub enum Task {
 }
 
 impl Write {
+    /// One that was put off is `pending` instead, since it may yet take effect.
     pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
-        Some((self.reply?, Answer::error(Some(&self.command.key.to_string()), error)))
+        let key = self.command.key.to_string();
+        let answer = match self.put_off_at {
+            Some(_) => Outcome { key: Some(key), ..Outcome::default() }.into(),
+            None => Answer::error(Some(&key), error),
+        };
+        Some((self.reply?, answer))
     }
 }
 
@@ -102,6 +110,11 @@ pub fn behind() -> OpError {
 
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
+}
+
+pub fn account_full() -> OpError {
+    let message = "the account is suspended or has used up its room, so the ledgers keep no more of its keys";
+    OpError::new(ErrorCode::AccountFull, message)
 }
 
 pub fn lacks_overlap() -> OpError {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::{Assurance, OpError, Outcome, Place, PoolNames, Salt, Tally};
-use chimera_types::Proof;
+use chimera_types::{Height, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -87,6 +87,10 @@ pub struct Outbox {
 impl SharedProof {
     pub fn new(proof: Proof) -> Arc<SharedProof> {
         Arc::new(SharedProof { proof, known: Instant::now(), json: OnceLock::new() })
+    }
+
+    pub fn height(&self) -> Height {
+        self.proof.header.draft.height
     }
 
     pub fn json(&self) -> &[u8] {

@@ -10,12 +10,17 @@ use chimera_types::{Height, Rules};
 use crate::Config;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Role, head_of};
 use crate::storage::{BlobReader, Probe};
-use crate::sweep::Sweep;
+use crate::sweep::{Pruned, Sweep};
 use crate::track::Rewind;
+use crate::usage::Usage;
 
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct BookV2 {}
+pub struct BookV2 {
+    pub pruned: Pruned,
+    /// By account.
+    pub usage: Vec<Usage>,
+}
 
 /// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -64,9 +69,10 @@ impl Book {
         Var(accounts[name].into())
     }
 
-    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) {
+    /// Returns the size of the record.
+    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) -> usize {
         follow_holds(&mut self.holds, self.records.len(), head, true);
-        self.records.append(probe, head, answer, self.summary.time_ms);
+        self.records.append(probe, head, answer, self.summary.time_ms)
     }
 
     /// The hold whose deadline is earliest, if the block's time has reached that.

@@ -5,69 +5,96 @@ use std::ops::Range;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
-use chimera_ops::wire::{Amount, Body, Command, PoolDigest};
-use chimera_ops::{Author, Business, Held, Lot, Reason, Sent, Units};
+use chimera_ops::wire::{Body, Command, PoolDigest};
+use chimera_ops::{Author, Business, Held, Lot, Reason, Remarks, Sent, Units};
 use chimera_types::{Height, Network, PartitionId, ValidatorSet};
 
 use crate::channel::Item;
 use crate::pools::Change;
-use crate::prepare::UNKNOWN_POOL;
-use crate::receipts::{Leaves, abridged, repeated};
+use crate::prepare::{Scratch, UNKNOWN_POOL};
+use crate::receipts::{Leaves, Subject, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::{Account, Side};
 use crate::validators;
 
 pub const ACCOUNTS_MAX: usize = 4_096;
-/// One move stops at the pool that would take it past this many separate ranges of units.
-pub const MOVE_RANGES_MAX: usize = 1 << 16;
-const PAGE_POOLS: u32 = POOLS_PER_OPERATION_MAX as u32;
+/// Runs of units that enter or leave a pool in one unit of work.
+pub const EFFECTS_PER_WORK: u64 = 2;
 
 /// The state that a block gives one ledger's own business.
 pub struct Office<'a> {
     pub network: &'a Network,
     pub partition: PartitionId,
     pub height: Height,
+    pub is_joint: bool,
     pub side: &'a mut Side,
-    /// Where the effects of unsettled blocks, this one included, start in the journal.
-    pub unsettled: u64,
+    /// In the journal, from the first effect of an unsettled block, this one included, to the end of those blocks that
+    /// the batch waits for.
+    pub awaited: Range<u64>,
     /// The set that this block hands over to.
     pub next_set: &'a mut Option<ValidatorSet>,
 }
 
 /// An operation's outcome, as it is built up.
 #[derive(Default)]
-struct Report {
-    business: Business,
-    holds: Vec<Held<Var>>,
+pub struct Report {
+    pub business: Business,
+    pub holds: Vec<Held<Var>>,
+    pub remarks: Remarks,
+    pub is_put_off: bool,
 }
 
 impl Office<'_> {
-    pub fn run(&mut self, author: &Author, commands: &[Command], scratch: &mut Vec<u8>, leaves: &mut Leaves) {
+    pub fn run(&mut self, author: &Author, commands: &[Command], scratch: &mut Scratch, leaves: &mut Leaves) {
+        let rules = self.side.summary.rules;
+        let work = |side: &Side| side.keys.work() + side.pools.work + side.pools.mark().journal / EFFECTS_PER_WORK;
         for Command { key, body } in commands {
-            let (name, operation) = (Name { account: Var(0), key: key.clone() }, body.digest(scratch));
-            let probe = self.side.keys.probe(name.account, key);
-            let found = self.side.keys.find_at(probe, &name, Ordinal::MAX);
-            let (height, answer) = repeated(&self.side.keys, &found, &operation).unwrap_or_else(|| {
-                let mut answer =
-                    Answer { operation: abridged(&operation), index: leaves.next_index(), ..Answer::default() };
-                let mut report = Report::default();
-                answer.verdict.reason = self.apply(body, &mut report).err();
-                answer.verdict.business = Some(Box::new(report.business));
-                answer.holds.extend(report.holds);
-                answer
-                    .others
-                    .extend(self.side.named_pools(body).into_iter().map(|pool| (self.side.ledger, Var(pool.into()))));
-                let role = match *body {
-                    Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
-                    Body::Withdraw { .. } => Role::Release(None),
-                    _ => Role::Business,
-                };
-                let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
-                self.side.keys.append(probe, &head, Some(&answer), self.side.pools.time_ms);
-                (head.height, answer)
-            });
-            leaves.push((author, key, &operation), height, &answer, |_, pool| self.side.pools.get(pool).digest);
+            let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
+            let before = work(self.side);
+            let is_spent = rules.meters_work() && scratch.meter.is_spent();
+            match if is_spent { Err(Reason::Busy) } else { self.answer(&subject, body, leaves.next_index()) } {
+                Ok((height, answer)) => {
+                    leaves.push(&subject, height, &answer, |_, pool| self.side.pools.get(pool).digest)
+                }
+                Err(reason) => leaves.put_off(&subject, self.height, reason),
+            }
+            scratch.meter.count(work(self.side) - before);
         }
+        if rules.meters_work() {
+            self.side.keys.close_large_chunk(self.side.pools.time_ms);
+        }
+    }
+
+    /// The operation's answer and the height at which its key was first ordered, or why it is put off.
+    fn answer(&mut self, subject: &Subject, body: &Body, index: Var) -> Result<(Var, Answer), Reason> {
+        let name = Name { account: Var(0), key: subject.key.clone() };
+        let probe = self.side.keys.probe(name.account, &name.key);
+        let found = self.side.keys.find_at(probe, &name, Ordinal::MAX);
+        if let Some(first) = repeated(&self.side.keys, &found, &subject.operation) {
+            return Ok(first);
+        }
+        let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
+        let mut report = Report::default();
+        answer.verdict.reason = self.apply(body, &mut report).err();
+        if report.is_put_off {
+            return Err(Reason::Unsettled);
+        }
+        let side = &mut *self.side;
+        answer.verdict.business = Some(Box::new(report.business));
+        answer.holds.extend(report.holds);
+        answer.others.extend(side.named_pools(body).into_iter().map(|pool| (side.ledger, Var(pool.into()))));
+        if side.summary.rules.dates_outcomes() {
+            answer.trailer.remarks = report.remarks;
+            answer.date(side.pools.time_ms, side.summary.v2.pruned);
+        }
+        let role = match *body {
+            Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
+            Body::Withdraw { .. } => Role::Release(None),
+            _ => Role::Business,
+        };
+        let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
+        side.keys.append(probe, &head, Some(&answer), side.pools.time_ms);
+        Ok((head.height, answer))
     }
 
     fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {
@@ -108,7 +135,7 @@ impl Office<'_> {
         }
     }
 
-    fn deliver(&mut self, to: PartitionId, item: Item, report: &mut Report) {
+    pub fn deliver(&mut self, to: PartitionId, item: Item, report: &mut Report) {
         if to == self.partition {
             return self.side.receive(item);
         }
@@ -161,59 +188,6 @@ impl Office<'_> {
         }
         Ok(())
     }
-
-    /// Takes what `pick` chooses among each pool's movable units out of the partition, and reports it as holds.
-    fn release(
-        &mut self,
-        pools: impl Iterator<Item = u32>,
-        pick: impl Fn(Units) -> Units,
-        (to, item): (PartitionId, fn(Lot) -> Item),
-        report: &mut Report,
-    ) {
-        let mut ranges = 0;
-        for pool in pools {
-            let units = pick(self.side.pools.movable(pool, self.unsettled));
-            ranges += units.runs().len();
-            if ranges > MOVE_RANGES_MAX {
-                break;
-            }
-            if !units.is_empty() && !self.side.pools.get(pool).is_retired() {
-                self.side.pools.change(pool, Change::Leave, &units);
-                self.deliver(to, item(Lot { pool: self.side.pools.name_text(pool), units: units.clone() }), report);
-                report.holds.push(Held { leg: 0, ledger: self.side.ledger, pool: Var(pool.into()), units });
-            }
-        }
-    }
-
-    fn release_listed(
-        &mut self,
-        digests: &[PoolDigest],
-        amount: &Amount,
-        destination: (PartitionId, fn(Lot) -> Item),
-        report: &mut Report,
-    ) -> Result<(), Reason> {
-        let open = |digest| self.side.pools.find(digest).filter(|&pool| !self.side.pools.get(pool).is_retired());
-        let pools: Vec<u32> = digests.iter().filter_map(open).collect();
-        let pick = |movable: Units| match amount {
-            Amount::UpTo(count) => movable.lowest(*count as usize),
-            Amount::Units(units) => movable.intersection(units),
-        };
-        self.release(pools.iter().copied(), pick, destination, report);
-        match amount {
-            _ if !report.holds.is_empty() => Ok(()),
-            _ if pools.is_empty() => Err(Reason::UnknownPool),
-            Amount::UpTo(_) => Err(Reason::SoldOut),
-            Amount::Units(_) => Err(Reason::UnitUnavailable),
-        }
-    }
-
-    fn move_all(&mut self, page: u32, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
-        self.release(self.side.page(page), |movable| movable, (to, Item::Units), report);
-        let lot = |held: Held<Var>| Lot { pool: self.side.pools.name_text(held.pool.0 as u32), units: held.units };
-        report.business.moved = report.holds.drain(..).map(lot).collect();
-        report.business.pages = Some(self.side.pools.mark().count.div_ceil(PAGE_POOLS));
-        if report.business.moved.is_empty() { Err(Reason::SoldOut) } else { Ok(()) }
-    }
 }
 
 impl Side {
@@ -236,11 +210,5 @@ impl Side {
             }
             _ => Vec::new(),
         }
-    }
-
-    /// The pools of one page of a move of all.
-    fn page(&self, page: u32) -> Range<u32> {
-        let start = page.saturating_mul(PAGE_POOLS);
-        start..self.pools.mark().count.min(start.saturating_add(PAGE_POOLS))
     }
 }

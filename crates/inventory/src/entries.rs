@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAIRING_WORK;
-use chimera_ops::wire::{Body, Key};
+use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
@@ -12,16 +12,15 @@ use chimera_types::{
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
 use crate::prepare::{UNKNOWN_POOL, numbers_exist};
-use crate::records::{Name, Ordinal};
+use crate::records::Name;
 use crate::side::{Side, SideSummary};
 use crate::track::Track;
 use crate::{Inventory, validators};
 
 /// A replica offers the entries that it carries again and again, and checking one costs a pairing.
 const SCREENED_MAX: usize = 1_024;
-/// Admission doesn't wait for the disk to tell the size of a booking that lies among ordinary ones.
-const ORDINARY_READ_BYTES_MAX: usize = 4_096;
-const READ_BYTES_PER_WORK: usize = 32;
+/// Telling whether a move would be put off costs as much as the move, so only this many of a batch are looked at.
+const TRIED_MOVES_MAX: usize = 16;
 
 pub enum Opened<'a> {
     Batch(Batch<'a>),
@@ -155,11 +154,17 @@ impl Inventory {
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.
     fn has_new_key(&self, side: &Track<Side>) -> bool {
-        self.commands.iter().any(|command| {
+        let is_new = |command: &&Command| {
             let name = Name { account: Var(0), key: command.key.clone() };
             side.state.keys.find(&name, side.decided().keys.end).first.is_none()
                 && !may_have_been_pruned(&side.state, &command.body)
-        })
+        };
+        // One that is put off leaves its key new.
+        self.commands
+            .iter()
+            .filter(is_new)
+            .take(TRIED_MOVES_MAX)
+            .any(|command| !side.state.would_put_off(&command.body))
     }
 
     fn screen_carried(&mut self, opened: &Opened, entry: &Entry) -> Result<u64, Rejection> {
@@ -214,7 +219,7 @@ impl Inventory {
         if !self.has_numbered_pools() {
             return Err(Rejection::Early);
         }
-        Ok(BLOCK_WORK_MAX.min(work + self.release_work(&head.author)))
+        Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author)))
     }
 
     /// The partition whose channel an operator's operation must wait for, because too much is unacknowledged there.
@@ -226,24 +231,6 @@ impl Inventory {
     /// Whether the batch just decoded would give authority to a key for which anybody can sign.
     pub(crate) fn names_weak_key(&self) -> bool {
         self.commands.iter().any(|command| command.body.names_weak_key())
-    }
-
-    /// The work of giving back the units of the bookings that the batch just decoded refers to. A short cancellation
-    /// can release a very large bundle.
-    fn release_work(&self, author: &Author) -> u64 {
-        let (Author::Account(name), book) = (author, &self.book.state) else { return 0 };
-        let Some(&number) = book.summary.accounts.get(name) else { return 0 };
-        let runs = |key: &Key| {
-            let name = Name { account: Var(number.into()), key: key.clone() };
-            let probe = book.records.probe(name.account, key);
-            if let bytes @ 1..=ORDINARY_READ_BYTES_MAX = book.records.read_ahead(probe) {
-                return Some((bytes / READ_BYTES_PER_WORK) as u64);
-            }
-            let found = book.records.find_at(probe, &name, Ordinal::MAX);
-            let (_, _, answer, _) = found.booking(&book.records)?;
-            Some(answer.holds.iter().map(|held| held.units.runs().len() as u64).sum::<u64>())
-        };
-        self.commands.iter().filter_map(|command| runs(command.body.booking()?)).sum()
     }
 
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {

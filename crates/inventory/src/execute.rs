@@ -127,8 +127,9 @@ impl Inventory {
         }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
         let bytes = entries.iter().map(Entry::size).sum();
-        let leaves = Leaves::new(self.config.keep_receipts, entries.len(), bytes);
+        let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         let footprint = Footprint::default();
+        self.scratch.meter.begin_block();
         Ok(Run { draft, rules, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
     }
 
@@ -217,10 +218,12 @@ impl Inventory {
     }
 
     fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
-        run.spend(batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?)?;
+        let work = batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?;
+        run.spend(work)?;
         if self.commands.is_empty() || !self.is_authorized(batch) {
             return Ok(());
         }
+        self.scratch.meter.begin_batch(&batch.head.author, work);
         let height = run.draft.height;
         if let Author::Account(name) = &batch.head.author {
             if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
@@ -238,16 +241,21 @@ impl Inventory {
         let Part { slot, journal, next_set } = &mut run.parts[link];
         let side = &mut self.sides[*slot].state;
         let unsettled = if can_be_voided { side.summary.unsettled_above(0).unwrap_or(*journal) } else { u64::MAX };
-        let mut office =
-            Office { network: &self.network, partition: self.partition, height, side, unsettled, next_set };
-        office.run(&batch.head.author, &self.commands, &mut self.scratch.bytes, &mut run.leaves);
+        // No verdict comes while a partner is dark, so a solo block waits for none.
+        let (is_joint, last_awaited) = (run.trades, if run.trades { batch.head.era.0 } else { 0 });
+        let later = side.summary.unsettled_above(last_awaited).unwrap_or(*journal);
+        let awaited = unsettled..if last_awaited >= height { u64::MAX } else { later };
+        let (network, partition) = (&self.network, self.partition);
+        let mut office = Office { network, partition, height, is_joint, side, awaited, next_set };
+        office.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
         Ok(())
     }
 
     fn standing<'a>(&mut self, author: &'a Author, name: &str, lacks_overlap: bool) -> Standing<'a> {
         let account = self.book.state.account_number(name, self.sides.len());
         let barred = lacks_overlap.then_some(Reason::InsufficientOverlap);
-        let mut standing = Standing { author, account, barred, max_units: Default::default() };
+        let basic_room = self.config.side_bytes_max;
+        let mut standing = Standing { author, account, barred, max_units: Default::default(), basic_room };
         for (slot, side) in self.sides.iter().enumerate() {
             let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
             standing.max_units[slot] = account.max_units;
@@ -287,7 +295,8 @@ impl Inventory {
             }
         }
         footprint.other += work;
-        let mut log_work = BLOCK_WORK + work.max(bytes / BYTES_PER_WORK);
+        let extra = if rules.meters_work() { self.scratch.meter.extra() } else { 0 };
+        let mut log_work = BLOCK_WORK + (work + extra).max(bytes / BYTES_PER_WORK);
         for (part, link) in parts.iter().zip(&draft.links) {
             let side = &mut self.sides[part.slot];
             footprint.other += side.mark(&link.parent).map_or(0, |mark| side.state.summary.copied_from(&mark.summary));

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Change, FeedCursor, Held, Lot, Movement};
+use chimera_ops::{Bookmark, Change, FeedCursor, Movement};
 use chimera_types::LedgerId;
 
 use crate::Inventory;
 use crate::reads::PAGE_SCAN_MAX;
 use crate::records::{Head, Ordinal, Records, Role, first_state};
 use crate::side::Side;
+use crate::sweep::Pruned;
+
+/// A page ends once its records have taken this much extra work, which is a few milliseconds.
+const PAGE_WORK_MAX: u64 = 20_000;
 
 /// Whose changes a feed shows.
 #[derive(Debug, Clone, Copy)]
@@ -26,18 +30,43 @@ pub struct FeedPage {
     /// The next page's `start`, on any replica.
     pub next: FeedCursor,
     pub more: bool,
+    /// If the page is among pruned records: changes up to this time may be missing.
+    pub pruned_ms: Option<u64>,
+    /// Records were pruned that the cursor's reader has not seen, and does not know to be missing. The page is empty.
+    pub is_cursor_pruned: bool,
 }
 
-/// Advances `next` toward `end`, for as long as `take` has room for another record. Returns whether some are left.
-fn scan(records: &Records, next: &mut Ordinal, end: Ordinal, mut take: impl FnMut(Ordinal, Head) -> bool) -> bool {
-    if *next == FeedCursor::END {
+impl FeedPage {
+    /// Notes the gaps that lie beyond a bookmark.
+    fn face(&mut self, bookmark: Bookmark, pruned: Pruned) {
+        if bookmark.next < pruned.end {
+            self.pruned_ms = self.pruned_ms.max(Some(pruned.time_ms));
+            self.is_cursor_pruned |= bookmark.gaps_end < pruned.end;
+        }
+    }
+}
+
+/// Advances a bookmark toward `end`, for as long as `take` has room for another record. Returns whether some are left.
+fn scan(
+    (records, end, pruned): (&Records, Ordinal, Pruned),
+    Bookmark { next, gaps_end }: &mut Bookmark,
+    mut take: impl FnMut(Ordinal, Head) -> bool,
+) -> bool {
+    if *next == Bookmark::END {
         *next = end;
     }
+    let work_max = records.work() + PAGE_WORK_MAX;
     for ordinal in (*next..end).take(PAGE_SCAN_MAX) {
         *next = ordinal + 1;
-        if records.head(ordinal).is_some_and(|head| !take(ordinal, head)) {
+        if records.head(ordinal).is_some_and(|head| !take(ordinal, head)) || records.work() > work_max {
             break;
         }
+    }
+    if *gaps_end == Bookmark::END {
+        *gaps_end = pruned.end;
+    }
+    if *gaps_end <= *next {
+        *gaps_end = 0;
     }
     *next < end
 }
@@ -51,17 +80,26 @@ impl Inventory {
         let accounts: BTreeMap<Var, &str> =
             numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
         let mut page = FeedPage { next: start, ..FeedPage::default() };
-        page.more = scan(&self.book.state.records, &mut page.next.changes, committed.records.end, |ordinal, head| {
+        let side = if let Audience::Ledger(ledger) = audience { self.side(ledger) } else { None };
+        // Pruning shows in the records as soon as its block is executed, so the latest state says how far it went.
+        let book = &self.book.state;
+        page.face(start.changes, book.summary.v2.pruned);
+        side.into_iter().for_each(|side| page.face(start.moves, side.state.summary.v2.pruned));
+        if page.is_cursor_pruned {
+            return page;
+        }
+        let records = (&book.records, committed.records.end, book.summary.v2.pruned);
+        page.more = scan(records, &mut page.next.changes, |ordinal, head| {
             let account = accounts.get(&head.name.account);
             page.changes.extend(account.and_then(|account| self.change(ordinal, &head, account, audience)));
             page.changes.len() < limit
         });
-        let Some(side) = (if let Audience::Ledger(ledger) = audience { self.side(ledger) } else { None }) else {
-            page.next.moves = 0;
+        let Some(side) = side else {
+            page.next.moves = Bookmark::default();
             return page;
         };
-        let mut pools = 0;
-        page.more |= scan(&side.state.keys, &mut page.next.moves, side.decided().keys.end, |ordinal, head| {
+        let (records, mut pools) = ((&side.state.keys, side.decided().keys.end, side.state.summary.v2.pruned), 0);
+        page.more |= scan(records, &mut page.next.moves, |ordinal, head| {
             if let Some(movement) = self.movement(&side.state, ordinal, &head) {
                 pools += movement.moved.len();
                 page.moves.push(movement);
@@ -71,15 +109,19 @@ impl Inventory {
         page
     }
 
+    /// The time up to which accounts' records may have been pruned, if any were.
+    pub fn pruned_ms(&self) -> Option<u64> {
+        Some(self.book.state.summary.v2.pruned.time_ms).filter(|&time_ms| time_ms > 0)
+    }
+
     fn movement(&self, side: &Side, ordinal: Ordinal, head: &Head) -> Option<Movement> {
         let Role::Release(to) = head.role else { return None };
         let answer = side.keys.answer(ordinal).filter(|answer| answer.verdict.reason.is_none())?;
-        let lot = |held: &Held<Var>| Lot { pool: side.pools.name_text(held.pool.0 as u32), units: held.units.clone() };
         Some(Movement {
             height: head.height.0,
             key: head.name.key.to_string(),
             to: to.map(|to| self.network.partition_name(to).into()),
-            moved: answer.holds.iter().map(lot).chain(answer.verdict.business?.moved).collect(),
+            moved: answer.holds.iter().map(|held| side.lot(held)).chain(answer.verdict.business?.moved).collect(),
         })
     }
 

@@ -20,6 +20,8 @@ mod prepare;
 mod reads;
 mod receipts;
 mod records;
+mod release;
+mod search;
 mod side;
 mod signatures;
 mod size;
@@ -31,7 +33,9 @@ mod taking;
 mod track;
 mod unit_set;
 mod upgrade;
+mod usage;
 mod validators;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -73,7 +77,7 @@ pub struct Config {
     pub keep_receipts: bool,
     /// The least work between two snapshots. It must be the same on all of a partition's replicas.
     pub snapshot_work: u64,
-    /// The most that one ledger may keep in a shared partition. It must be the same too.
+    /// The most that one ledger may keep in a shared partition, and the basic room of an account. It must be the same too.
     pub side_bytes_max: u64,
     /// Without it all records stay in memory. It has no effect on the state.
     pub cold: Option<ColdStorage>,

@@ -10,11 +10,13 @@ use crate::lifecycle::why_not_live;
 use crate::live::{Live, only_in};
 use crate::pools::{Change, Pools};
 use crate::prepare::Scratch;
-use crate::receipts::{Leaves, abridged, repeated};
+use crate::receipts::{Leaves, Subject, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::Side;
-use crate::taking::named;
+use crate::storage::Probe;
+use crate::taking::{named, offers};
 use crate::track::Track;
+use crate::usage::Room;
 
 /// Why a booking is refused, and the leg at fault.
 type Refusal = (Reason, Option<u8>);
@@ -34,6 +36,8 @@ pub struct Standing<'a> {
     /// Why it can't book.
     pub barred: Option<Reason>,
     pub max_units: [Option<u32>; LEDGERS_PER_PARTITION_MAX],
+    /// See [`crate::usage::Usage::room`].
+    pub basic_room: u64,
 }
 
 impl Market<'_> {
@@ -55,36 +59,94 @@ impl Market<'_> {
     /// Executes a batch whose pool numbers exist.
     pub fn run(&mut self, standing: &Standing, commands: &mut [Command], scratch: &mut Scratch, leaves: &mut Leaves) {
         self.prepare(standing.account, commands, scratch, leaves);
-        let (mut numbers, mut answer) = (&scratch.numbers[..], Answer::default());
-        for (Command { key, body }, &probe) in commands.iter().zip(&scratch.probes) {
+        let Scratch { numbers, probes, bytes, meter } = scratch;
+        let (mut numbers, mut answer, rules) = (&numbers[..], Answer::default(), self.book.summary.rules);
+        let mut work = self.work();
+        for (command, &probe) in commands.iter().zip(&*probes) {
+            let Command { key, body } = command;
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
             let own = numbers.split_off(..pools).unwrap_or_default();
-            let (name, operation) =
-                (Name { account: standing.account, key: key.clone() }, body.digest(&mut scratch.bytes));
-            let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
-            let mut height = Var(self.height);
-            if let Some(first) = repeated(&self.book.records, &found, &operation) {
-                (height, answer) = first;
-            } else {
-                (answer.operation, answer.index) = (abridged(&operation), leaves.next_index());
-                answer.verdict = Verdict::default();
-                answer.holds.clear();
-                answer.others.clear();
-                let (role, original) = match body {
-                    Body::Book(bundle) => {
-                        (Role::Booking, self.book(standing, bundle, own, found.preempted, &mut answer))
-                    }
-                    other => (self.amend(standing, other, &mut answer.verdict), None),
-                };
-                let hold_until = Var(answer.verdict.expires_ms.unwrap_or(0));
-                let head = Head { name, height, hold_until, role };
-                self.book.append(probe, &head, Some(&answer));
-                if let Some(original) = original {
-                    self.link(*original, head.name);
+            let subject = Subject { author: standing.author, key, operation: body.digest(bytes), kind: body.kind() };
+            let answered = match rules.meters_work() && meter.is_spent() {
+                true => Err(Reason::Busy),
+                false => self.answer(standing, (&subject, body, own, probe), leaves.next_index(), &mut answer),
+            };
+            match answered {
+                Ok(height) => {
+                    leaves.push(&subject, height, &answer, |ledger, pool| self.pools(ledger).get(pool).digest)
                 }
+                Err(reason) => leaves.put_off(&subject, self.height, reason),
             }
-            let digest = |ledger, pool| self.pools(ledger).get(pool).digest;
-            leaves.push((standing.author, key, &operation), height, &answer, digest);
+            let before = std::mem::replace(&mut work, self.work());
+            meter.count(work - before);
+        }
+        if rules.meters_work() {
+            let Book { summary, records, .. } = &mut *self.book;
+            let held = summary.units_held.chunks(self.ledgers.len()).nth(standing.account.0 as usize);
+            let held = held.into_iter().flatten().sum();
+            summary.usage_mut(standing.account).note_units(held);
+            records.close_large_chunk(summary.time_ms);
+        }
+    }
+
+    /// See [`crate::work`].
+    #[inline]
+    fn work(&self) -> u64 {
+        self.book.records.work() + self.sides.iter().map(|side| side.state.pools.work).sum::<u64>()
+    }
+
+    /// Fills `answer`, and returns the height at which the key was first ordered, or why the command is put off.
+    #[inline]
+    fn answer(
+        &mut self,
+        standing: &Standing,
+        (subject, body, numbers, probe): (&Subject, &Body, &[u32], Probe),
+        index: Var,
+        answer: &mut Answer,
+    ) -> Result<Var, Reason> {
+        let name = Name { account: standing.account, key: subject.key.clone() };
+        let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
+        if let Some((height, first)) = repeated(&self.book.records, &found, &subject.operation) {
+            *answer = first;
+            return Ok(height);
+        }
+        let (rules, suspended) = (self.book.summary.rules, standing.barred == Some(Reason::AccountSuspended));
+        if rules.meters_work() && !self.has_room(standing, suspended, body) {
+            return Err(Reason::AccountFull);
+        }
+        (answer.operation, answer.index) = (abridged(&subject.operation), index);
+        (answer.verdict, answer.time_ms, answer.trailer) = Default::default();
+        answer.holds.clear();
+        answer.others.clear();
+        let (role, original) = match body {
+            Body::Book(bundle) => (Role::Booking, self.book(standing, bundle, numbers, found.preempted, answer)),
+            other => (self.amend(standing, other, &mut answer.verdict), None),
+        };
+        if answer.verdict.reason == Some(Reason::Busy) {
+            return Err(Reason::Busy);
+        }
+        if rules.dates_outcomes() {
+            answer.date(self.book.summary.time_ms, self.book.summary.v2.pruned);
+            answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
+        }
+        let head =
+            Head { name, height: Var(self.height), hold_until: Var(answer.verdict.expires_ms.unwrap_or(0)), role };
+        let size = self.book.append(probe, &head, Some(answer));
+        if rules.meters_work() {
+            self.book.summary.usage_mut(standing.account).add(size, suspended);
+        }
+        if let Some(original) = original {
+            self.link(*original, head.name);
+        }
+        Ok(head.height)
+    }
+
+    #[inline]
+    fn has_room(&mut self, standing: &Standing, suspended: bool, body: &Body) -> bool {
+        match (self.book.summary.usage_mut(standing.account).room(standing.basic_room, suspended), body) {
+            (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::Confirm(_)) => true,
+            (_, Body::Cancel(key)) => self.live(standing.account, key).is_ok(),
+            _ => false,
         }
     }
 
@@ -106,12 +168,7 @@ impl Market<'_> {
             answer.verdict = Verdict { leg, ..Verdict::refused(reason) };
             answer.holds.clear();
             answer.others.clear();
-            let mut rest = numbers;
-            for choice in bundle.choices.iter() {
-                answer
-                    .others
-                    .extend(named(choice.ledger, rest.split_off(..usize::from(choice.pools)).unwrap_or_default()));
-            }
+            answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
         } else if bundle.hold_ms.0 > 0 {
             answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));
         }
@@ -189,13 +246,13 @@ impl Market<'_> {
     }
 
     /// The length of each side's journal.
-    fn journals(&self) -> [u64; LEDGERS_PER_PARTITION_MAX] {
+    pub fn journals(&self) -> [u64; LEDGERS_PER_PARTITION_MAX] {
         let mut lengths = [0; LEDGERS_PER_PARTITION_MAX];
         self.sides.iter().zip(&mut lengths).for_each(|(side, length)| *length = side.state.pools.mark().journal);
         lengths
     }
 
-    fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
+    pub fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
         self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
     }
 

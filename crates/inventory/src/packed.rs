@@ -20,11 +20,12 @@ pub struct Spill {
     vacant: Vec<u32>,
     /// In all the slots.
     pub runs: usize,
+    pub bitmaps: usize,
 }
 
 impl Spill {
     fn insert(&mut self, units: UnitSet) -> u32 {
-        self.runs += units.run_count();
+        (self.runs, self.bitmaps) = (self.runs + units.run_count(), self.bitmaps + usize::from(units.is_bitmap()));
         let Some(slot) = self.vacant.pop() else {
             self.slots.push(units);
             return self.slots.len() - 1;
@@ -39,7 +40,7 @@ impl Spill {
     }
 
     pub fn freeze(&mut self) -> Spill {
-        Spill { slots: self.slots.freeze(), vacant: Vec::new(), runs: self.runs }
+        Spill { slots: self.slots.freeze(), vacant: Vec::new(), runs: self.runs, bitmaps: self.bitmaps }
     }
 }
 
@@ -88,9 +89,9 @@ impl<const N: usize> Packed<N> {
             return;
         };
         let set = &mut spill.slots[slot];
-        spill.runs -= set.run_count();
+        let (runs, bitmaps) = (spill.runs - set.run_count(), spill.bitmaps - usize::from(set.is_bitmap()));
         set.set(run, member);
-        spill.runs += set.run_count();
+        (spill.runs, spill.bitmaps) = (runs + set.run_count(), bitmaps + usize::from(set.is_bitmap()));
         if let UnitSet::Listed(units) = set
             && let Some(packed) = Packed::fitting(units)
         {

@@ -107,6 +107,8 @@ pub struct Pools {
     journal_start: u64,
     /// The time of the block being applied.
     pub time_ms: u64,
+    /// Grows by the work that fragmented pools and searches take. It is no part of the state.
+    pub work: u64,
 }
 
 impl Pools {
@@ -118,6 +120,7 @@ impl Pools {
             journal: VecDeque::new(),
             journal_start: 0,
             time_ms: 0,
+            work: 0,
         }
     }
 
@@ -159,6 +162,11 @@ impl Pools {
     #[inline]
     pub fn fragments(&self, number: u32) -> usize {
         self.table.fragments(number)
+    }
+
+    /// Whether some pool's free units are so fragmented that they are kept as a bitmap.
+    pub fn has_bitmaps(&self) -> bool {
+        self.table.has_bitmaps()
     }
 
     /// The lowest `count` units that are free in all these pools, or all of those if there are fewer.
@@ -270,10 +278,13 @@ impl Pools {
         std::iter::successors(newest, move |&(position, effect)| stamped(effect.stamp, position))
     }
 
-    /// The free units that no booking gave back at or after `unsettled` in the journal.
-    pub fn movable(&self, pool: u32, unsettled: u64) -> Units {
-        let freed = self.history(pool, unsettled).filter(|(_, effect)| effect.change == Change::Free);
-        self.free(pool).to_units().without(&freed.map(|(_, effect)| effect.run).collect())
+    /// The runs that bookings gave back at or after `start` in the journal, with their positions there. Also how many
+    /// effects it looked at.
+    pub fn releases(&self, pool: u32, start: u64) -> (Vec<(u64, Run)>, usize) {
+        let mut seen = 0;
+        let freed =
+            self.history(pool, start).inspect(|_| seen += 1).filter(|(_, effect)| effect.change == Change::Free);
+        (freed.map(|(position, effect)| (position, effect.run)).collect(), seen)
     }
 
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.

@@ -8,8 +8,10 @@ use chimera_types::{BLOCK_WORK_MAX, LedgerId};
 use crate::Inventory;
 use crate::entries::Opened;
 use crate::market::Market;
+use crate::pools::Pools;
 use crate::receipts::Leaves;
 use crate::storage::Probe;
+use crate::work::Meter;
 
 /// In place of the number of a pool that the side doesn't have.
 pub const UNKNOWN_POOL: u32 = u32::MAX;
@@ -23,6 +25,15 @@ pub struct Scratch {
     /// One for each command's key, and then one for each booking that a command refers to.
     pub probes: Vec<Probe>,
     pub bytes: Vec<u8>,
+    pub meter: Meter,
+}
+
+#[inline]
+pub fn number_of(pools: &Pools, reference: &PoolRef) -> u32 {
+    match reference {
+        PoolRef::Number(number) => *number,
+        PoolRef::Digest(digest) => pools.find(digest).unwrap_or(UNKNOWN_POOL),
+    }
 }
 
 /// Whether every pool that the commands give by number exists.
@@ -78,12 +89,11 @@ impl Market<'_> {
         for_each_option(commands, |ledger, references| {
             let pools = self.pools(ledger);
             for reference in references {
-                let number = match reference {
-                    PoolRef::Number(number) => Some(*number),
-                    PoolRef::Digest(digest) => pools.find(digest),
-                };
-                number.into_iter().for_each(|number| pools.prefetch(number));
-                numbers.push(number.unwrap_or(UNKNOWN_POOL));
+                let number = number_of(pools, reference);
+                if number != UNKNOWN_POOL {
+                    pools.prefetch(number);
+                }
+                numbers.push(number);
             }
         });
         let referred = commands.iter().filter_map(|command| command.body.booking());

@@ -2,9 +2,9 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Leaf, Reason, Receipt, Verdict};
+use chimera_ops::{Author, Leaf, Notes, OpKind, Reason, Receipt, Scope, Verdict};
 use chimera_types::merkle::{self, Tree};
-use chimera_types::{Hash, LedgerId, PartitionId};
+use chimera_types::{Hash, Height, LedgerId, PartitionId, Rules};
 
 use crate::records::{Answer, Found, Records};
 
@@ -29,6 +29,12 @@ impl Receipts {
         self.position(entry, 0).is_some()
     }
 
+    /// Why the command changed nothing and must be sent again, if so.
+    pub fn put_off(&self, entry: usize, command: usize) -> Option<Reason> {
+        let (position, put_off) = (self.position(entry, command)?, &self.leaves.put_off);
+        put_off.binary_search_by_key(&position, |&(position, _)| position).ok().map(|at| put_off[at].1)
+    }
+
     fn position(&self, entry: usize, command: usize) -> Option<usize> {
         let ends = &self.leaves.entry_ends;
         let start = entry.checked_sub(1).map_or(Some(&0), |before| ends.get(before))?;
@@ -45,29 +51,42 @@ impl Receipts {
     }
 }
 
+/// The command that a leaf answers.
+pub(crate) struct Subject<'a> {
+    pub author: &'a Author,
+    pub key: &'a Key,
+    pub operation: Hash,
+    pub kind: OpKind,
+}
+
 /// Collects a block's leaves: their hashes, and their bytes if those are to be kept.
 pub(crate) struct Leaves {
     keep: bool,
+    has_notes: bool,
     pub hashes: Vec<Hash>,
     bytes: Vec<u8>,
     hashed_bytes: usize,
     leaf_ends: Vec<usize>,
     entry_ends: Vec<usize>,
+    /// The positions of the leaves that are no outcomes.
+    put_off: Vec<(usize, Reason)>,
 }
 
 impl Leaves {
     /// Has room for a block with this many entries and bytes, if it is an ordinary one.
-    pub fn new(keep: bool, entries: usize, block_bytes: usize) -> Leaves {
+    pub fn new(rules: Rules, keep: bool, entries: usize, block_bytes: usize) -> Leaves {
         const COMMAND_BYTES: usize = 48;
         const LEAF_BYTES: usize = 256;
         let leaves = block_bytes / COMMAND_BYTES;
         Leaves {
             keep,
+            has_notes: rules.dates_outcomes(),
             hashes: Vec::with_capacity(leaves),
             bytes: Vec::with_capacity(LEAF_BYTES * if keep { leaves } else { leaves.min(UNHASHED_MAX) }),
             hashed_bytes: 0,
             leaf_ends: Vec::with_capacity(leaves),
             entry_ends: Vec::with_capacity(entries),
+            put_off: Vec::new(),
         }
     }
 
@@ -80,15 +99,37 @@ impl Leaves {
     }
 
     /// Adds the leaf of a command that was first answered at `height`.
+    #[inline]
     pub fn push(
         &mut self,
-        command: (&Author, &Key, &Hash),
+        subject: &Subject,
         height: Var,
         answer: &Answer,
         digest: impl Fn(LedgerId, u32) -> PoolDigest,
     ) {
+        self.write(subject, height, answer, digest, false);
+    }
+
+    /// Adds the leaf of a command that changed nothing, and left its key unused.
+    pub fn put_off(&mut self, subject: &Subject, height: Height, reason: Reason) {
+        self.put_off.push((self.leaf_ends.len(), reason));
+        let answer = Answer { index: self.next_index(), verdict: Verdict::refused(reason), ..Answer::default() };
+        self.write(subject, Var(height), &answer, |_, _| PoolDigest([0; 16]), true);
+    }
+
+    fn write(
+        &mut self,
+        &Subject { author, key, ref operation, kind: op }: &Subject,
+        height: Var,
+        answer: &Answer,
+        digest: impl Fn(LedgerId, u32) -> PoolDigest,
+        put_off: bool,
+    ) {
+        let scope = if author.operator().is_some() { Scope::Own } else { Scope::All };
+        let notes = Notes { scope, op, time_ms: answer.time_ms, remarks: answer.trailer.remarks, put_off };
         let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
-        Leaf::write_parts(&mut self.bytes, command, (height, answer.index), &answer.verdict, holds);
+        let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));
+        Leaf::write_parts(&mut self.bytes, command, (height, answer.index), &answer.verdict, holds, notes);
         self.leaf_ends.push(self.bytes.len());
         if self.leaf_ends.len() - self.hashes.len() >= UNHASHED_MAX {
             self.hash();

@@ -4,15 +4,25 @@
 //! is read by ignoring later records, and a block is undone by dropping them.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, append};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Held, Verdict};
+use chimera_ops::{BookingState, Effect, Held, Remarks, Verdict};
 use chimera_types::{Hash, LedgerId, PartitionId, Piece};
 
-use crate::Config;
-use crate::storage::{BlobReader, CHUNK_ITEMS, Chunk, Chunks, Entries, Full, Index, POSITION_BITS, Probe};
+use crate::storage::{BlobReader, CHUNK_ITEMS, Chunk, Chunks, Entries, Full, GROUP_ITEMS, Index, POSITION_BITS, Probe};
+use crate::sweep::Pruned;
+use crate::{Config, HOT_CHUNKS_DEFAULT};
+
+/// A chunk ends early at this size, so that filling, copying or pruning one is quick whatever its records are like.
+const CHUNK_BYTES_FULL: usize = 4 << 20;
+/// An operation's size pays for reading a record of this size from memory, or a group of 16 of them from the disk.
+const ORDINARY_BYTES: usize = 256;
+const DECODED_BYTES_PER_WORK: usize = 8;
+/// An ordinary group thus counts about 11 µs, which is what the disk takes for each when many reads overlap.
+const READ_BYTES_PER_WORK: usize = 32;
 
 /// A record's position among all that the partition's book, or one side, ever had.
 pub type Ordinal = u64;
@@ -74,6 +84,53 @@ pub struct Answer {
     pub holds: List<Held<Var>, 12>,
     /// The pools that the operation named and didn't take. Its key is kept until these are retired too.
     pub others: List<(LedgerId, Var), 12>,
+    /// The time of its block. It follows the fields above, except in a record of 0.1.0, where it is 0.
+    #[borsh(skip)]
+    pub time_ms: Var,
+    /// It follows the time, unless it has its default value.
+    #[borsh(skip)]
+    pub trailer: Trailer,
+}
+
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Trailer {
+    pub remarks: Remarks,
+    /// The booking that an amendment came before.
+    pub awaited: Option<Box<Key>>,
+}
+
+impl Answer {
+    /// Gives it the time of its block, and says what was pruned if it may rest on a record that is gone.
+    #[inline]
+    pub fn date(&mut self, time_ms: u64, pruned: Pruned) {
+        self.time_ms = Var(time_ms);
+        if self.verdict.reason.is_some() || matches!(self.verdict.effect, Some(Effect::Preempted | Effect::WasRefused))
+        {
+            self.trailer.remarks.pruned_ms = Var(pruned.time_ms);
+        }
+    }
+
+    #[inline]
+    fn write(&self, bytes: &mut Vec<u8>) {
+        append(bytes, self);
+        if self.time_ms.0 > 0 {
+            append(bytes, &self.time_ms);
+            if self.trailer != Trailer::default() {
+                append(bytes, &self.trailer);
+            }
+        }
+    }
+
+    fn read(mut bytes: &[u8]) -> borsh::io::Result<Answer> {
+        let mut answer = Answer::deserialize(&mut bytes)?;
+        if !bytes.is_empty() {
+            answer.time_ms = Var::deserialize(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            answer.trailer = borsh::from_slice(bytes)?;
+        }
+        Ok(answer)
+    }
 }
 
 /// What the records say about one name.
@@ -131,12 +188,13 @@ pub struct Records {
     /// Chunks as they were before recent blocks pruned them.
     swaps: Vec<(usize, Chunk)>,
     swaps_forgotten: u64,
+    work: AtomicU64,
 }
 
 impl Records {
     pub fn new(config: &Config) -> Records {
         let (chunks, index) = (Chunks::new(config.cold.clone()), Index::new(&config.seed));
-        Records { chunks, index, swaps: Vec::new(), swaps_forgotten: 0 }
+        Records { chunks, index, swaps: Vec::new(), swaps_forgotten: 0, work: AtomicU64::new(0) }
     }
 
     pub fn mark(&self) -> RecordsMark {
@@ -169,8 +227,33 @@ impl Records {
     }
 
     pub fn answer(&self, ordinal: Ordinal) -> Option<Answer> {
-        let mut record = &*self.chunks.get(ordinal);
-        Head::deserialize(&mut record).and_then(|_| Answer::deserialize(&mut record)).ok()
+        let record = self.chunks.get(ordinal);
+        self.work.store(self.work() + self.read_work(ordinal, || record.len()), Relaxed);
+        let mut rest = &*record;
+        Head::deserialize(&mut rest).and_then(|_| Answer::read(rest)).ok()
+    }
+
+    /// Grows by the work of reading answers that are large or old. It is no part of the state, but it grows by the same
+    /// amount on every replica.
+    #[inline]
+    pub fn work(&self) -> u64 {
+        self.work.load(Relaxed)
+    }
+
+    /// A record counts as on the disk if it is old enough to be, wherever this replica has it.
+    fn read_work(&self, ordinal: Ordinal, length: impl FnOnce() -> usize) -> u64 {
+        let work = if ordinal / CHUNK_ITEMS + (HOT_CHUNKS_DEFAULT as u64) < self.len() / CHUNK_ITEMS {
+            let group = self.chunks.group_bytes(ordinal);
+            group / READ_BYTES_PER_WORK + group.saturating_sub(GROUP_ITEMS * ORDINARY_BYTES) / DECODED_BYTES_PER_WORK
+        } else {
+            length().saturating_sub(ORDINARY_BYTES) / DECODED_BYTES_PER_WORK
+        };
+        work as u64
+    }
+
+    /// When the chunk that has this record became full, if it has.
+    pub fn filled_ms(&self, ordinal: Ordinal) -> Option<u64> {
+        self.chunks.full().get((ordinal / CHUNK_ITEMS) as usize).map(|full| full.time_ms)
     }
 
     /// Looks a name up in the records before `end`.
@@ -184,9 +267,15 @@ impl Records {
         self.index.candidates(probe).flat_map(ordinals)
     }
 
-    /// Starts fetching those of a name's records that are on the disk, and returns how many bytes that is.
-    pub fn read_ahead(&self, probe: Probe) -> usize {
-        self.candidates(probe, Ordinal::MAX).filter_map(|ordinal| self.chunks.read_ahead(ordinal)).sum()
+    /// Starts fetching those of a name's records that are on the disk, and returns the work of reading them all.
+    pub fn read_ahead(&self, probe: Probe) -> u64 {
+        let work = |ordinal| {
+            let on_disk = self.chunks.read_ahead(ordinal);
+            self.read_work(ordinal, || {
+                on_disk.map_or_else(|| self.chunks.get(ordinal).len(), |group| group / GROUP_ITEMS)
+            })
+        };
+        self.candidates(probe, Ordinal::MAX).map(work).sum()
     }
 
     /// How often the disk was read since the last call.
@@ -211,12 +300,20 @@ impl Records {
         found
     }
 
-    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>, time_ms: u64) {
+    /// Returns the size of the record.
+    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>, time_ms: u64) -> usize {
         self.index.insert(probe, self.len());
         self.chunks.push(time_ms, |bytes| {
             append(bytes, head);
-            answer.into_iter().for_each(|answer| append(bytes, answer));
-        });
+            answer.into_iter().for_each(|answer| answer.write(bytes));
+        })
+    }
+
+    /// Fills the open chunk up with empty records if it has become large.
+    pub fn close_large_chunk(&mut self, time_ms: u64) {
+        while self.chunks.open_bytes() >= CHUNK_BYTES_FULL {
+            self.chunks.push(time_ms, |_| {});
+        }
     }
 
     pub fn rewind(&mut self, to: RecordsMark) -> RecordsStash {

@@ -11,7 +11,7 @@ use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::{Records, RecordsMark, RecordsStash};
-use crate::sweep::Sweep;
+use crate::sweep::{Pruned, Sweep};
 use crate::track::Rewind;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,7 +37,10 @@ pub struct Unsettled {
 
 /// What a side has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct SideV2 {}
+pub struct SideV2 {
+    /// Of the operator's keys.
+    pub pruned: Pruned,
+}
 
 /// The small part of a side, which every block copies.
 #[derive(Clone)]

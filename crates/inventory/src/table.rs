@@ -84,6 +84,10 @@ impl Table {
         self.pools[pool].free.spilled_runs(&self.free)
     }
 
+    pub fn has_bitmaps(&self) -> bool {
+        self.free.bitmaps > 0
+    }
+
     pub fn spilled_runs(&self) -> usize {
         self.free.runs + self.present.spilled_runs()
     }

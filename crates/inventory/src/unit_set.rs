@@ -48,6 +48,10 @@ impl UnitSet {
         }
     }
 
+    pub fn is_bitmap(&self) -> bool {
+        matches!(self, UnitSet::Bitmap { .. })
+    }
+
     pub fn to_units(&self) -> Units {
         self.lowest(UNITS_PER_POOL_MAX)
     }

@@ -19,12 +19,18 @@ impl Side {
         if rules.refuses_weak_keys() && !old.refuses_weak_keys() {
             Arc::make_mut(&mut self.summary.authority).drop_weak_keys();
         }
+        if rules.records_pruning() && !old.records_pruning() {
+            self.summary.v2.pruned = self.summary.sweep.farthest(&self.keys, self.pools.time_ms);
+        }
         Ok(())
     }
 }
 
 impl Book {
     pub fn upgrade(&mut self, rules: Rules) {
+        if rules.records_pruning() && !self.summary.rules.records_pruning() {
+            self.summary.v2.pruned = self.summary.sweep.farthest(&self.records, self.summary.time_ms);
+        }
         let at_origin = self.summary.time_ms == 0;
         if std::mem::replace(&mut self.summary.rules, rules) < rules && !at_origin {
             // Makes a snapshot due, so that the blocks under the old rules can leave the log.

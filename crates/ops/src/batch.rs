@@ -41,7 +41,8 @@ pub struct BatchHead {
     /// The [`Batch::link`] of the signer's previous batch, or zero.
     pub previous: Hash,
     pub author: Author,
-    /// An account's batch has no effect in another era. An operator's ignores this.
+    /// An account's batch has no effect in another era. An operator's moves wait for the units that joint blocks up to
+    /// this height freed, until those are settled.
     pub era: Var,
 }
 

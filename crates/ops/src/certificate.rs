@@ -3,20 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Handover, Hash, Network, PartitionId, Proof};
+use chimera_types::{Handover, Hash, LedgerId, Network, PartitionId, Proof};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::wire::PoolDigest;
 use crate::*;
 
-pub const CERTIFICATE_FORMAT: u32 = 1;
-
 /// Together with its outcome's other fields, all that is needed to rebuild a leaf and climb to a decided header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
+    /// That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2.
     pub format: u32,
     /// The hash of the header.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
@@ -27,6 +26,12 @@ pub struct Certificate {
     #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
     pub proof: Option<Arc<Proof>>,
     pub author: Author,
+    /// Absent in format 1, where an account's outcome has `all` and an operator's `own`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Scope>,
+    /// Absent in format 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub op: Option<OpKind>,
     /// The operation's digest.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     #[serde(with = "crate::hash_text")]
@@ -44,12 +49,21 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// The one ledger whose decision proves the outcome. With `None` it takes all of the partition's.
+    pub(crate) fn scope(&self) -> Option<LedgerId> {
+        deciding_ledger(&self.author, self.scope)
+    }
+
     /// The block that the certificate claims, unverified.
     pub fn place(&self, network: &Network) -> Result<Place, &'static str> {
         let draft = &self.proof.as_ref().ok_or("is a certificate without its proof: send the token")?.header.draft;
-        let place = Place { partition: draft.partition, ledger: self.author.operator(), height: draft.height };
+        let place = Place { partition: draft.partition, ledger: self.scope(), height: draft.height };
         if place.fits(network) { Ok(place) } else { Err("is not a certificate of this network") }
     }
+}
+
+fn deciding_ledger(author: &Author, scope: Option<Scope>) -> Option<LedgerId> {
+    author.operator().filter(|_| scope != Some(Scope::All))
 }
 
 /// A leaf and its way to the root of an executed block.
@@ -114,7 +128,12 @@ impl Receipt {
         proof: Option<Arc<Proof>>,
     ) -> Outcome {
         let Receipt { partition, block, leaf, position, path } = self;
-        let Leaf { author, key, operation, height, index, verdict, holds } = leaf;
+        if leaf.is_put_off() {
+            let pending = Outcome::pending(&leaf.key.to_string(), network.partition_name(partition));
+            return Outcome { reason: leaf.verdict.reason, ..pending };
+        }
+        let format = leaf.format().into();
+        let Leaf { author, key, operation, height, index, verdict, holds, notes } = leaf;
         if verdict.reason == Some(Reason::KeyReused) {
             let error = OpError::new(ErrorCode::KeyReused, "this key was first used for another operation");
             return Outcome::error(Some(&key.to_string()), error);
@@ -131,8 +150,10 @@ impl Receipt {
             units: held.units.iter().collect(),
         };
         let Business { moved, pages, epoch, sent } = verdict.business.map(|business| *business).unwrap_or_default();
-        let token = Token::new(network, [Place { partition, ledger: author.operator(), height: height.0 }]);
-        let format = CERTIFICATE_FORMAT;
+        let (scope, op) = notes.map(|notes| (notes.scope, notes.op)).unzip();
+        let (time_ms, remarks) = notes.map(|notes| (notes.time_ms, notes.remarks)).unwrap_or_default();
+        let token =
+            Token::new(network, [Place { partition, ledger: deciding_ledger(&author, scope), height: height.0 }]);
         Outcome {
             key: Some(key.to_string()),
             partition: Some(network.partition_name(partition).into()),
@@ -142,6 +163,10 @@ impl Receipt {
             effect: verdict.effect,
             height: Some(height.0),
             index: Some(index.0 as u32),
+            time_ms: Some(time_ms.0).filter(|&ms| ms > 0),
+            pruned_ms: Some(remarks.pruned_ms.0).filter(|&ms| ms > 0),
+            more: remarks.more.then_some(true),
+            unsettled: remarks.unsettled,
             assurance: Some(assurance),
             holds: holds.iter().map(hold).collect(),
             expires_ms: verdict.expires_ms,
@@ -149,7 +174,19 @@ impl Receipt {
             pages,
             epoch,
             token: Some(token),
-            certificate: Some(Certificate { format, block, proof, author, operation, salt, sent, position, path }),
+            certificate: Some(Certificate {
+                format,
+                block,
+                proof,
+                author,
+                scope,
+                op,
+                operation,
+                salt,
+                sent,
+                position,
+                path,
+            }),
             ..Outcome::default()
         }
     }

@@ -79,7 +79,7 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "key" | "traveler" | "replaces" | "booking" | "account") => text(KEY_BYTES_MAX),
         (_, "pool") | ("search", "cursor") => text(POOL_NAME_BYTES_MAX),
         (_, "prefix") => json!({"maxLength": POOL_NAME_BYTES_MAX}),
-        (_, "cursor") => json!({"pattern": "^(now|[+]?[0-9]+)$"}),
+        (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
         (_, "legs") => json!({"minItems": 1, "maxItems": LEGS_MAX}),
         (_, "any_of") => json!({"maxItems": OPTIONS_PER_LEG_MAX}),
         (_, "pools") if in_leg => pools(POOLS_PER_OPTION_MAX, false),

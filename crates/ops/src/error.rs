@@ -13,6 +13,8 @@ pub enum ErrorCode {
     Overloaded,
     PartitionUnavailable,
     Behind,
+    CursorPruned,
+    AccountFull,
 }
 
 impl ErrorCode {
@@ -20,6 +22,8 @@ impl ErrorCode {
         match self {
             ErrorCode::Invalid => 400,
             ErrorCode::Unauthorized => 401,
+            ErrorCode::AccountFull => 403,
+            ErrorCode::CursorPruned => 410,
             ErrorCode::TooLarge => 413,
             ErrorCode::KeyReused => 422,
             ErrorCode::Overloaded => 429,

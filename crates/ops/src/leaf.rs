@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{List, Var, append};
 use crate::wire::{Key, PoolDigest};
-use crate::{Author, Effect, Lot, Reason, Units};
+use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Units};
 
-pub const LEAF_FORMAT: u8 = 1;
+/// The first byte of a leaf without [`Notes`], as 0.1.0 made them, and of one with them.
+const FORMATS: [u8; 2] = [1, 2];
 
 /// Units that an operation took from pool `P`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,6 +58,29 @@ impl Verdict {
     }
 }
 
+/// What follows the holds in a leaf of format 2.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notes {
+    pub scope: Scope,
+    pub op: OpKind,
+    /// The time of the block that first ordered the key, or 0 if that was made by 0.1.0.
+    pub time_ms: Var,
+    pub remarks: Remarks,
+    /// The operation changed nothing and its key is still unused, so this leaf is no outcome and has no certificate.
+    pub put_off: bool,
+}
+
+/// What few outcomes have.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Remarks {
+    /// If the answer rests on there being no record: the time up to which records may have been pruned, or 0.
+    pub pruned_ms: Var,
+    /// A move or withdrawal stopped at its limit, after the last pool that it lists.
+    pub more: bool,
+    /// It left free units whose release awaits a verdict.
+    pub unsettled: bool,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
 pub struct Leaf {
     pub author: Author,
@@ -68,14 +92,25 @@ pub struct Leaf {
     pub index: Var,
     pub verdict: Verdict,
     pub holds: List<Held<PoolDigest>>,
+    #[borsh(skip)]
+    pub notes: Option<Notes>,
 }
 
 impl Leaf {
+    /// Also that of its certificate.
+    pub fn format(&self) -> u8 {
+        FORMATS[usize::from(self.notes.is_some())]
+    }
+
+    pub fn is_put_off(&self) -> bool {
+        self.notes.is_some_and(|notes| notes.put_off)
+    }
+
     /// Appends the bytes that are hashed.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let Leaf { author, key, operation, height, index, verdict, holds } = self;
+        let Leaf { author, key, operation, height, index, verdict, holds, notes } = self;
         let holds = holds.iter().map(|held| (held, held.pool));
-        Leaf::write_parts(bytes, (author, key, operation), (*height, *index), verdict, holds);
+        Leaf::write_parts(bytes, (author, key, operation), (*height, *index), verdict, holds, notes.as_ref());
     }
 
     /// [`Leaf::write`] without building the leaf. Each hold comes with its pool's digest.
@@ -86,12 +121,20 @@ impl Leaf {
         (height, index): (Var, Var),
         verdict: &Verdict,
         holds: impl ExactSizeIterator<Item = (&'a Held<P>, PoolDigest)>,
+        notes: Option<&Notes>,
     ) {
-        append(bytes, &(LEAF_FORMAT, author, key, operation, height, index, verdict, Var(holds.len() as u64)));
+        let format = FORMATS[usize::from(notes.is_some())];
+        append(bytes, &(format, author, key, operation, height, index, verdict, Var(holds.len() as u64)));
         holds.for_each(|(held, pool)| append(bytes, &([held.leg, held.ledger], pool, &held.units)));
+        notes.into_iter().for_each(|notes| append(bytes, notes));
     }
 
     pub fn read(bytes: &[u8]) -> Option<Leaf> {
-        borsh::from_slice(bytes.strip_prefix(&[LEAF_FORMAT])?).ok()
+        let (&format, mut rest) = bytes.split_first()?;
+        let mut leaf = Leaf::deserialize(&mut rest).ok()?;
+        if !rest.is_empty() {
+            leaf.notes = Some(borsh::from_slice(rest).ok()?);
+        }
+        (leaf.format() == format).then_some(leaf)
     }
 }

@@ -10,6 +10,7 @@ pub mod codec;
 mod compile;
 #[cfg(feature = "openapi")]
 mod constraints;
+mod cursor;
 mod error;
 mod hash_text;
 mod leaf;
@@ -31,6 +32,7 @@ pub use certificate::*;
 pub use compile::*;
 #[cfg(feature = "openapi")]
 pub use constraints::constrain;
+pub use cursor::*;
 pub use error::*;
 pub use leaf::*;
 pub use operation::*;

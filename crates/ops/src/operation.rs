@@ -346,21 +346,3 @@ impl Operation {
         legs.iter().flat_map(Leg::options).flat_map(|option| option.pools).chain(pools)
     }
 }
-
-/// Where a feed goes on, in the accounts' records and in the operator's.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct FeedCursor {
-    pub changes: u64,
-    pub moves: u64,
-}
-
-impl FeedCursor {
-    /// Stands for the end of the records, wherever that is.
-    pub const END: u64 = u64::MAX;
-}
-
-impl std::fmt::Display for FeedCursor {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        if self.moves == 0 { write!(f, "{}", self.changes) } else { write!(f, "{}.{}", self.changes, self.moves) }
-    }
-}

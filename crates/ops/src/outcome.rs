@@ -65,6 +65,40 @@ words! {
         Retired,
         /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
         ReplacementOpen,
+        /// Legs compete for a pool, and the limit on work ended the search among their choices.
+        TooComplex,
+        /// An option lists a pool twice. A gateway answers with the error of the same name instead.
+        Invalid,
+        /// The only free units are those whose release awaits a verdict.
+        Unsettled,
+        /// Only with `pending`: the block had no room left for its author's work.
+        Busy,
+        /// Only with `pending`: the ledgers keep no more of the account's keys.
+        AccountFull,
+    }
+
+    /// Whose decision makes an outcome final.
+    pub enum Scope {
+        /// Every ledger of the partition.
+        All,
+        /// The ledger whose operator sent it.
+        Own,
+    }
+
+    /// The `op` of a write.
+    pub enum OpKind {
+        Book,
+        Cancel,
+        Confirm,
+        Stock,
+        Move,
+        Withdraw,
+        Retire,
+        AdmitAccount,
+        LimitAccount,
+        SuspendAccount,
+        RotateOperator,
+        SetValidators,
     }
 
     /// What a cancellation or a confirmation did.
@@ -186,6 +220,12 @@ pub struct Outcome {
     pub height: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub index: Option<u32>,
+    /// The time of the block at `height`, in milliseconds since 1970, unless 0.1.0 made that block.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_ms: Option<u64>,
+    /// In an answer that rests on there being no record: records made up to this time may have been pruned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pruned_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assurance: Option<Assurance>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -199,6 +239,9 @@ pub struct Outcome {
     /// For a move of `all`, a refused one too: how many pages the ledger's pools fill.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pages: Option<u32>,
+    /// A move or a withdrawal left free units whose release awaits a verdict.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsettled: bool,
     /// The number of the validator set that `set_validators` made.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub epoch: Option<u32>,
@@ -221,7 +264,7 @@ pub struct Outcome {
     /// The `cursor` of the next page. A search has none on its last page, and a feed always has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next: Option<String>,
-    /// Whether a feed has more to read now.
+    /// Whether a feed has more to read now, or a move or a withdrawal stopped at its limit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub more: Option<bool>,
 

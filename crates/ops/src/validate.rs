@@ -58,21 +58,6 @@ impl Operation {
     }
 }
 
-impl Feed {
-    /// The cursor that skips every change so far.
-    pub const NOW: &str = "now";
-
-    pub fn start(&self) -> Result<FeedCursor, OpError> {
-        let cursor = self.cursor.as_deref().unwrap_or("0");
-        if cursor == Feed::NOW {
-            return Ok(FeedCursor { changes: FeedCursor::END, moves: FeedCursor::END });
-        }
-        let (changes, moves) = cursor.split_once('.').unwrap_or((cursor, "0"));
-        let parsed = changes.parse().ok().zip(moves.parse().ok()).map(|(changes, moves)| FeedCursor { changes, moves });
-        parsed.ok_or_else(|| OpError::invalid("cursor", "must be `now` or an earlier page's `next`"))
-    }
-}
-
 fn within(field: impl Display, value: usize, range: RangeInclusive<usize>, of: &str) -> Checked {
     if range.contains(&value) {
         return Ok(());

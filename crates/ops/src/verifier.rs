@@ -72,13 +72,6 @@ pub fn retired_sets(certificate: &Certificate, sets: &Sets) -> Vec<SetId> {
     retired
 }
 
-impl Certificate {
-    /// The one ledger whose decision proves the outcome. With `None` it takes all of the partition's.
-    fn scope(&self) -> Option<LedgerId> {
-        self.author.operator()
-    }
-}
-
 impl Outcome {
     /// Parses an outcome that is to be verified as it stands, so that it may have no field that would be ignored.
     pub fn parse_exact(json: &str) -> Result<Outcome, serde_json::Error> {
@@ -173,7 +166,7 @@ impl ProvenBlock {
             outcome;
         let Certificate { format, block, author, operation, sent, .. } = certificate;
         let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
-        require(*format == CERTIFICATE_FORMAT, "the certificate's format is unknown")?;
+        let notes = notes(outcome, certificate)?;
         require(*block == self.hash, "the proof is of another block")?;
         require(partition.as_deref() == Some(self.network.partition_name(self.partition)), "the partition differs")?;
         require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
@@ -197,13 +190,13 @@ impl ProvenBlock {
         require(fits_author, "its author can have no such outcome")?;
         let holds: List<_> =
             holds.iter().map(|hold| self.held(hold)).collect::<Option<_>>().ok_or("a hold is malformed")?;
-        let has_agreed = |ledger: LedgerId| match author.operator() {
+        let has_agreed = |ledger: LedgerId| match certificate.scope() {
             Some(own) => ledger == own,
             None => self.network.ledgers_of(self.partition).contains(&ledger),
         };
         require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
         let business = author.operator().map(|_| Box::new(business));
-        Ok(Leaf {
+        let leaf = Leaf {
             author: author.clone(),
             key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
             operation: *operation,
@@ -211,13 +204,39 @@ impl ProvenBlock {
             index: Var(index.into()),
             verdict: Verdict { reason: *reason, leg: *leg, effect: *effect, expires_ms: *expires_ms, business },
             holds,
-        })
+            notes,
+        };
+        require(
+            *format == u32::from(leaf.format()),
+            "the certificate's format is unknown, or its fields are another's",
+        )?;
+        Ok(leaf)
     }
 
     fn held(&self, hold: &Hold) -> Option<Held<PoolDigest>> {
         let ledger = self.network.ledger_named(&hold.ledger)?;
         let units = hold.units.is_sorted_by(|a, b| a < b).then(|| hold.units.iter().copied().collect())?;
         Some(Held { leg: hold.leg, ledger, pool: PoolDigest::of(&hold.pool), units })
+    }
+}
+
+/// What the outcome claims of the part of a leaf that format 1 lacks.
+fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, &'static str> {
+    // A leaf has one spelling for each of these, and so must the outcome.
+    if [outcome.time_ms, outcome.pruned_ms].contains(&Some(0)) || outcome.more == Some(false) {
+        return Err("it has a field that should be left out");
+    }
+    let [time_ms, pruned_ms] = [outcome.time_ms, outcome.pruned_ms].map(|ms| Var(ms.unwrap_or(0)));
+    let remarks = Remarks { pruned_ms, more: outcome.more.is_some(), unsettled: outcome.unsettled };
+    let by_account = certificate.author.operator().is_none();
+    match (certificate.scope, certificate.op) {
+        (None, None) if time_ms.0 == 0 && remarks == Remarks::default() => Ok(None),
+        (Some(Scope::Own), _) if by_account => Err("an account's outcome needs every ledger"),
+        (_, Some(op)) if by_account != matches!(op, OpKind::Book | OpKind::Cancel | OpKind::Confirm) => {
+            Err("its author can have no such outcome")
+        }
+        (Some(scope), Some(op)) => Ok(Some(Notes { scope, op, time_ms, remarks, put_off: false })),
+        _ => Err("it has fields that can't be proven"),
     }
 }
 
@@ -234,7 +253,6 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             changes: None,
             moves: None,
             next: None,
-            more: None,
             ..
         }
     )

@@ -11,7 +11,7 @@ use uuid::fmt::Hyphenated;
 
 use crate::codec::{List, Var, append, malformed};
 use crate::limits::*;
-use crate::{Units, ValidatorChange};
+use crate::{OpKind, Units, ValidatorChange};
 
 byte_string!(
     /// Stands for a pool's name wherever the name itself would be too long.
@@ -166,6 +166,14 @@ pub struct Choice {
     pub want: Want,
 }
 
+impl Choice {
+    /// The work of trying it once.
+    #[inline]
+    pub fn work(&self) -> u64 {
+        option_work(self.pools.into(), self.want.count()) as u64
+    }
+}
+
 /// A booking, flattened so that an ordinary one needs no allocation.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Bundle {
@@ -266,6 +274,12 @@ impl Bundle {
         self.pools.read_over(reader)
     }
 
+    /// Each option, and its pools.
+    pub fn options(&self) -> impl Iterator<Item = (&Choice, &[PoolRef])> {
+        let mut rest = &self.pools[..];
+        self.choices.iter().map_while(move |choice| Some((choice, rest.split_off(..choice.pools.into())?)))
+    }
+
     /// The ledger and the pools of each option.
     #[inline]
     pub fn options_mut(&mut self) -> impl Iterator<Item = (LedgerId, &mut [PoolRef])> {
@@ -297,6 +311,24 @@ impl Bundle {
 }
 
 impl Body {
+    #[inline]
+    pub fn kind(&self) -> OpKind {
+        match self {
+            Body::Book(_) => OpKind::Book,
+            Body::Cancel(_) => OpKind::Cancel,
+            Body::Confirm(_) => OpKind::Confirm,
+            Body::Stock { .. } => OpKind::Stock,
+            Body::Move { .. } | Body::MoveAll { .. } => OpKind::Move,
+            Body::Withdraw { .. } => OpKind::Withdraw,
+            Body::Retire { .. } => OpKind::Retire,
+            Body::AdmitAccount { .. } => OpKind::AdmitAccount,
+            Body::LimitAccount { .. } => OpKind::LimitAccount,
+            Body::SuspendAccount { .. } => OpKind::SuspendAccount,
+            Body::RotateOperator { .. } => OpKind::RotateOperator,
+            Body::SetValidators { .. } => OpKind::SetValidators,
+        }
+    }
+
     /// The key of the booking that this cancels, confirms or replaces.
     pub fn booking(&self) -> Option<&Key> {
         match self {
@@ -334,8 +366,8 @@ impl Body {
         const NEW_POOL: usize = 12;
         let work = match self {
             Body::Book(bundle) => {
-                let option = |choice: &Choice| option_work(choice.pools.into(), choice.want.count());
-                bundle.choices.iter().map(option).sum::<usize>() + bundle.replaces.as_ref().map_or(0, |_| RELEASE)
+                bundle.choices.iter().map(Choice::work).sum::<u64>() as usize
+                    + bundle.replaces.as_ref().map_or(0, |_| RELEASE)
             }
             Body::Cancel(_) | Body::Confirm(_) => RELEASE,
             Body::Stock { pools, units, .. } => pools.len() * (NEW_POOL + units.runs().len() / 16),

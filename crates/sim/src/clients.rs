@@ -33,10 +33,11 @@ pub struct Clients {
     pub refused: BTreeMap<PartitionId, Entry>,
 }
 
-/// The receipts of one entry, unless it is ballast.
+/// The receipts of one entry, unless it is ballast. An operation that was put off has none, and is sent again.
 pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Receipt> {
     let all = (0..).map_while(move |command| receipts.receipt(entry, command));
     all.take_while(|receipt| !receipt.leaf.key.to_string().starts_with(BALLAST))
+        .filter(|receipt| !receipt.leaf.is_put_off())
 }
 
 impl Clients {
@@ -131,7 +132,9 @@ impl World {
 
     /// Signs a batch with the key at `place` in its author's ring.
     pub fn submit(&mut self, seat: Seat, author: &Author, place: usize, commands: &[Command]) -> Verdict {
-        let era = self.host(seat).replica.app().era();
+        // About half of the operators' batches wait for every unsettled unit, as a gateway's first attempts do.
+        let is_patient = author.operator().is_some() && self.clients.orders.len().is_multiple_of(2);
+        let era = if is_patient { u64::MAX } else { self.host(seat).replica.app().era() };
         let signer = self.clients.signers.entry((seat, format!("{author:?}"), place)).or_insert_with(|| {
             BatchSigner::new(self.network.clone(), seat.partition, author.clone(), KEYS.ring(author)[place].clone())
         });

@@ -71,6 +71,34 @@ impl Rules {
 
     // Units, keys of operations, and their answers.
 
+    /// Whether legs that compete for a pool try their other choices, and an option that lists a pool twice is refused.
+    /// `V1` took legs in order, and took from such a pool twice.
+    pub fn tries_every_choice(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether a move or a withdrawal waits for unsettled units, and says what it leaves. `V1` left them in silence, and
+    /// so too all beyond its limit, toward which retired pools counted.
+    pub fn releases_every_unit(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether leaves have format 2, and records keep their time. Under `V1` an outcome had no time of its own.
+    pub fn dates_outcomes(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether pruning is recorded, and spares early amendments and bookings that changed lately. `V1` pruned those.
+    pub fn records_pruning(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// Whether the work that depends on the state, and what each account stores, are counted and bounded. Under `V1`
+    /// only an operation's size counted.
+    pub fn meters_work(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Holds and bookings.
 
     /// A booking stands until its held replacement is confirmed. It used to end at once.

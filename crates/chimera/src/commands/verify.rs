@@ -95,13 +95,16 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     network.partition_named(name).with_context(|| format!("this network has no partition {name:?}"))?;
     verifier.check(outcome, expected)?;
     let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
-    let time_ms = certificate.proof.as_ref().context("it has no proof")?.header.draft.time_ms;
+    let time_ms =
+        outcome.time_ms.unwrap_or(certificate.proof.as_ref().context("it has no proof")?.header.draft.time_ms);
     let (role, author) = match &certificate.author {
         Author::Account(account) => ("account", account),
         Author::Operator(ledger) => ("operator", &network.ledger(*ledger).name),
     };
     let op = expected.op.map(serde_json::to_value).transpose()?;
-    let kind = op.as_ref().and_then(|op| op["op"].as_str()).or(evident_kind(outcome, &certificate.author));
+    let signed = serde_json::to_value(certificate.op)?;
+    let kind =
+        signed.as_str().or(op.as_ref().and_then(|op| op["op"].as_str())).or(evident_kind(outcome, &certificate.author));
     let assurance = outcome.assurance.unwrap_or_default();
 
     let what = kind.map_or("an operation (--op would tell which)".into(), |kind| format!("a `{kind}`"));
@@ -127,7 +130,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     Ok(Verified { text: lines.join("\n"), json })
 }
 
-/// A certificate has only its operation's digest, but most outcomes can come from just one kind.
+/// A certificate of format 1 has only its operation's digest, but most outcomes can come from just one kind.
 fn evident_kind(outcome: &Outcome, author: &Author) -> Option<&'static str> {
     match (author, outcome.effect) {
         (Author::Operator(_), _) if outcome.epoch.is_some() => Some("set_validators"),

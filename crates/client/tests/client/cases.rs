@@ -44,7 +44,7 @@ impl Cases<'_> {
 
 pub fn cases(forge: &Forge) -> Vec<Value> {
     let mut cases = Cases { forge, list: Vec::new() };
-    for add in [marketplace, operators, authors, tampered, quorums, chains, overlap, handovers, rivals] {
+    for add in [marketplace, operators, authors, notes, tampered, quorums, chains, overlap, handovers, rivals] {
         add(&mut cases);
     }
     cases.list
@@ -138,6 +138,53 @@ fn authors(cases: &mut Cases) {
     ] {
         let case = cases.proven(name, expect, record, Assurance::Full, |header| forge.decided(header, voters));
         (case["alone"], case["account"]) = (true.into(), account.into());
+    }
+}
+
+/// What a leaf of format 2 adds.
+fn notes(cases: &mut Cases) {
+    let forge = cases.forge;
+    let noted = |record: &Record, scope, op, remarks| {
+        let notes = Notes { scope, op, time_ms: codec::Var(1_700_000_000_000), remarks, put_off: false };
+        Record { notes: Some(notes), ..record.clone() }
+    };
+    let op = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["a"], "count": 9,
+        "from": "hotel+rail", "to": "hotel"});
+    let (bundle, moved, none) =
+        (Record::bundle("order-81"), Record::of(op).holding(0, HOTEL, "a", "3"), Remarks::default());
+    let every = Remarks { pruned_ms: codec::Var(1_600_000_000_000), more: true, unsettled: true };
+    let (own, shared) = (noted(&moved, Scope::Own, OpKind::Move, every), noted(&moved, Scope::All, OpKind::Move, none));
+    for (name, expect, record, voters) in [
+        ("format 2: a bundle", "valid", &noted(&bundle, Scope::All, OpKind::Book, none), EVERYONE),
+        (
+            "format 2: a bundle of one ledger's scope",
+            "invalid",
+            &noted(&bundle, Scope::Own, OpKind::Book, none),
+            EVERYONE,
+        ),
+        ("format 2: a bundle as a move", "invalid", &noted(&bundle, Scope::All, OpKind::Move, none), EVERYONE),
+        ("format 2: own business", "valid", &own, HOTEL_ONLY),
+        ("format 2: an operator's joint business", "valid", &shared, EVERYONE),
+        ("format 2: an operator's joint business by its ledger", "invalid", &shared, HOTEL_ONLY),
+    ] {
+        cases.proven(name, expect, record, Assurance::Full, |header| forge.decided(header, voters));
+    }
+    for (pointer, value) in [
+        ("/outcome/time_ms", json!(1_700_000_000_001u64)),
+        ("/outcome/time_ms", Value::Null),
+        ("/outcome/pruned_ms", Value::Null),
+        ("/outcome/more", json!(false)),
+        ("/outcome/unsettled", json!(false)),
+        ("/outcome/certificate/format", json!(1)),
+        ("/outcome/certificate/scope", json!("all")),
+        ("/outcome/certificate/op", json!("withdraw")),
+    ] {
+        let name = format!("format 2: {pointer} changed to {value}");
+        *cases.add(&name, "invalid", "none", &own.op, &forge.certify(&own)).pointer_mut(pointer).unwrap() = value;
+    }
+    for (field, value) in [("time_ms", json!(1)), ("pruned_ms", json!(1)), ("more", json!(true))] {
+        let name = format!("format 1: {field} added");
+        cases.add(&name, "invalid", "none", &bundle.op, &forge.certify(&bundle))["outcome"][field] = value;
     }
 }
 

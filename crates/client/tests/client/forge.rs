@@ -37,6 +37,8 @@ pub struct Record {
     pub height: Height,
     /// Where the key was first ordered, if it is a repeat.
     pub first_height: Option<Height>,
+    /// A leaf of 0.1.0 has none.
+    pub notes: Option<Notes>,
 }
 
 impl Forge {
@@ -147,6 +149,7 @@ impl Forge {
             index: Var(record.first_height.map_or(2, |_| 300)),
             verdict: record.verdict.clone(),
             holds: record.holds.iter().cloned().map(held).collect(),
+            notes: record.notes,
         };
         let mut bytes = Vec::new();
         leaf.write(&mut bytes);
@@ -197,6 +200,7 @@ impl Record {
             holds: Vec::new(),
             height: 40,
             first_height: None,
+            notes: None,
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Body;
-use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError};
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError, Reason};
 use chimera_types::{Block, Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use super::{Arrival, Context};
@@ -93,10 +93,7 @@ impl Lane {
     pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
         let app = context.replica.app();
         // A refusal would use up the key. A repeated key goes through, to get its first outcome.
-        if context.common.lacks_overlap
-            && let (Body::Book(_), Author::Account(account)) = (&write.command.body, &self.author)
-            && app.read_booking(account, &write.command.key.to_string()).state == BookingState::Unknown
-        {
+        if context.common.lacks_overlap && self.is_new_booking(&write, context) {
             return fail(vec![write], &job::lacks_overlap(), context);
         }
         // It would hold up the others in its batch, and its permit would be missed by those for other channels.
@@ -105,6 +102,11 @@ impl Lane {
         }
         write.wait_ms += context.now_ms;
         self.queued.push(write);
+    }
+
+    fn is_new_booking(&self, write: &Write, context: &Context) -> bool {
+        let (Body::Book(_), Author::Account(account)) = (&write.command.body, &self.author) else { return false };
+        context.replica.app().read_booking(account, &write.command.key.to_string()).state == BookingState::Unknown
     }
 
     pub fn turn(&mut self, context: &mut Context) {
@@ -141,15 +143,22 @@ impl Lane {
         if self.operator().is_none() && !context.replica.is_joint() {
             return fail(rest, &job::solo(), context);
         }
+        if matches!(&self.author, Author::Account(account) if context.replica.app().is_account_full(account)) {
+            let new = rest.extract_if(.., |write| self.is_new_booking(write, context)).collect();
+            fail(new, &job::account_full(), context);
+        }
         self.next_seal_ms = sealed_ms + SEAL_INTERVAL_MS;
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         for write in &mut rest {
             write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
             write.sealed = sealed;
         }
-        let era = app.era();
-        while !rest.is_empty() {
-            let (entry, count) = self.signer.seal(era, rest.iter().map(|write| &write.command));
+        // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
+        let (is_operator, account_era) = (self.operator().is_some(), app.era());
+        let era_of = |write: &Write| if is_operator { write.put_off_at.unwrap_or(Height::MAX) } else { account_era };
+        while let Some(era) = rest.first().map(|write| era_of(write)) {
+            let alike = rest.iter().take_while(|write| era_of(write) == era);
+            let (entry, count) = self.signer.seal(era, alike.map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
             let writes: Writes = rest.drain(..count).collect();
             context.replica.app_mut().note_own_batch(&bytes);
@@ -271,6 +280,13 @@ impl Lane {
             };
             let writes = self.batches.remove(&bytes).map(|batch| batch.writes).unwrap_or_default();
             for (command, mut write) in writes.into_iter().enumerate() {
+                if let Some(reason) = receipts.put_off(entry, command)
+                    && write.is_worth_resending(reason, context)
+                {
+                    write.put_off_at.get_or_insert(proof.height());
+                    self.queued.push(write);
+                    continue;
+                }
                 self.throttle.finish(write.permit.work());
                 let Some(reply) = write.reply.take() else { continue };
                 let certified = Certified::new(&mut write, Assurance::Full, (&receipts, entry, command), proof);
@@ -294,6 +310,7 @@ impl Lane {
             for (command, write) in writes.enumerate().filter(|(_, write)| write.assurance == Assurance::Overlap) {
                 let proof = proof.get_or_insert_with(|| context.replica.proof(hash).map(SharedProof::new));
                 if let Some(proof) = proof
+                    && receipts.put_off(*entry, command).is_none()
                     && let Some(reply) = write.reply.take()
                 {
                     let certified = Certified::new(write, Assurance::Overlap, (receipts, *entry, command), proof);
@@ -301,6 +318,14 @@ impl Lane {
                 }
             }
         }
+    }
+}
+
+impl Write {
+    /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.
+    fn is_worth_resending(&self, reason: Reason, context: &Context) -> bool {
+        let may_pass = reason == Reason::Busy || (reason == Reason::Unsettled && context.replica.is_joint());
+        may_pass && self.reply.is_some() && context.now_ms < self.wait_ms
     }
 }
 

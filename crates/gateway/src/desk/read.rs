@@ -3,7 +3,9 @@
 use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{BookingState, Consistency, Operation, Outcome, Place, Places, Status, Tally, Token, Units};
+use chimera_ops::{
+    BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, Status, Tally, Token, Units,
+};
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use super::{Step, Survey, Vantage};
@@ -138,12 +140,23 @@ impl Read {
                 let page = app.search(view, ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
             }
-            (Operation::ReadBooking(read), _) => outcome.booking = Some(app.read_booking(account, &read.booking)),
+            (Operation::ReadBooking(read), _) => {
+                let state = outcome.booking.insert(app.read_booking(account, &read.booking)).state;
+                outcome.pruned_ms =
+                    app.pruned_ms().filter(|_| matches!(state, BookingState::Unknown | BookingState::Refused));
+            }
             (Operation::Feed(feed), _) => {
                 let ledger = feed.ledger.as_deref().and_then(|name| vantage.office.network.ledger_named(name));
                 let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
+                if page.is_cursor_pruned {
+                    let message =
+                        "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`";
+                    let error = OpError::new(ErrorCode::CursorPruned, message);
+                    return Outcome { pruned_ms: page.pruned_ms, ..Outcome::error(None, error) };
+                }
+                outcome.pruned_ms = page.pruned_ms;
                 (outcome.changes, outcome.next, outcome.more) =
                     (Some(page.changes), Some(page.next.to_string()), Some(page.more));
                 outcome.moves = ledger.map(|_| page.moves);

@@ -124,7 +124,8 @@ impl<'a> Intake<'a> {
 
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of(op), None, Some(reply));
-        let write = Write { command, names, salt, operator, assurance, wait_ms, sealed, reply, permit };
+        let write =
+            Write { command, names, salt, operator, assurance, wait_ms, sealed, put_off_at: None, reply, permit };
         self.tray(partition).jobs.push(Job::Write(Box::new(write)));
         Ok(())
     }

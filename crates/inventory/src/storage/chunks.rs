@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Hash, Piece};
 
-use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage};
+use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS};
 
 /// A chunk that is no longer appended to.
 #[derive(Clone)]
@@ -96,6 +96,20 @@ impl Chunks {
         })
     }
 
+    /// The bytes that a read of an item from the disk would take, wherever it is now. It must be in a full chunk.
+    pub fn group_bytes(&self, ordinal: u64) -> usize {
+        let (full, slot) = (&self.full[(ordinal / CHUNK_ITEMS) as usize], (ordinal % CHUNK_ITEMS) as usize);
+        match &full.place {
+            _ if slot >= full.count => 0,
+            Place::Hot(chunk, _) => chunk.span_of(slot / GROUP_ITEMS).len(),
+            Place::Cold(address) => address.span_of(slot / GROUP_ITEMS).len(),
+        }
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.data.len()
+    }
+
     /// If an item is on the disk, starts fetching it, and returns the bytes of its group.
     pub fn read_ahead(&self, ordinal: u64) -> Option<usize> {
         let Place::Cold(address) = &self.full.get((ordinal / CHUNK_ITEMS) as usize)?.place else { return None };
@@ -127,14 +141,18 @@ impl Chunks {
         }
     }
 
-    pub fn push(&mut self, time_ms: u64, write: impl FnOnce(&mut Vec<u8>)) {
+    /// Returns the size of the item.
+    pub fn push(&mut self, time_ms: u64, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let start = self.data.len();
         write(&mut self.data);
+        let size = self.data.len() - start;
         self.ends.push(self.data.len() as u32);
         if self.ends.len() as u64 == CHUNK_ITEMS {
             self.full.push(self.open_chunk(time_ms));
             self.ends.clear();
             self.data.clear();
         }
+        size
     }
 
     pub fn pop(&mut self) -> Vec<u8> {

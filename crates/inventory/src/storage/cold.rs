@@ -45,7 +45,7 @@ impl Address {
         }
     }
 
-    fn span_of(&self, group: usize) -> Range<usize> {
+    pub(super) fn span_of(&self, group: usize) -> Range<usize> {
         self.groups[group].start as usize..self.groups.get(group + 1).map_or(self.length, |next| next.start as usize)
     }
 

@@ -15,7 +15,6 @@ fn a_bundle_takes_the_lowest_units_of_every_leg_or_nothing() {
     assert_eq!(units(&world.send(trip("a", 2))), [[0, 1], [0, 1]]);
     for (leg, reason) in [
         (json!({"pools": ["room"], "count": 9}), Reason::SoldOut),
-        (json!({"pools": ["room", "room"], "count": 5}), Reason::SoldOut),
         (json!({"pools": ["room"], "units": [1, 2]}), Reason::UnitUnavailable),
         (json!({"pools": ["room"], "units": [10]}), Reason::UnitUnavailable),
         (json!({"pools": ["room", "seat"], "count": 1}), Reason::UnknownPool),
@@ -127,15 +126,16 @@ fn a_replacement_may_reuse_units_and_changes_nothing_when_refused() {
 #[test]
 fn the_largest_bundle_fits_a_batch_and_the_last_unit_can_be_sold() {
     let mut world = World::stocked();
-    world.stock("hotel", "huge", "0-65535", "hotel");
-    let mut options = vec![json!({"pools": vec!["huge"; 31], "units": (0..32).step_by(2).collect::<Vec<_>>()}); 31];
-    options.push(json!({"pools": vec!["huge"; 31], "count": 16}));
+    let nights: Vec<_> = (0..31).map(|night| format!("n{night}")).collect();
+    world.send(json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": nights, "units": "1-65535", "partition": "hotel"}));
+    let mut options = vec![json!({"pools": nights, "units": (0..32).step_by(2).collect::<Vec<_>>()}); 31];
+    options.push(json!({"pools": nights, "count": 16}));
     let outcome =
         world.send(json!({"op": "book", "key": "a", "legs": vec![json!({"ledger": "hotel", "any_of": options}); 8]}));
     assert_eq!(outcome.holds.len(), 8 * 31);
     let chain = world.chain("hotel");
     let [large, unknown] = ["a", "z"].map(|key| chain.batch(&[with(amend("cancel", "c", key), "partition", "hotel")]));
-    assert_eq!(chain.app.admit(&large).unwrap().work, chain.app.admit(&unknown).unwrap().work + 8 * 31);
-    world.send(json!({"op": "book", "key": "b", "legs": [{"ledger": "hotel", "pools": ["huge"], "units": [65535]}]}));
-    assert_eq!(world.chain("hotel").pool(HOTEL, "huge"), ["3968-65534", "0-3967,65535", ""]);
+    assert!(chain.app.admit(&large).unwrap().work >= chain.app.admit(&unknown).unwrap().work + 8 * 31);
+    world.send(json!({"op": "book", "key": "b", "legs": [{"ledger": "hotel", "pools": ["n0"], "units": [65535]}]}));
+    assert_eq!(world.chain("hotel").pool(HOTEL, "n0"), ["129-65534", "1-128,65535", ""]);
 }

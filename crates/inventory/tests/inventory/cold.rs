@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS, View};
-use chimera_ops::{BookingState, FeedCursor, Search};
+use chimera_ops::{BookingState, Bookmark, FeedCursor, Search};
 use chimera_store::{Directory, Durability, MemoryDirectory, Store};
 use chimera_types::{Application, Block, Disk, Hash, Height, PIECE_BYTES_MAX, Piece};
 use serde_json::json;
@@ -80,7 +80,11 @@ impl Frugal {
 
     fn assert_same_feed(&self, chain: &Chain) {
         let feed = |app: &Inventory, changes| {
-            app.feed(Audience::Account(ACCOUNT), FeedCursor { changes, moves: 0 }, usize::MAX)
+            app.feed(
+                Audience::Account(ACCOUNT),
+                FeedCursor { changes: Bookmark { next: changes, gaps_end: Bookmark::END }, ..FeedCursor::START },
+                usize::MAX,
+            )
         };
         assert!([0, 16_000].into_iter().all(|start| feed(&self.app, start) == feed(&chain.app, start)));
     }
@@ -201,7 +205,7 @@ fn a_damaged_or_missing_piece_stops_the_replica() {
             if remove { frugal.directory.remove(&name) } else { frugal.directory.tamper(&name, flip) }.unwrap();
         }
         let read = catch_unwind(AssertUnwindSafe(|| {
-            frugal.app.feed(Audience::Account(ACCOUNT), FeedCursor::default(), usize::MAX)
+            frugal.app.feed(Audience::Account(ACCOUNT), FeedCursor::START, usize::MAX)
         }));
         assert!(read.unwrap_err().downcast::<String>().unwrap().starts_with("cannot read old records"));
     }

@@ -73,8 +73,9 @@ fn cancelled_units_can_be_booked_at_once_but_moved_only_when_settled() {
     ]);
     chain.decide(&[HOTEL, RAIL], block);
     assert_eq!(units(&chain.outcome(block, (1, 0), &early, &[HOTEL])), [[9]]);
-    assert_eq!(world.order(move_rooms("unsettled", 10, "hotel+rail", "hotel")).status, Status::Refused);
-    assert_eq!(units(&world.order(move_rooms("settled", 10, "hotel+rail", "hotel"))), [[2, 3, 4, 5, 6, 7, 8]]);
+    let waiting = world.order(move_rooms("rest", 10, "hotel+rail", "hotel"));
+    assert_eq!((waiting.status, waiting.reason, waiting.certificate), (Status::Pending, Some(Reason::Unsettled), None));
+    assert_eq!(units(&world.order(move_rooms("rest", 10, "hotel+rail", "hotel"))), [[2, 3, 4, 5, 6, 7, 8]]);
 }
 
 #[test]

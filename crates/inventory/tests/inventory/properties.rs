@@ -36,7 +36,11 @@ fn key() -> impl Strategy<Value = String> {
 
 fn option() -> impl Strategy<Value = Value> {
     let pools = prop::collection::vec(prop::sample::select(&["p", "p", "q", "q", "new"][..]), 1..3);
-    (pools, 1..4u16, 0..UNITS, 0..4).prop_map(|(pools, count, unit, kind)| match kind {
+    let distinct = |mut pools: Vec<_>| {
+        pools.dedup();
+        pools
+    };
+    (pools.prop_map(distinct), 1..4u16, 0..UNITS, 0..4).prop_map(|(pools, count, unit, kind)| match kind {
         0 => json!({"pools": pools, "units": [unit]}),
         _ => json!({"pools": pools, "count": count, "same_units": kind == 1}),
     })

@@ -1,0 +1,64 @@
+//! Where a feed goes on.
+
+use std::fmt;
+
+use crate::{Feed, OpError};
+
+/// A place in the accounts' records, and one in the operator's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FeedCursor {
+    pub changes: Bookmark,
+    pub moves: Bookmark,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    pub next: u64,
+    /// The reader began when records before this one had been pruned, and knows that it misses some of those.
+    pub gaps_end: u64,
+}
+
+impl FeedCursor {
+    /// Whatever is left of the oldest records.
+    pub const START: FeedCursor = FeedCursor::both(Bookmark { next: 0, gaps_end: Bookmark::END });
+    pub const NOW: FeedCursor = FeedCursor::both(Bookmark { next: Bookmark::END, gaps_end: 0 });
+
+    const fn both(place: Bookmark) -> FeedCursor {
+        FeedCursor { changes: place, moves: place }
+    }
+}
+
+impl Bookmark {
+    /// Stands for the end of the records, or of their gaps, wherever that is.
+    pub const END: u64 = u64::MAX;
+}
+
+impl Feed {
+    /// The cursor that skips every change so far.
+    pub const NOW: &str = "now";
+
+    pub fn start(&self) -> Result<FeedCursor, OpError> {
+        let text = match self.cursor.as_deref() {
+            None => return Ok(FeedCursor::START),
+            Some(Feed::NOW) => return Ok(FeedCursor::NOW),
+            Some(text) => text,
+        };
+        let (mut numbers, invalid) =
+            ([0; 4], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
+        for (at, part) in text.split('.').enumerate() {
+            *numbers.get_mut(at).ok_or_else(invalid)? = part.parse().map_err(|_| invalid())?;
+        }
+        let bookmark = |at: usize| Bookmark { next: numbers[at], gaps_end: numbers[at + 2] };
+        Ok(FeedCursor { changes: bookmark(0), moves: bookmark(1) })
+    }
+}
+
+/// Up to four numbers with dots between them. Those at the end that are 0 are left out.
+impl fmt::Display for FeedCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rest = [self.moves.next, self.changes.gaps_end, self.moves.gaps_end];
+        let shown = rest.iter().rposition(|&number| number != 0).map_or(0, |last| last + 1);
+        write!(f, "{}", self.changes.next)?;
+        rest[..shown].iter().try_for_each(|number| write!(f, ".{number}"))
+    }
+}
