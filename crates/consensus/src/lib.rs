@@ -14,6 +14,7 @@ pub mod acceptor;
 mod bills;
 mod config;
 mod context;
+mod disclosure;
 mod membership;
 mod message;
 mod orphans;

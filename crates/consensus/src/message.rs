@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Ballot, Block, Entry, Handover, Hash, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId, Signature,
-    Signers, Statement, Vote,
+    Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId,
+    Signature, Signers, Statement, Vote,
 };
 
 use crate::Manifest;
@@ -87,6 +87,14 @@ pub enum Message {
     PartialPolka(Quorum),
     /// Asks or tells how a process is doing. Only the drivers read it.
     RollCall(Bytes),
+    /// Asks for the header of a block that is no higher than `height`, and those before it on a ledger's chain.
+    FetchHeaders {
+        ledger: LedgerId,
+        block: Hash,
+        height: Height,
+    },
+    /// Highest first.
+    Headers(LedgerId, Vec<Header>),
 }
 
 impl Message {

@@ -41,10 +41,11 @@ pub use self::repair::Repairs;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;
+use crate::disclosure;
 use crate::orphans::Orphans;
 use crate::outbox::Outbox;
 use crate::rejoin::Rejoin;
-use crate::sync::{Archive, Snapshots, WantedPieces};
+use crate::sync::{Ancestry, Archive, Snapshots, WantedPieces};
 use crate::tally::Tallies;
 use crate::timeliness::Timeliness;
 use crate::tree::Tree;
@@ -175,6 +176,7 @@ pub struct Replica<A, D> {
     tree: Tree,
     orphans: Orphans,
     archive: Archive,
+    ancestry: Ancestry,
     tallies: Tallies,
     peers: BTreeMap<Identity, Peer>,
     /// The account that vouched for each follower.
@@ -229,6 +231,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum),
             Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
             Message::Piece(piece) => self.on_piece(from, piece),
+            Message::FetchHeaders { ledger, block, height } => {
+                let headers =
+                    self.archive.headers_below(&self.tree, &mut self.disk, ledger, (block, height));
+                self.outbox.send([from], Message::Headers(ledger, headers));
+            }
+            Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
             Message::Ask { round } => self.on_ask(from, round),
             Message::Answer { round, heights } => self.on_answer(from, round, &heights),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
@@ -275,6 +283,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.vote_on_offers();
         self.lead();
         self.fetch_wanted();
+        self.ancestry.on_timer(&self.cx, &self.tree, &mut self.outbox);
         self.advance_reads();
         if now.monotonic >= self.next_step {
             self.advance_start();
@@ -300,7 +309,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.stranded.has_due() {
             return self.cx.now.monotonic;
         }
-        let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at()];
+        let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at(), self.ancestry.deadline()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
         let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
@@ -316,9 +325,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.learning.reported = self.learning.prunable;
         let mut outputs = Vec::new();
         for mut output in self.outbox.take() {
-            if let Output::Send { to, message, .. } = &mut output {
+            if let Output::Send { to, message, durable } = &mut output {
                 outputs.extend(self.introduction_to(to));
                 self.cx.members.enclose_disputed_sets(message);
+                // Every message passes here, so no new way of sending blocks can overlook those who have left.
+                for peer in to.extract_if(.., |peer| disclosure::tells_of_blocks(message) && !self.takes_part(peer)) {
+                    let part = disclosure::up_to(message, disclosure::last_height_of(&peer, self.cx.sets()));
+                    outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));
+                }
+                if to.is_empty() {
+                    continue;
+                }
             }
             outputs.push(output);
         }
@@ -364,6 +381,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
         *peer == self.cx.me || self.is_validator(peer) || self.account_of(peer).is_some()
+    }
+
+    /// Whether `peer` is in one of the latest sets, or may follow.
+    fn takes_part(&self, peer: &Identity) -> bool {
+        self.cx.members.everyone().committee.index_of(peer).is_some() || self.account_of(peer).is_some()
     }
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.

@@ -1,5 +1,6 @@
 //! What a replica keeps in order to fetch blocks and snapshots from its peers, and to serve theirs.
 
+mod ancestry;
 mod archive;
 mod manifest;
 mod pieces;
@@ -9,3 +10,4 @@ pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 pub use self::manifest::{Manifest, SnapshotJob};
 pub(crate) use self::pieces::WantedPieces;
 pub(crate) use self::snapshots::{Certified, Snapshots};
+pub(crate) use self::ancestry::Ancestry;

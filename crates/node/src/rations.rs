@@ -79,7 +79,10 @@ impl Rations {
 }
 
 fn is_fetch(message: &Message) -> bool {
-    matches!(message, Message::Fetch { .. } | Message::FetchPiece(_) | Message::FetchLine(_))
+    matches!(
+        message,
+        Message::Fetch { .. } | Message::FetchPiece(_) | Message::FetchLine(_) | Message::FetchHeaders { .. }
+    )
 }
 
 fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer>; 2] {

@@ -95,6 +95,11 @@ impl World {
             (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
                 Some(self.with_wrong_outcomes(seat, &proposal))
             }
+            (Adversary::Liar | Adversary::Forger | Adversary::Spoiler, own)
+                if let Message::Proposal(proposal) = &message =>
+            {
+                self.tamper(seat, proposal, own.is_some())
+            }
             (Adversary::Idler, Some(proposal)) => Some(self.with_all_resting(seat, &proposal)),
             (Adversary::Saboteur, Some(proposal)) => {
                 self.exploit(seat, &proposal);

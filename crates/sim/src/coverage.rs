@@ -64,6 +64,12 @@ paths! {
     HandoverWhileSolo,
     /// A validator got a new key under its old name.
     ValidatorRotated,
+    /// A set that had handed over signed a made-up transfer.
+    RetiredImport,
+    /// It signed another past for a replica that was behind.
+    RetiredPast,
+    /// A leader overwrote the signature of a batch that a later one vouched for.
+    SignatureOverwritten,
     SnapshotRestored,
     TornWrite,
     DamagedLog,

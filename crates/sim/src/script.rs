@@ -191,6 +191,7 @@ impl World {
         self.demand("new bundles are answered", |world| world.all_answered(promised))?;
         for ledger in self.cast.ledgers().filter(|&ledger| rogue != Some(ledger)) {
             self.await_transfers("transfers arrive", ledger)?;
+            self.demand("handovers are recorded", |world| world.handovers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {
                 self.await_witnesses(partition, ledger)?;
                 for seat in self.witnesses(partition, ledger) {

@@ -108,6 +108,7 @@ impl World {
                 self.note_arrivals(seat, ledger);
                 self.answer(seat, hash, Some(ledger))?;
                 self.forge_a_proof(seat, ledger, hash)?;
+                self.forge_an_import(seat, ledger, hash)?;
                 if self.dice.percent(5) {
                     self.check_reads(seat)?;
                 }
@@ -196,8 +197,10 @@ impl World {
             (None, Message::Quorum(quorum)) if self.has_a_sound_ledger(seat.partition) => {
                 self.chains.check_relayed(&quorum.statement)?;
             }
+            (None, Message::Fetch { .. }) if !to.is_empty() => self.forge_a_past(seat, to),
             (None, _) => {}
         }
+        self.check_disclosure(seat, to, &message)?;
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));
         if let Message::Proposal(proposal) = &message
             && proposal.hubs[0] == self.processes[seat.process].secret.identity()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{
-    Application, Disk, Handover, Hash, Height, Identity, Kind, LedgerId, ProofError, Quorum, Statement,
+    Application, Disk, Handover, Hash, Height, Identity, Kind, LedgerId, ProofError, Quorum, SetId, Statement,
 };
 
 use super::Replica;
@@ -78,7 +78,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if quorum.statement.kind != Kind::TwoA && !self.is_of_every_ledger(&quorum) {
             return;
         }
-        if !self.is_news(&quorum.statement, &ledgers) || self.payer_of_quorum(&quorum, &ledgers).is_none() {
+        let trusted = self.trusted(&quorum.statement, &ledgers);
+        let shows_view = trusted.len() < ledgers.len() && self.shows_newer_view(&quorum.statement);
+        let is_news = shows_view || (!trusted.is_empty() && self.is_news(&quorum.statement, &trusted));
+        if !is_news || self.payer_of_quorum(&quorum, &ledgers).is_none() {
             return;
         }
         if self.check_signatures(from, |replica| replica.cx.sets().verify(&quorum).ok()).is_none() {
@@ -96,6 +99,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .sets()
             .signatories(quorum)
             .is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == ballot.sets.len())
+    }
+
+    /// Those of a quorum's ledgers whose word on its block counts. What is in this replica's own log did at the time.
+    fn trusted(&mut self, statement: &Statement, ledgers: &[LedgerId]) -> Vec<LedgerId> {
+        let exempt = self.replaying.is_some() || !matches!(statement.kind, Kind::OneB | Kind::TwoA);
+        let sets = statement.ballot.sets.iter().filter(|set| ledgers.contains(&set.ledger));
+        let counts = |set: &&SetId| exempt || self.ancestry.trusts(&self.cx, &self.tree, **set, &statement.block);
+        sets.filter(counts).map(|set| set.ledger).collect()
+    }
+
+    /// A retired set's polka on an abandoned block may be the ticket that others have followed.
+    fn shows_newer_view(&self, statement: &Statement) -> bool {
+        statement.kind == Kind::OneB && self.is_ahead(&statement.ballot)
     }
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
@@ -125,7 +141,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Kind::Wish => return self.follow_view(&quorum, &ledgers, payer),
             Kind::OneB | Kind::TwoA => {}
         }
-        if self.learning.knows(statement, &ledgers) {
+        let (signers, ledgers) = (&ledgers, self.trusted(statement, &ledgers));
+        if ledgers.len() < signers.len() && self.shows_newer_view(statement) {
+            self.follow_view(&quorum, signers, payer);
+        }
+        if ledgers.is_empty() || self.learning.knows(statement, &ledgers) {
             return;
         }
         if statement.height >= self.tree.root().height() {

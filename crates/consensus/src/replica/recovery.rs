@@ -44,6 +44,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             tree: Tree::at_origin(&network, partition),
             orphans: Default::default(),
             archive: Default::default(),
+            ancestry: Default::default(),
             tallies: Default::default(),
             peers: BTreeMap::new(),
             guests: BTreeMap::new(),

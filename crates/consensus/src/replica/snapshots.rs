@@ -127,7 +127,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if for_blocks && height > self.tree.root().height() {
                 self.fetching.skip_to(from, height, self.cx.now.monotonic);
             }
-        } else if self.cx.members.unwrap_enclosed(&mut quorum)
+        } else if self.ancestry.trusts_snapshot(&self.cx, &self.tree, &manifest.header)
+            && self.cx.members.unwrap_enclosed(&mut quorum)
             && self.is_of_every_ledger(&quorum)
             && self.cx.sets().verify(&quorum).is_ok()
         {

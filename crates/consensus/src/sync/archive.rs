@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use chimera_types::{Disk, Hash, Height, Identity, Position};
+use chimera_types::{Disk, Hash, Header, Height, Identity, LedgerId, Position};
 
+use super::ancestry::HEADERS_PER_MESSAGE_MAX;
+use crate::tree::Tree;
 use crate::{Message, Record};
 
 /// Bounds on one answer to a fetch. The last height is always sent whole.
@@ -89,6 +91,30 @@ impl Archive {
             }
         }
         Message::Blocks { blocks, quorums, settled_to: last }
+    }
+
+    /// The headers of a block that is no higher than `height` and of those before it on one ledger's chain, highest first.
+    pub fn headers_below(
+        &self,
+        tree: &Tree,
+        disk: &mut impl Disk,
+        ledger: LedgerId,
+        (mut block, height): (Hash, Height),
+    ) -> Vec<Header> {
+        let (mut headers, mut bytes) = (Vec::new(), 0);
+        let mut records = self.records.range(..self.first_above(height)).rev();
+        while headers.len() < HEADERS_PER_MESSAGE_MAX && bytes < 4 * FETCH_BYTES_MAX {
+            let recent = tree.get(&block).filter(|node| node.height() > 0).map(|node| node.block.clone());
+            let archived = || match Record::read(disk, records.find(|record| record.block == Some(block))?.position)? {
+                Record::Block(read) => Some(read).inspect(|read| bytes += read.size()),
+                _ => None,
+            };
+            let Some(found) = recent.or_else(archived) else { break };
+            let Some(link) = found.header.draft.link(ledger) else { break };
+            block = link.parent;
+            headers.push(found.header.clone());
+        }
+        headers
     }
 
     /// Forgets the records in a gap. Blocks up to `certified` aren't worth fetching: peers can have the snapshot.

@@ -9,6 +9,7 @@ mod long_solo;
 mod partner;
 mod relays;
 mod reserves;
+mod retired;
 mod waste;
 
 use chimera_consensus::{Note, Record, Standing, Timing, WINDOW};

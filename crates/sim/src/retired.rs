@@ -1,0 +1,127 @@
+//! The keys of a set that has handed over fall into hostile hands, and its members are told no more than they must be.
+
+use std::sync::Arc;
+
+use chimera_consensus::Message;
+use chimera_ops::Lot;
+use chimera_types::*;
+
+use crate::cast::KEYS;
+use crate::workload::POOLS;
+use crate::world::{Input, MS, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+/// Of the decisions that a gateway sees.
+const ONE_IN: u8 = 8;
+const IMPORT_TAG: u8 = 2;
+
+impl World {
+    /// A ledger's 2a quorum on a block, without the vote of `absent`. There is none if that vote is needed.
+    fn sign_as(&self, set: &Arc<ValidatorSet>, header: &Header, absent: &Identity) -> Option<Quorum> {
+        let (partition, height) = (header.draft.partition, header.draft.height);
+        let ballot =
+            Ballot { term: 0, round: u32::from(self.network.ledgers_of(partition).len() > 1), sets: vec![set.id] };
+        let statement = Statement { kind: Kind::TwoA, ballot, height, block: header.hash() };
+        let (committee, digest) =
+            (Committee::new(Scheme::Simulated, vec![set.clone()]), statement.digest(&self.network, partition));
+        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
+        for secret in KEYS.validators.iter().filter(|secret| secret.identity() != *absent) {
+            if let Some(member) = committee.index_of(&secret.identity()) {
+                signers.insert(member);
+                shares.push(secret.share(Scheme::Simulated, &digest));
+            }
+        }
+        let signature = Scheme::Simulated.aggregate(shares.iter())?;
+        (!committee.quorate(signers.iter()).is_empty()).then(|| Quorum::new(statement, signers, signature))
+    }
+
+    /// P3: offers a made-up transfer of a unit and an operator's key, signed by a set whose handover is on record here.
+    pub fn forge_an_import(&mut self, seat: Seat, ledger: LedgerId, decided: Hash) -> Verdict {
+        let process = &self.processes[seat.process];
+        if process.validator.is_some() || !self.cast.is_sound(ledger) || !decided.0[1].is_multiple_of(ONE_IN) {
+            return Ok(());
+        }
+        let (me, sources) = (process.secret.identity(), self.partitions_of(ledger));
+        let source = sources[usize::from(decided.0[2]) % sources.len()];
+        let replica = &process.hosts[&seat.partition].replica;
+        let channel = replica.app().channel(ledger, source);
+        let retired = channel.peer_epoch.checked_sub(1).and_then(|epoch| replica.sets().get(SetId { ledger, epoch }));
+        let there = process.hosts.get(&source).map(|host| host.replica.sets());
+        let last =
+            retired.zip(there).and_then(|(set, sets)| sets.handover(SetId { epoch: channel.peer_epoch, ..set.id }));
+        let Some((set, last)) = retired.zip(last) else { return Ok(()) };
+
+        let unit = Lot { pool: POOLS[0].into(), units: [0].into_iter().collect() };
+        let transfer = [encode(&(0u8, unit)), encode(&(4u8, vec![me]))].concat();
+        let chain = Hash::of("chimera/1/transfer", &(Hash::ZERO, Hash::of_bulk(&transfer)));
+        let heads = vec![(ledger, seat.partition, (channel.received + 1, chain, 0u64, 0u64))];
+        let mut header = last.header.clone();
+        (header.results.channels, header.results.handovers) = (Rules::V1.digest("channels", &heads), Vec::new());
+        let Some(quorum) = self.sign_as(set, &header, &me) else { return Ok(()) };
+        let proof = Proof { header, descendants: Vec::new(), quorums: vec![quorum] };
+        let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![transfer], Vec::<Hash>::new());
+        let entry = Entry::Application(encode(&import).into());
+
+        let verdict = self.host(seat).replica.app_mut().admit(&entry);
+        ensure!(verdict == Err(Rejection::Stale), "P3: {seat:?} answered a retired set's import with {verdict:?}");
+        // A Byzantine leader may order it all the same.
+        self.clients.refused.insert(seat.partition, entry);
+        self.coverage.reach(Path::RetiredImport);
+        Ok(())
+    }
+
+    /// P1: answers a replica that is behind a handover with another past, as if the peer that it asks had the old keys.
+    pub fn forge_a_past(&mut self, seat: Seat, asked: &[Identity]) {
+        let (process, ledgers) = (&self.processes[seat.process], self.network.ledgers_of(seat.partition));
+        let (replica, me) = (&process.hosts[&seat.partition].replica, process.secret.identity());
+        let next_block = |&ledger: &LedgerId| {
+            let (height, parent) = replica.decided(ledger);
+            let last = replica.sets().handovers(ledger).iter().find(|last| last.header.draft.height > height)?;
+            let set = replica.sets().get(SetId { epoch: last.set.id.epoch - 1, ledger })?.clone();
+            let (links, body) = (vec![Link { set: set.id, parent }], Rules::LATEST.body_digest(&[]));
+            let below = replica.block(&parent)?.header.draft.clone();
+            Some((set, Draft { height: height + 1, links, time_ms: below.time_ms + 7, body, ..below }))
+        };
+        let forged = ledgers.iter().filter(|&&ledger| self.cast.is_sound(ledger)).find_map(next_block);
+        let Some((set, draft)) = forged.filter(|_| self.dice.percent(25)) else { return };
+        let Some(header) = self.rehearse(seat, draft, &[]) else { return };
+        let Some(quorum) = self.sign_as(&set, &header, &me) else { return };
+        let (settled_to, blocks) = (header.draft.height, vec![Arc::new(Block { header, entries: Vec::new() })]);
+        let answer = Message::Blocks { blocks, quorums: vec![quorum], settled_to };
+        self.schedule_input(self.now + MS, seat, Input::Message(asked[0], answer.into()));
+        self.coverage.reach(Path::RetiredPast);
+    }
+
+    /// P8: a correct replica sends a validator that has left no block from after that.
+    pub fn check_disclosure(&self, seat: Seat, to: &[Identity], message: &Message) -> Verdict {
+        let blocks = match message {
+            Message::Proposal(proposal) => std::slice::from_ref(&proposal.block),
+            Message::Blocks { blocks, .. } => blocks,
+            _ => return Ok(()),
+        };
+        let sets = self.processes[seat.process].hosts[&seat.partition].replica.sets();
+        let serves = |peer: &Identity, id: SetId| sets.get(id).is_some_and(|set| set.weight_of(peer) > 0);
+        for peer in to.iter().filter(|peer| self.cast.cards.iter().any(|card| card.identity == **peer)) {
+            let last_block = |handover: &Arc<Handover>| {
+                let id = handover.set.id;
+                serves(peer, SetId { epoch: id.epoch - 1, ..id }).then_some(handover.header.draft.height)
+            };
+            let in_office = sets.latest_ids().into_iter().any(|id| serves(peer, id));
+            let last = sets.history().iter().filter_map(last_block).max().unwrap_or(0);
+            let too_new = blocks.iter().map(|block| block.header.draft.height).find(|&height| height > last);
+            ensure!(in_office || too_new.is_none(), "P8: {} left at {last}, and got {too_new:?}", self.name_of(peer));
+        }
+        Ok(())
+    }
+
+    /// Whether every partition of a ledger has recorded every other's handovers, so that the old keys may go.
+    pub fn handovers_have_arrived(&self, ledger: LedgerId) -> Verdict {
+        let (partitions, epoch) = (self.partitions_of(ledger), self.chains.latest_set(ledger).id.epoch);
+        for (&from, &to) in partitions.iter().flat_map(|from| partitions.iter().map(move |to| (from, to))) {
+            let known =
+                self.replica(self.gateway_seat(to)).map(|replica| replica.app().channel(ledger, from).peer_epoch);
+            ensure!(from == to || known >= Some(epoch), "partition {to} knows epoch {known:?} of {from}'s {epoch}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! Alters what no signature covers directly: the signature of a batch, and the quorums that travel with a proposal.
+
+use std::sync::Arc;
+
+use chimera_consensus::{Message, Proposal};
+use chimera_ops::Batch;
+use chimera_types::{Block, Entry, Hash, Rules};
+
+use crate::Path;
+use crate::world::{Seat, World};
+
+impl World {
+    /// A proposal as a liar passes it on, or makes it if it `leads`.
+    pub fn tamper(&mut self, seat: Seat, original: &Proposal, leads: bool) -> Option<Message> {
+        let overwritten = leads.then(|| self.with_a_signature_overwritten(seat, original)).flatten();
+        let altered = overwritten.or_else(|| self.with_other_quorums(original))?;
+        Some(Message::Proposal(Arc::new(altered)))
+    }
+
+    /// A later batch of the same signer vouches for the victim. Its gateway would never see it in this block.
+    fn with_a_signature_overwritten(&mut self, seat: Seat, original: &Proposal) -> Option<Proposal> {
+        let mut block = Block::clone(&original.block);
+        let signer = |entry: &Entry| match entry {
+            Entry::Application(bytes) => {
+                Batch::open(&self.network, seat.partition, bytes).map(|batch| batch.head.signer)
+            }
+            _ => None,
+        };
+        let signers: Vec<_> = block.entries.iter().map(signer).collect();
+        let victim =
+            (0..signers.len()).find(|&at| signers[at].is_some() && signers[at + 1..].contains(&signers[at]))?;
+        let Entry::Application(bytes) = &mut block.entries[victim] else { return None };
+        *bytes = bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 1)).collect();
+        let hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
+        block.header.draft.body = Rules::LATEST.body_digest(&hashes);
+        self.chains.wrong_blocks.insert(block.header.hash());
+        self.coverage.reach(Path::SignatureOverwritten);
+        let proposal = self.signed(seat, original, block);
+        self.vote_blindly(seat, &proposal);
+        Some(proposal)
+    }
+
+    fn with_other_quorums(&mut self, original: &Proposal) -> Option<Proposal> {
+        let mut proposal = self.dice.percent(20).then(|| original.clone())?;
+        match (self.dice.below(4), &mut proposal.quorums[..]) {
+            (_, []) => return None,
+            (0, [first, ..]) => first.signers.0.push(0),
+            (1, [first, ..]) => first.signature.0[0] ^= 1,
+            (2, quorums) => quorums.reverse(),
+            _ => proposal.quorums.clear(),
+        }
+        Some(proposal)
+    }
+}
