@@ -232,8 +232,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
             Message::Piece(piece) => self.on_piece(from, piece),
             Message::FetchHeaders { ledger, block, height } => {
-                let headers =
-                    self.archive.headers_below(&self.tree, &mut self.disk, ledger, (block, height));
+                let headers = self.archive.headers_below(&self.tree, &mut self.disk, ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),

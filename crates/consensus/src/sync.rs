@@ -6,8 +6,8 @@ mod manifest;
 mod pieces;
 mod snapshots;
 
+pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 pub use self::manifest::{Manifest, SnapshotJob};
 pub(crate) use self::pieces::WantedPieces;
 pub(crate) use self::snapshots::{Certified, Snapshots};
-pub(crate) use self::ancestry::Ancestry;

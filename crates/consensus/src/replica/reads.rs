@@ -10,6 +10,7 @@ use std::time::Duration;
 use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
 
 use super::Replica;
+use crate::acceptor::Mark;
 use crate::{Message, Output, Standing};
 
 const ROUNDS_MAX: usize = 64;
@@ -50,7 +51,8 @@ pub(super) struct Reads {
     begun_at: Option<Duration>,
     rounds: VecDeque<Round>,
     fresh: BTreeMap<LedgerId, u64>,
-    nudges: BTreeMap<LedgerId, Hash>,
+    /// The lock above its decided block that this validator last answered with, and since when it has.
+    undecided: BTreeMap<LedgerId, (Mark, Duration)>,
 }
 
 impl Reads {
@@ -209,22 +211,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn count_answers(&mut self, ledger: LedgerId) {
-        let (decided, now) = (self.sides[&ledger].decided.0, self.cx.now.monotonic);
+        let decided = self.sides[&ledger].decided.0;
         // A new set answers only for the blocks after its handover, which its members may not even have heard of.
         if self.cx.sets().handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
             return;
         }
         let quorum = self.cx.members.everyone().committee.quorum_of(ledger);
-        let (mut fresh, mut stuck) = (self.reads.fresh.get(&ledger).copied(), false);
-        let (before, patience) = (fresh, self.patience());
+        let before = self.reads.fresh.get(&ledger).copied();
+        let mut fresh = before;
         for round in self.reads.rounds.iter_mut().filter(|round| Some(round.id) > before) {
             let Some(count) = round.counts.get_mut(&ledger) else { continue };
             count.covered +=
                 count.ahead.extract_if(.., |(height, _)| *height <= decided).map(|(_, weight)| weight).sum::<u64>();
             if count.covered >= quorum {
-                (fresh, stuck) = (Some(round.id), false);
-            } else if now >= round.asked_at + 2 * patience {
-                stuck |= count.covered + count.ahead.iter().map(|(_, weight)| weight).sum::<u64>() >= quorum;
+                fresh = Some(round.id);
             }
         }
         if let Some(fresh) = fresh.filter(|_| fresh != before) {
@@ -234,14 +234,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.outbox.emit(Output::Changed);
             }
         }
-        // A lock that will never be decided is replaced only by a new block. All readers ask for the same one.
-        if stuck
-            && self.has_caught_up(ledger)
-            && !self.reads.nudges.get(&ledger).is_some_and(|nudge| self.pending.contains(nudge))
-        {
-            let nonce = self.sides[&ledger].decided.1;
-            if let Ok(nudge) = self.submit(Entry::Marker { ledger, nonce, rejoin: false }) {
-                self.reads.nudges.insert(ledger, nudge);
+    }
+
+    /// A lock that will never be decided holds reads up until a new block replaces it. Its holders ask for that, all for
+    /// the same one. Readers can't, or any follower could make a solo ledger use up its allowance.
+    fn nudge_if_stuck(&mut self, ledger: LedgerId) {
+        let ((decided, nonce), now) = (self.sides[&ledger].decided, self.cx.now.monotonic);
+        let Some(lock) = self.acceptor.votes(ledger).lock.filter(|lock| lock.height > decided) else { return };
+        let (reported, since) = self.reads.undecided.entry(ledger).or_insert((lock, now));
+        if *reported != lock {
+            (*reported, *since) = (lock, now);
+        }
+        let waited = now - *since;
+        if waited >= 2 * self.patience() && self.has_caught_up(ledger) {
+            let nudge = Entry::Marker { ledger, nonce, rejoin: false };
+            if !self.pending.contains(&nudge.hash()) {
+                _ = self.submit(nudge);
             }
         }
     }
@@ -257,6 +265,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ready = self.cx.ledgers().iter().filter(|ledger| self.sides[ledger].standing == Standing::Ready);
         let heights = ready.map(height).collect();
         self.outbox.send([from], Message::Answer { round, heights });
+        self.cx.mine().to_vec().into_iter().for_each(|ledger| self.nudge_if_stuck(ledger));
     }
 
     pub(super) fn on_answer(&mut self, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
