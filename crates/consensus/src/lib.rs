@@ -15,7 +15,9 @@ mod bills;
 mod config;
 mod context;
 mod disclosure;
+mod followers;
 mod membership;
+mod mempool;
 mod message;
 mod orphans;
 mod outbox;
@@ -34,6 +36,7 @@ mod wal;
 
 pub use bills::Payer;
 pub use config::*;
+pub use mempool::Refusal;
 pub use message::*;
 pub use output::*;
 pub use replica::*;

@@ -9,7 +9,6 @@ mod gossip;
 mod guests;
 mod hubs;
 mod leading;
-mod pending;
 mod pings;
 mod proposals;
 mod reads;
@@ -32,16 +31,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets, Signers,
+    Application, Ballot, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets, Signers,
     Statement, Vote,
 };
 
-pub use self::pending::Refusal;
 pub use self::repair::Repairs;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;
 use crate::disclosure;
+use crate::followers::Followers;
+use crate::mempool::{Mempool, Refusal, Route, Surroundings};
 use crate::orphans::Orphans;
 use crate::outbox::Outbox;
 use crate::rejoin::Rejoin;
@@ -179,12 +179,11 @@ pub struct Replica<A, D> {
     ancestry: Ancestry,
     tallies: Tallies,
     peers: BTreeMap<Identity, Peer>,
-    /// The account that vouched for each follower.
-    guests: BTreeMap<Identity, Identity>,
+    followers: Followers,
     ambient: pings::Ambient,
     learning: deciding::Learning,
     leads: BTreeMap<Ballot, leading::Lead>,
-    pending: pending::Pending,
+    mempool: Mempool,
     gossip: gossip::Gossip,
     relaying: relay::Relaying,
     backlogs: resting::Backlogs,
@@ -266,7 +265,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         state.down_since = now.monotonic;
         self.on_source_down(&peer);
-        self.offer_to_successor(&peer);
+        if self.is_leading(&peer) {
+            self.mempool.on_leader_down(&self.cx);
+        }
         self.next_step = now.monotonic;
     }
 
@@ -286,7 +287,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.advance_reads();
         if now.monotonic >= self.next_step {
             self.advance_start();
-            self.chase_pending();
+            self.with_mempool(Mempool::on_timer);
             self.watch_ballots();
             self.keep_in_touch();
             self.repair();
@@ -311,7 +312,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at(), self.ancestry.deadline()];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
-        let relaxed = flowing && self.pending.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
+        let relaxed = flowing && self.mempool.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
         let pause = || RELAXED_STEP.max(self.lag(self.cx.ledgers()[0]));
         // Once the leader is late, every step counts.
         let late = self.cx.mine().iter().filter_map(|&ledger| self.leader_late_at(ledger));
@@ -339,6 +340,68 @@ impl<A: Application, D: Disk> Replica<A, D> {
             outputs.push(output);
         }
         outputs
+    }
+
+    /// Offers an entry to each leader in turn, until it is decided or [`Output::Dropped`]. Returns its hash.
+    ///
+    /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
+    pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.submit(around, entry))
+    }
+
+    /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
+    /// until the application calls it stale.
+    pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.carry(around, entry))
+    }
+
+    fn on_submit(&mut self, from: Identity, entry: Entry) {
+        if self.leads.is_empty() {
+            self.prompt(from);
+        }
+        let is_next = |&ledger: &LedgerId| self.cx.members.successor(&self.ballot_of(ledger)) == self.cx.me;
+        if (!self.leads.is_empty() || self.cx.ledgers().iter().any(is_next))
+            && let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from)
+        {
+            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
+        }
+    }
+
+    fn on_complaint(&mut self, from: Identity, entry: Entry) {
+        // A follower may only have missed a change of leader. One in several validators is enough to tell it.
+        let (hash, one_in) = (entry.hash(), self.cx.members.validator_count().isqrt().max(1));
+        if usize::from(hash.0[0] ^ self.cx.me.0[0]).is_multiple_of(one_in) && !self.is_validator(&from) {
+            self.prompt(from);
+        }
+        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
+        }
+    }
+
+    fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut Surroundings) -> T) -> T {
+        let route = |(&ledger, side): (_, &Side)| {
+            let ballot = self.ballot_of(ledger);
+            let route = Route {
+                is_current: self.is_current(&ballot),
+                leader_is_down: self.is_down(&self.cx.members.leader(&ballot)),
+                timeout: self.timeout(ledger),
+                lag: self.lag(ledger),
+                has_caught_up: self.has_caught_up(ledger),
+                is_thrifty: self.is_thrifty(ledger),
+                proposed: side.proposed.map(|mark| mark.block),
+                decided: side.decided.1,
+                ballot,
+            };
+            (ledger, route)
+        };
+        let (routes, patience) = (self.sides.iter().map(route).collect(), self.patience());
+        let Replica { mempool, cx, outbox, app, tree, .. } = self;
+        step(mempool, &mut Surroundings { cx, outbox, app, tree, routes, patience })
+    }
+
+    /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.
+    pub fn rejected_entries(&self) -> u64 {
+        self.mempool.rejections()
     }
 
     pub fn app(&self) -> &A {
@@ -393,7 +456,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn is_busy(&self) -> bool {
-        !self.pending.is_empty()
+        !self.mempool.is_empty()
             || self.is_behind()
             || !self.wanted_pieces.is_empty()
             || !self.leads.values().all(leading::Lead::is_quiet)

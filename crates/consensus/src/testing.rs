@@ -1,12 +1,16 @@
 //! What the modules' unit tests share: two ledgers of four validators, and blocks that nobody executes.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use chimera_types::*;
 
 use crate::acceptor::Mark;
+use crate::context::Context;
 use crate::tree::{Node, Tree};
+use crate::{Config, Now, Timing};
 
 pub const A: LedgerId = 0;
 pub const B: LedgerId = 1;
@@ -80,4 +84,81 @@ impl Forest {
 
 pub fn mark(forest: &Forest, (term, round): (u32, u32), block: Hash) -> Mark {
     Mark { rank: (0, term, round), height: forest.node(block).height(), block }
+}
+
+pub fn joint_ballot(term: u32) -> Ballot {
+    Ballot { term, round: 0, sets: [A, B].map(|ledger| SetId { ledger, epoch: 0 }).into() }
+}
+
+pub fn solo_ballot(ledger: LedgerId, round: u32) -> Ballot {
+    Ballot { term: 0, round, sets: vec![SetId { ledger, epoch: 0 }] }
+}
+
+pub fn party(number: u8) -> Party {
+    Party::Account(Hash([number; 32]))
+}
+
+/// That of the process with this key, in the joint partition.
+pub fn context(index: u8) -> Context {
+    let config = Config {
+        network: NETWORK.clone(),
+        partition: JOINT,
+        secret: secret(index).clone(),
+        accounts: Vec::new(),
+        region: "here".into(),
+        nonce: Hash::ZERO,
+        seeds: Vec::new(),
+        timing: Timing::default(),
+    };
+    Context::new(config, Now { monotonic: Duration::from_secs(100), wall_ms: 100_000 })
+}
+
+/// An application that only admits batches.
+#[derive(Default)]
+pub struct Stub {
+    pub era: u8,
+    pub screenings: usize,
+}
+
+impl Stub {
+    pub const OPERATOR_KEYS: std::ops::Range<u8> = 12..16;
+
+    pub fn batch(account: u8, era: u8, work: u64, number: u64) -> Entry {
+        Entry::Application(encode(&(account, era, work, number)).into())
+    }
+}
+
+impl Application for Stub {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        self.screenings += 1;
+        let Entry::Application(bytes) = entry else { return Err(Rejection::Invalid) };
+        let (account, era, work, _): (u8, u8, u64, u64) = borsh::from_slice(bytes).map_err(|_| Rejection::Invalid)?;
+        match era.cmp(&self.era) {
+            Ordering::Less => Err(Rejection::Stale),
+            Ordering::Equal => Ok(Admission { owner: None, author: Some(party(account)), work, vital: false }),
+            Ordering::Greater => Err(Rejection::Early),
+        }
+    }
+
+    fn execute(&mut self, _: &Draft, _: &[Entry]) -> Result<Execution, String> {
+        Err("the stub executes nothing".into())
+    }
+
+    fn discard(&mut self, _: &Hash) {}
+
+    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+
+    fn prune(&mut self, _: &Hash) {}
+
+    fn due_ms(&self) -> Option<u64> {
+        None
+    }
+
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        Stub::OPERATOR_KEYS.into_iter().any(|index| secret(index).identity() == *key).then_some(Party::Operator(A))
+    }
+
+    fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = bytes::Bytes>) -> Result<(), String> {
+        Err("the stub has no state".into())
+    }
 }

@@ -7,7 +7,8 @@ use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{
-    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Party, Rejection,
+    Rules,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
@@ -62,6 +63,14 @@ impl<'a> Opened<'a> {
             Opened::Handover(handover) => Some(handover.set.id.ledger),
             Opened::Marker => None,
         }
+    }
+
+    pub fn author(&self) -> Option<Party> {
+        let Opened::Batch(batch) = self else { return None };
+        Some(match &batch.head.author {
+            Author::Account(name) => Party::account(name),
+            Author::Operator(ledger) => Party::Operator(*ledger),
+        })
     }
 
     /// Whether it can make a side larger.
@@ -130,13 +139,13 @@ impl<'a> Opened<'a> {
 impl Inventory {
     pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
-        let owner = opened.owner();
+        let (owner, author) = (opened.owner(), opened.author());
         let work = match &opened {
             Opened::Batch(batch) => self.screen_batch(batch)?,
             _ => self.screen_carried(&opened, entry)?,
         };
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
-            return Ok(Admission { owner, work, vital: false });
+            return Ok(Admission { owner, author, work, vital: false });
         };
         let brings_units = matches!(&opened, Opened::Import(import) if import.brings_units());
         if (opened.takes_room() && self.is_full(&side.state)) || (brings_units && self.is_crowded(&side.state)) {
@@ -149,7 +158,7 @@ impl Inventory {
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
-        Ok(Admission { owner, work, vital })
+        Ok(Admission { owner, author, work, vital })
     }
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.

@@ -73,11 +73,14 @@ impl Inventory {
         let result = self.signatures.check_block(self.network.scheme(), rules, checked).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
+            let mut work = Vec::new();
             for entry in opened {
+                let (author, before) = (entry.author(), run.work);
                 self.run_entry(&mut run, entry, checks)?;
+                work.extend(author.map(|author| (author, run.work - before)));
                 run.leaves.end_entry();
             }
-            Ok(self.finish(run, entries.contains(&Entry::SnapshotRequest)))
+            Ok(Execution { work, ..self.finish(run, entries.contains(&Entry::SnapshotRequest)) })
         });
         if result.is_err() {
             self.sides.iter_mut().for_each(|side| side.abandon());
@@ -315,7 +318,7 @@ impl Inventory {
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         self.blocks.entry(block).or_insert(Executed { heads, deciders: 0, receipts });
         self.after_merge = draft.is_merge();
-        Execution { results, next_sets, frozen, footprint }
+        Execution { results, next_sets, frozen, footprint, work: Vec::new() }
     }
 
     /// The channel heads of the sides at `slots`, as they are now.

@@ -44,7 +44,7 @@ use bytes::Bytes;
 use chimera_ops::{Author, Commands};
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
-    Rejection, Workers,
+    Party, Rejection, Workers,
 };
 
 use crate::book::Book;
@@ -219,9 +219,10 @@ impl Application for Inventory {
         sweeps.chain([self.after_merge.then_some(0), expiry]).flatten().min()
     }
 
-    fn may_follow(&self, identity: &Identity) -> bool {
-        self.sides.iter().any(|side| self.may_sign(&Author::Operator(side.state.ledger), identity))
-            || self.account_of(identity).is_some()
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        let mut ledgers = self.sides.iter().map(|side| side.state.ledger);
+        let operated = ledgers.find(|&ledger| self.may_sign(&Author::Operator(ledger), key));
+        operated.map(Party::Operator).or_else(|| self.account_of(key).map(Party::account))
     }
 
     fn snapshot_stored(&mut self, pieces: &[Hash]) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use chimera_consensus::{Config, Message, Now, Record, Replica, SideStatus, Standing, Status, Timing};
 use chimera_types::{
     Admission, Application, Card, Disk, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity,
-    Ledger, LedgerId, Network, PartitionId, Position, Rejection, Results, Scheme, Secret, SetId, Validator,
+    Ledger, LedgerId, Network, PartitionId, Party, Position, Rejection, Results, Scheme, Secret, SetId, Validator,
     ValidatorSet,
 };
 
@@ -90,13 +90,13 @@ impl Inert {
         let next_sets: Vec<_> = entries.iter().filter_map(set).collect();
         let handovers = next_sets.iter().map(|set| set.hash()).collect();
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers };
-        Execution { results, next_sets, frozen: None, footprint: Default::default() }
+        Execution { results, next_sets, frozen: None, footprint: Default::default(), work: Vec::new() }
     }
 }
 
 impl Application for Inert {
     fn admit(&mut self, _: &Entry) -> Result<Admission, Rejection> {
-        Ok(Admission { owner: None, work: 1, vital: false })
+        Ok(Admission { owner: None, author: None, work: 1, vital: false })
     }
 
     fn execute(&mut self, _: &Draft, entries: &[Entry]) -> Result<Execution, String> {
@@ -113,8 +113,8 @@ impl Application for Inert {
         None
     }
 
-    fn may_follow(&self, _: &Identity) -> bool {
-        true
+    fn party_of(&self, _: &Identity) -> Option<Party> {
+        Some(Party::Operator(0))
     }
 
     fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chimera_consensus::{Message, Now};
-use chimera_types::Identity;
+use chimera_types::{Identity, Party};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Replica;
@@ -22,7 +22,7 @@ const FETCHES_PER_TURN_MAX: usize = 9;
 enum Payer {
     Peer(Identity),
     /// New identities cost nothing, so the followers of one account also pay together, and so do all strangers.
-    Account(Identity),
+    Account(Party),
     Strangers,
 }
 

@@ -83,7 +83,7 @@ impl World {
         }
     }
 
-    /// Anybody who follows a partition can have a ledger pad its chain, or order an old batch again.
+    /// Any of a ledger's validators can have it pad its chain, and anybody can have it order an old batch again.
     fn ask_for_needless_blocks(&mut self, seat: Seat) -> Option<()> {
         let Feast { partition, victim, .. } = self.feast?;
         let here = self.chains.blocks.values().filter(|known| known.block.header.draft.partition == partition);
@@ -95,6 +95,12 @@ impl World {
         };
         let replay = self.dice.any(old.filter(of_victim)).cloned();
         let marker = Entry::Marker { ledger: victim, nonce: Hash::of("needless", &self.now), rejoin: true };
+        let is_member = |other: &Seat| {
+            let validator = self.processes[other.process].validator.filter(|_| other.partition == partition);
+            validator.is_some_and(|id| self.chains.latest_weights(victim)[id] > 0)
+        };
+        let member = self.seats().find(is_member)?;
+        self.send_to_group(member, EVERYONE & !(1 << member.process), &Message::Complain(marker.clone()));
         for entry in replay.into_iter().chain([marker, Entry::SnapshotRequest]) {
             self.send_to_group(seat, EVERYONE, &Message::Complain(entry));
         }

@@ -9,11 +9,27 @@ use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSe
 /// The most bytes in one piece of a snapshot.
 pub const PIECE_BYTES_MAX: usize = 2 << 20;
 
+/// Whom a key speaks for. Shares of a validator's time and room go by party, since new keys cost nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// By a digest of its name.
+    Account(Hash),
+    Operator(LedgerId),
+}
+
+impl Party {
+    pub fn account(name: &str) -> Party {
+        Party::Account(Hash::of("chimera/1/party", name))
+    }
+}
+
 /// What a leader must know to place an entry in a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Admission {
     /// The ledger whose own business this is. `None` is a marketplace's entry, which needs a joint block.
     pub owner: Option<LedgerId>,
+    /// Who signed it. What validators carry has no author.
+    pub author: Option<Party>,
     /// The cost of executing it, in touches of a pool, of about 0.2 µs each.
     pub work: u64,
     /// Its ledger needs it to bring its items home or change its validators, and nobody else can make another such.
@@ -39,6 +55,8 @@ pub struct Execution {
     /// ones that are neither merges nor handovers.
     pub frozen: Option<Box<dyn Frozen>>,
     pub footprint: Footprint,
+    /// The author and work of each entry that has an author.
+    pub work: Vec<(Party, u64)>,
 }
 
 /// About how many bytes the application holds for a block until it is pruned.
@@ -117,8 +135,8 @@ pub trait Application {
     /// The earliest block time at which a joint block with no entries would change the state.
     fn due_ms(&self) -> Option<u64>;
 
-    /// Whether this key belongs to an admitted account or an operator, who may follow the partition.
-    fn may_follow(&self, identity: &Identity) -> bool;
+    /// The admitted account or the operator that has this key, and so may follow the partition.
+    fn party_of(&self, key: &Identity) -> Option<Party>;
 
     /// A snapshot of a committed block is on disk. Its pieces stay there until a later one is stored or restored.
     fn snapshot_stored(&mut self, _pieces: &[Hash]) {}

@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use chimera_types::{
-    Admission, Application, Disk, Draft, Entry, Execution, Footprint, Hash, Header, Identity, LedgerId, Position,
-    Rejection, Results, Secret,
+    Admission, Application, Disk, Draft, Entry, Execution, Footprint, Hash, Header, Identity, LedgerId, Party,
+    Position, Rejection, Results, Secret,
 };
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([255; 32]));
@@ -44,14 +44,21 @@ impl Application for Counter {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (_, bookings) = contents(entry).ok_or(Rejection::Invalid)?;
         self.spent_ns += BATCH_NS + bookings * ADMISSION_NS;
-        Ok(Admission { owner: None, work: bookings * BOOKING_WORK, vital: false })
+        Ok(Admission {
+            owner: None,
+            author: Some(Party::account("marketplace")),
+            work: bookings * BOOKING_WORK,
+            vital: false,
+        })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
         let costs = entries.iter().filter_map(contents).map(|(_, bookings)| BATCH_NS / 4 + bookings * EXECUTION_NS);
         self.spent_ns += costs.sum::<u64>();
         let results = Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
-        Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default() })
+        let bookings: u64 = entries.iter().filter_map(contents).map(|(_, bookings)| bookings).sum();
+        let work = vec![(Party::account("marketplace"), bookings * BOOKING_WORK)];
+        Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default(), work })
     }
 
     fn discard(&mut self, _: &Hash) {}
@@ -64,8 +71,8 @@ impl Application for Counter {
         None
     }
 
-    fn may_follow(&self, identity: &Identity) -> bool {
-        *identity == ACCOUNT.identity()
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        (*key == ACCOUNT.identity()).then(|| Party::account("marketplace"))
     }
 
     fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {

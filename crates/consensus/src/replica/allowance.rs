@@ -221,7 +221,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let undecided = self.tree.chain(ledger, &parent).take_while(|node| node.height() > side.decided.0);
         let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
         whole.entry_hashes.iter().all(|hash| seen.insert(hash))
-            && whole.block.entries.iter().all(|entry| self.admit(entry).is_ok_and(|admission| admission.vital))
+            && whole
+                .block
+                .entries
+                .iter()
+                .all(|entry| self.with_mempool(|_, around| around.screen(entry)).is_ok_and(|admission| admission.vital))
     }
 
     /// Charges a new block to its usual payer.

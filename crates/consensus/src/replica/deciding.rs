@@ -229,9 +229,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.time_polka(statement);
             self.send_sealed(quorum, &mut to);
         } else {
-            to.extend(self.gossip.subscribers(false));
+            to.extend(self.followers.subscribers(false));
             if let Some(polka) = polka.filter(|_| partial) {
-                self.outbox.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
+                self.outbox.send(self.followers.subscribers(false).collect::<Vec<_>>(), Message::Quorum(polka));
             }
         }
         self.outbox.send(to, Message::Quorum(quorum.clone()));
@@ -329,7 +329,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             node.decided_through.insert(ledger, through);
             node.committed = node.decided_through.len() == self.cx.ledgers().len();
             let (block, committed) = (node.block.clone(), node.committed);
-            self.pending.forget_decided(node, ledger);
+            self.mempool.on_decided(node, ledger);
             self.refund_releases(&hash);
             self.app.decide(ledger, &hash);
             self.side_mut(ledger).decided = (block.header.draft.height, hash);

@@ -136,7 +136,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 side.pad_to = side.pad_to.max(draft.height + window);
             }
         }
-        self.pending.mark_included(&entry_hashes, hash);
+        self.mempool.on_block(&self.cx, hash, &entry_hashes, &execution.work);
         let Execution { next_sets, frozen, footprint, .. } = execution;
         let charge = self.charge_for_block(&block, footprint);
         self.tree.insert(Node { entry_hashes, next_sets, frozen, charge, ..Node::new(hash, block.clone(), position) });

@@ -10,10 +10,6 @@ use super::Replica;
 use super::leading::distinct;
 use crate::{Message, Note, Output, Record, SideStatus, Status};
 
-const LEASE: Duration = Duration::from_secs(3);
-/// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
-const READER_LEASE: Duration = Duration::from_millis(750);
-const SUBSCRIBERS_MAX: usize = 1_024;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
@@ -26,23 +22,11 @@ const QUORUMS_PER_STATUS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Gossip {
-    /// Who follows this replica: until when, and whether for proposals too.
-    subscribers: BTreeMap<Identity, (Duration, bool)>,
     /// Whom this replica follows.
     sources: BTreeMap<Identity, bool>,
     followed_at: Duration,
     status_at: Duration,
     turn: usize,
-}
-
-impl Gossip {
-    pub fn is_subscriber(&self, peer: &Identity) -> bool {
-        self.subscribers.contains_key(peer)
-    }
-
-    pub fn subscribers(&self, to_proposals: bool) -> impl Iterator<Item = Identity> + '_ {
-        self.subscribers.iter().filter(move |(_, (_, proposals))| *proposals || !to_proposals).map(|(peer, _)| *peer)
-    }
 }
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -214,17 +198,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.cx.members.add_rival(rival) {
             self.log(Record::Rival(rival.clone()));
             self.outbox.note(Note::RivalSets(rival.set.id.ledger));
-            let everyone: Vec<_> = self.cx.members.everyone().members().chain(self.gossip.subscribers(false)).collect();
+            let everyone: Vec<_> =
+                self.cx.members.everyone().members().chain(self.followers.subscribers(false)).collect();
             self.send_status(everyone, true);
             self.outbox.emit(Output::Changed);
         }
     }
 
     pub(super) fn on_follow(&mut self, from: Identity, proposals: bool) {
-        let subscribers = &mut self.gossip.subscribers;
-        if subscribers.len() < SUBSCRIBERS_MAX || subscribers.contains_key(&from) {
-            let lease = if self.cx.members.is_validator(&from) && !proposals { READER_LEASE } else { LEASE };
-            subscribers.insert(from, (self.cx.now.monotonic + lease, proposals));
+        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+            self.followers.subscribe(&self.cx, from, payer, proposals);
         }
         self.send_backlogs(&[from]);
         self.send_status([from], false);
@@ -278,14 +261,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_source_down(&mut self, peer: &Identity) {
-        self.gossip.subscribers.remove(peer);
+        self.followers.unsubscribe(peer);
         self.fetching.give_up_on(peer);
         self.subscribe();
     }
 
     pub(super) fn keep_in_touch(&mut self) {
         let now = self.cx.now.monotonic;
-        self.gossip.subscribers.retain(|_, (until, _)| now < *until);
+        self.followers.on_timer(&self.cx);
         if now >= self.gossip.followed_at + FOLLOW_INTERVAL {
             self.gossip.followed_at = now;
             self.gossip.sources = self.sources();

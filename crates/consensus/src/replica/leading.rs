@@ -248,7 +248,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             || merging
             || padding
             || self.needs_snapshot(ballot)
-            || self.pending.has_work_for(ballot, self.is_frugal(ballot))
+            || self.mempool.has_work_for(ballot, self.is_frugal(ballot))
         {
             return Some(paced);
         }
@@ -315,7 +315,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let bare = content == Content::Nothing || draft.is_merge() || after_merge;
         let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
-            false => self.pending.pick(ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
+            false => self.mempool.pick(ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
         };
         if !bare && self.needs_snapshot(ballot) {
             picked.add_if_room(Entry::SnapshotRequest);

@@ -111,7 +111,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// While there is work, pings the leaders, and others to compare them with.
     pub(super) fn sound_out(&mut self) {
         self.ambient.revise(self.cx.now.monotonic);
-        let busy = !self.pending.is_empty() || self.reads.is_recent(self.cx.now.monotonic);
+        let busy = !self.mempool.is_empty() || self.reads.is_recent(self.cx.now.monotonic);
         let mut peers = Vec::new();
         for &ledger in self.cx.ledgers().iter().filter(|&&ledger| busy || self.awaits_progress(ledger)) {
             let (ballot, hubs) = (self.ballot_of(ledger), &self.sides[&ledger].hubs);

@@ -248,7 +248,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let waited = now - *since;
         if waited >= 2 * self.patience() && self.has_caught_up(ledger) {
             let nudge = Entry::Marker { ledger, nonce, rejoin: false };
-            if !self.pending.contains(&nudge.hash()) {
+            if !self.mempool.contains(&nudge.hash()) {
                 _ = self.submit(nudge);
             }
         }

@@ -105,7 +105,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn start_over(&mut self) {
         let decided = self.sides.iter().map(|(&ledger, side)| (ledger, side.decided.0)).collect();
         for marker in self.rejoin.start_over((self.cx.now.monotonic, self.cx.now.wall_ms), decided) {
-            self.pending.remove(&marker);
+            self.mempool.remove(&marker);
         }
         let ready = self.sides.values_mut().filter(|side| side.standing == Standing::Ready);
         ready.for_each(|side| side.standing = Standing::Starting);
@@ -159,7 +159,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (side, now) = (&self.sides[&ledger], self.cx.now.monotonic);
         // A leader that takes over after the marker may not know to pad, and is asked again.
         let padding = self.rejoin.resume_at(ledger).is_some() && now < side.pace.progressed_at + PATIENCE / 3;
-        let offered = self.rejoin.offered_marker(ledger).is_some_and(|marker| self.pending.contains(marker));
+        let offered = self.rejoin.offered_marker(ledger).is_some_and(|marker| self.mempool.contains(marker));
         // When a whole set starts together, nobody needs a marker.
         let early = side.standing == Standing::Starting
             && self.acceptor.votes(ledger).voted.is_none()
@@ -175,7 +175,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn resume(&mut self, ledger: LedgerId, trusted: bool) {
         self.side_mut(ledger).standing = Standing::Ready;
         if let Some(marker) = self.rejoin.finish(ledger, trusted) {
-            self.pending.remove(&marker);
+            self.mempool.remove(&marker);
         }
         self.log_votes();
         self.outbox.emit(Output::Changed);

@@ -102,7 +102,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             to.extend(hubs.iter().filter(|hub| self.feeder_of(placement, hubs, hub) == Some(self.cx.me)));
         }
         self.relaying.feeds_others = !to.is_empty();
-        to.extend(self.gossip.subscribers(true));
+        to.extend(self.followers.subscribers(true));
         self.outbox.send(to, Message::Proposal(proposal.clone()));
     }
 

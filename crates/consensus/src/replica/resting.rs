@@ -75,7 +75,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let bytes = proposal.block.size();
         let heir = self.cx.members.successor(&proposal.ballot);
         let can_wait = |member: &mut Identity| {
-            placement.rests(member, &proposal.resting) && *member != heir && !self.gossip.is_subscriber(member)
+            placement.rests(member, &proposal.resting) && *member != heir && !self.followers.is_subscriber(member)
         };
         for member in to.extract_if(.., can_wait) {
             // Each member has its own phase, so that they don't all work at once.

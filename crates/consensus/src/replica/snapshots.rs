@@ -51,7 +51,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let mut to = self.cx.members.everyone().audience(&self.sides[&self.cx.ledgers()[0]].hubs, &self.cx.me);
-        to.extend(self.gossip.subscribers(false));
+        to.extend(self.followers.subscribers(false));
         self.outbox.send(to, Message::Quorum(quorum.clone()));
         self.snapshots.note_quorum(quorum);
         self.compare_snapshot();
@@ -227,7 +227,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.certify(snapshot);
         self.fetching.finish();
         let ledgers = self.cx.ledgers().to_vec();
-        self.reoffer_pending(&ledgers);
+        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, &ledgers));
     }
 
     /// Replaces the state and the tree with a snapshot whose pieces are on disk.

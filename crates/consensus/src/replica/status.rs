@@ -81,7 +81,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             joint: self.is_joint(),
             committed: self.learning.committed,
             behind: self.is_behind(),
-            oldest_pending: self.pending.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
+            oldest_pending: self.mempool.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
             repairs: self.repairs(),
             ledgers: self.cx.ledgers().iter().map(ledger_status).collect(),
         }

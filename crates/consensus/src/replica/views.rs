@@ -132,7 +132,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if !entering.is_empty() {
             self.log(Record::Quorum(quorum.clone()));
-            self.outbox.send(self.gossip.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
+            self.outbox.send(self.followers.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
             self.on_new_ballots(&entering);
         }
     }
@@ -206,13 +206,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.send_status(leaders, false);
         self.subscribe();
-        self.reoffer_pending(ledgers);
+        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
         self.outbox.emit(Output::Changed);
     }
 
     pub(super) fn on_progress(&mut self, ledger: LedgerId, block: &Block, committed: bool) {
         let now = self.cx.now.monotonic;
-        let starving = self.pending.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.patience());
+        let starving = self.mempool.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.patience());
         let solo = self.sides[&ledger].view.1 > 0;
         let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
         let ledgers = if committed && !solo { self.cx.ledgers().to_vec() } else { vec![ledger] };
@@ -266,7 +266,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
         let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
-        let hidden = side.latest != side.decided.1 && self.pending.carries_early();
+        let hidden = side.latest != side.decided.1 && self.mempool.carries_early();
         // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
         let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
         let overdue = ballot.is_joint() && self.app.due_ms().is_some_and(is_overdue);
@@ -285,7 +285,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
         let lag = self.lag(ledger);
         let expired = |since: Duration| self.cx.now.monotonic >= since + self.timeout(ledger) + lag;
-        let ignored = self.pending.watched_since(ledger, ballot.is_joint());
+        let ignored = self.mempool.watched_since(ledger, ballot.is_joint());
         // One that rests sees no polkas, only the decisions that proposals bring now and then.
         let side = &self.sides[&ledger];
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
@@ -323,7 +323,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !ballot.is_joint() {
             let back_off = self.cx.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
             let back_off = back_off * self.reluctance(ledger);
-            let drained = self.pending.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
+            let drained = self.mempool.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
             // After a restart nothing shows what the round has done, and an idle leader owes nothing.
             let idle = !self.awaits_progress(ledger) && age >= CALM_TIMEOUTS * self.timeout(ledger);
             return ((side.pace.fruitful || idle) && age >= back_off && drained && !self.cx.members.has_rivals())

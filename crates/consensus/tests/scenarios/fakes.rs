@@ -61,6 +61,8 @@ pub enum Command {
     NextSet(Arc<ValidatorSet>),
     /// A bundle too.
     Large(u64, Vec<u8>),
+    /// The rival account's bundle, with its work.
+    Rivals(u64, u64),
 }
 
 impl Command {
@@ -74,6 +76,7 @@ impl Command {
 }
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([200; 32]));
+pub static RIVAL: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([201; 32]));
 
 const REQUESTS_PER_SNAPSHOT: Height = 80;
 
@@ -98,12 +101,13 @@ impl Frozen for Tape {
 
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
-        let owner = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) | Command::Large(..) => None,
-            Command::Own(ledger, _) => Some(ledger),
-            Command::NextSet(set) => Some(set.id.ledger),
+        let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
+            Command::Bundle(_) | Command::Large(..) => (None, Party::account("account"), 1),
+            Command::Rivals(_, work) => (None, Party::account("rival"), work),
+            Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
+            Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
-        Ok(Admission { owner, work: 1, vital: owner.is_some() })
+        Ok(Admission { owner, author: Some(author), work, vital: owner.is_some() })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
@@ -122,6 +126,10 @@ impl Application for Tape {
             frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
             next_sets: next_set.into_iter().collect(),
             footprint: Footprint::default(),
+            work: entries
+                .iter()
+                .filter_map(|entry| self.admit(entry).ok().and_then(|a| Some((a.author?, a.work))))
+                .collect(),
         })
     }
 
@@ -131,8 +139,11 @@ impl Application for Tape {
     fn due_ms(&self) -> Option<u64> {
         self.due_ms
     }
-    fn may_follow(&self, identity: &Identity) -> bool {
-        *identity == ACCOUNT.identity()
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        [(&ACCOUNT, "account"), (&RIVAL, "rival")]
+            .iter()
+            .find(|(of, _)| of.identity() == *key)
+            .map(|(_, name)| Party::account(name))
     }
     fn restore(&mut self, _: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
         if pieces.count() == 20 { Ok(()) } else { Err("a piece is missing".into()) }

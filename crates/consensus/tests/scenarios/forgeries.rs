@@ -9,7 +9,7 @@ use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret};
 use crate::disjoint;
-use crate::fakes::{ACCOUNT, Tape};
+use crate::fakes::{ACCOUNT, Command, Tape};
 
 const EVERYONE: Range<usize> = 0..8;
 const STRANGER: usize = 20;
@@ -176,7 +176,7 @@ fn a_snapshot_is_downloaded_only_with_a_true_quorum() {
 fn only_a_few_of_one_senders_complaints_are_passed_on_at_a_time() {
     let mut scene = Scene::new();
     let mut passed_on = |from, number: u64| {
-        let entry = Entry::Marker { ledger: A, nonce: Hash::of("complaint", &number), rejoin: false };
+        let entry = Command::Bundle(number).entry();
         let sent = scene.answers(from, Message::Complain(entry.clone()));
         sent.iter().any(|(_, message)| *message == Message::Submit(entry.clone()))
     };

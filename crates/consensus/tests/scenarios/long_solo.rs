@@ -39,7 +39,7 @@ fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
     // Each marker asks A to pad its chain with a window of blocks.
     for marker in 0..40 {
         let entry = Entry::Marker { ledger: A, nonce: Hash::of("marker", &marker), rejoin: true };
-        cluster.replica(GATEWAY).submit(entry).unwrap();
+        cluster.replica(0).submit(entry).unwrap();
         cluster.run(1_000);
     }
     assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Thrifty(A)));

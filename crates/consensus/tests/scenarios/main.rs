@@ -4,6 +4,7 @@ mod catching_up;
 mod cluster;
 mod fakes;
 mod faulty_leaders;
+mod floods;
 mod forgeries;
 mod long_solo;
 mod partner;

@@ -94,9 +94,9 @@ fn an_account_needs_every_ledgers_admission_and_has_keys_of_its_own() {
     world.send(trip("a", 1));
     admit(&mut world, "hotel", "rival", &[101]);
     assert_powerless(&mut world, account("rival"), 101, trip("a", 2));
-    assert!(!world.main().app.may_follow(&secret(101).identity()));
+    assert!(world.main().app.party_of(&secret(101).identity()).is_none());
     admit(&mut world, "rail", "rival", &[101]);
-    assert!(world.main().app.may_follow(&secret(101).identity()));
+    assert!(world.main().app.party_of(&secret(101).identity()).is_some());
     assert_eq!(send_as(&mut world, account("rival"), 101, amend("cancel", "c", "a")).effect, Some(Effect::Preempted));
     assert_eq!(world.main().state("a"), BookingState::Booked);
 }

@@ -1,0 +1,148 @@
+//! Who may follow this replica without voting, and who has subscribed to its news.
+//!
+//! New keys and identities cost nothing, so every limit here is for a whole party: an account, or a ledger's operator.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chimera_types::{Application, Hash, Identity, Network, Party, Signature};
+
+use crate::context::Context;
+use crate::mempool::Payer;
+
+const FOLLOWERS_PER_PARTY_MAX: usize = 128;
+/// Validators don't count, since their number is bounded.
+const SUBSCRIBERS_MAX: usize = 1_024;
+const LEASE: Duration = Duration::from_secs(3);
+/// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
+const READER_LEASE: Duration = Duration::from_millis(750);
+
+struct Subscription {
+    party: Option<Party>,
+    until: Duration,
+    to_proposals: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Followers {
+    /// The key that vouched for each, and whose that was.
+    sponsors: BTreeMap<Identity, (Identity, Party)>,
+    subscriptions: BTreeMap<Identity, Subscription>,
+}
+
+/// What a party signs to let a process follow.
+pub(crate) fn credential(network: &Network, follower: &Identity) -> Hash {
+    Hash::of("chimera/1/follower", &(network.id(), follower))
+}
+
+impl Followers {
+    /// The party by whose right `peer` follows, for as long as the key that vouched for it is that party's.
+    pub fn party_of(&self, app: &dyn Application, peer: &Identity) -> Option<Party> {
+        app.party_of(self.sponsors.get(peer).map_or(peer, |(key, _)| key))
+    }
+
+    /// `None` for an unknown peer.
+    pub fn payer_of(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> Option<Payer> {
+        match cx.members.is_validator(peer) {
+            true => Some(Payer::Validator(*peer)),
+            false => self.party_of(app, peer).map(Payer::Party),
+        }
+    }
+
+    /// Admits a follower whose credential is good. Returns the fellow that had to make room: the one heard longest ago.
+    pub fn on_introduction(
+        &mut self,
+        cx: &Context,
+        app: &dyn Application,
+        (from, key, signature): (Identity, Identity, &Signature),
+        heard_at: impl Fn(&Identity) -> Option<Duration>,
+    ) -> Option<Identity> {
+        if self.sponsors.get(&from).is_some_and(|(known, _)| *known == key) {
+            return None;
+        }
+        let network = &cx.config.network;
+        let party =
+            app.party_of(&key).filter(|_| network.scheme().signed(&key, &credential(network, &from), signature))?;
+        self.sponsors.insert(from, (key, party));
+        let fellows =
+            self.sponsors.iter().filter(|&(peer, (_, of))| *of == party && *peer != from).map(|(peer, _)| *peer);
+        let is_crowded = fellows.clone().count() >= FOLLOWERS_PER_PARTY_MAX;
+        let quietest = fellows.filter(|_| is_crowded).min_by_key(heard_at)?;
+        self.sponsors.remove(&quietest);
+        self.unsubscribe(&quietest);
+        Some(quietest)
+    }
+
+    /// When there is no room, a party with more subscriptions than the newcomer's gives one up.
+    pub fn subscribe(&mut self, cx: &Context, peer: Identity, payer: Payer, to_proposals: bool) {
+        let party = if let Payer::Party(party) = payer { Some(party) } else { None };
+        if let Some(party) = party.filter(|_| !self.subscriptions.contains_key(&peer)) {
+            let mut held = BTreeMap::<Party, Vec<Identity>>::new();
+            for (&peer, subscription) in &self.subscriptions {
+                subscription.party.into_iter().for_each(|party| held.entry(party).or_default().push(peer));
+            }
+            if held.values().map(Vec::len).sum::<usize>() >= SUBSCRIBERS_MAX {
+                let own = held.get(&party).map_or(0, Vec::len);
+                let greediest = held.values().max_by_key(|peers| peers.len()).filter(|peers| peers.len() > own + 1);
+                let Some(peers) = greediest else { return };
+                self.unsubscribe(&peers[0]);
+            }
+        }
+        let lease = if party.is_none() && !to_proposals { READER_LEASE } else { LEASE };
+        self.subscriptions.insert(peer, Subscription { party, until: cx.now.monotonic + lease, to_proposals });
+    }
+
+    pub fn unsubscribe(&mut self, peer: &Identity) {
+        self.subscriptions.remove(peer);
+    }
+
+    pub fn on_timer(&mut self, cx: &Context) {
+        self.subscriptions.retain(|_, subscription| cx.now.monotonic < subscription.until);
+    }
+
+    pub fn is_subscriber(&self, peer: &Identity) -> bool {
+        self.subscriptions.contains_key(peer)
+    }
+
+    /// Those who want proposals, or else everyone who wants tickets and decisions.
+    pub fn subscribers(&self, to_proposals: bool) -> impl Iterator<Item = Identity> + '_ {
+        let wants = move |(_, subscription): &(_, &Subscription)| subscription.to_proposals || !to_proposals;
+        self.subscriptions.iter().filter(wants).map(|(peer, _)| *peer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{NETWORK, Stub, context, party, secret};
+
+    fn peer(number: usize) -> Identity {
+        Identity(Hash::of("peer", &(number as u64)).0)
+    }
+
+    #[test]
+    fn a_party_with_many_keys_has_no_more_followers_than_one_with_a_single_key() {
+        let (cx, mut followers, app) = (context(0), Followers::default(), Stub::default());
+        for number in 0..1_024 {
+            let key = secret(Stub::OPERATOR_KEYS.start + (number % 4) as u8);
+            let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &peer(number)));
+            followers.on_introduction(&cx, &app, (peer(number), key.identity(), &signature), |_| None);
+            followers.subscribe(&cx, peer(number), followers.payer_of(&cx, &app, &peer(number)).unwrap(), true);
+        }
+        let admitted = (0..1_024).filter(|&number| followers.party_of(&app, &peer(number)).is_some());
+        assert_eq!([admitted.count(), followers.subscribers(true).count()], [FOLLOWERS_PER_PARTY_MAX; 2]);
+    }
+
+    #[test]
+    fn when_subscriptions_run_out_a_new_party_gets_an_equal_share_and_a_validator_its_own() {
+        let (cx, mut followers) = (context(0), Followers::default());
+        for number in 0..9 * FOLLOWERS_PER_PARTY_MAX {
+            followers.subscribe(&cx, peer(number), Payer::Party(party((number / FOLLOWERS_PER_PARTY_MAX) as u8)), true);
+        }
+        let last = (8 * FOLLOWERS_PER_PARTY_MAX..9 * FOLLOWERS_PER_PARTY_MAX).map(peer);
+        assert_eq!(last.filter(|peer| followers.is_subscriber(peer)).count(), SUBSCRIBERS_MAX / 9);
+        let validator = secret(1).identity();
+        followers.subscribe(&cx, validator, Payer::Validator(validator), true);
+        assert_eq!(followers.subscribers(true).count(), SUBSCRIBERS_MAX + 1);
+    }
+}

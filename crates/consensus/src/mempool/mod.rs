@@ -1,0 +1,478 @@
+//! Entries on their way into a block.
+//!
+//! A replica offers its own entries to each leader until they are decided. If a leader ignores one, the replica complains
+//! to every validator. Those pass the entry on and watch it, and the pacemaker learns from them how long it has waited.
+//! A leader keeps what it is offered in a [`queue`] that is fair among accounts.
+
+mod queue;
+#[cfg(test)]
+mod tests;
+mod tracked;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chimera_types::{
+    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party, Rejection,
+};
+
+pub(crate) use self::queue::Picked;
+use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
+use self::tracked::{Role, Tracked};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::tree::{Node, Tree};
+use crate::{Message, Output};
+
+/// What a leader queues for one payer, and what a replica holds of its own. The work takes about two seconds.
+const QUEUED_MAX: Usage = Usage { count: 1 << 17, bytes: 64 << 20, cost: 10_000_000 };
+/// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on,
+/// and screen it again whenever it does.
+const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOCK_WORK_AIM };
+/// An entry's bytes count as work too, so that one with neither can't be had for nothing.
+const BYTES_PER_WORK: usize = 32;
+const WORK_PER_ENTRY: u64 = 16;
+/// For how many timeouts a complaint needn't be repeated, at most.
+const RAISED_TIMEOUTS: u32 = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Refusal {
+    /// Too much is pending already.
+    Overloaded,
+    Rejected(Rejection),
+}
+
+/// Whose share a message uses. New keys cost nothing, so a party pays for all of its followers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Payer {
+    Validator(Identity),
+    Party(Party),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    count: usize,
+    bytes: usize,
+    cost: u64,
+}
+
+impl Usage {
+    fn add(&mut self, bytes: usize, cost: u64) {
+        *self = Usage { count: self.count + 1, bytes: self.bytes + bytes, cost: self.cost + cost };
+    }
+
+    /// Returns whether nothing is left.
+    fn subtract(&mut self, bytes: usize, cost: u64) -> bool {
+        *self = Usage { count: self.count - 1, bytes: self.bytes - bytes, cost: self.cost - cost };
+        self.count == 0
+    }
+
+    fn is_below(self, limit: Usage) -> bool {
+        self.count < limit.count && self.bytes < limit.bytes && self.cost < limit.cost
+    }
+}
+
+fn cost_of(work: u64, bytes: usize) -> u64 {
+    WORK_PER_ENTRY + work + (bytes / BYTES_PER_WORK) as u64
+}
+
+/// Where one ledger's entries go, and how that is going.
+pub(crate) struct Route {
+    pub ballot: Ballot,
+    /// All of the ballot's ledgers are in it.
+    pub is_current: bool,
+    pub leader_is_down: bool,
+    pub timeout: Duration,
+    /// How late this replica may be sent the ledger's blocks.
+    pub lag: Duration,
+    pub has_caught_up: bool,
+    /// The ledger orders only vital entries.
+    pub is_thrifty: bool,
+    /// The newest proposal, and the decided block.
+    pub proposed: Option<Hash>,
+    pub decided: Hash,
+}
+
+/// What the mempool reads, and where it writes.
+pub(crate) struct Surroundings<'a> {
+    pub cx: &'a Context,
+    pub outbox: &'a mut Outbox,
+    pub app: &'a mut dyn Application,
+    pub tree: &'a Tree,
+    pub routes: BTreeMap<LedgerId, Route>,
+    /// How long to wait for anything before any ballot has failed.
+    pub patience: Duration,
+}
+
+impl Surroundings<'_> {
+    /// Whether a leader should queue an entry now, and what it must know to place it.
+    pub fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let admission = match entry {
+            _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
+            Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, vital: false },
+            Entry::SnapshotRequest => return Err(Rejection::Invalid),
+            _ => self.app.admit(entry)?,
+        };
+        match admission.owner.map(|owner| self.routes.get(&owner)) {
+            _ if admission.work > BLOCK_WORK_MAX => Err(Rejection::Invalid),
+            Some(None) => Err(Rejection::Invalid),
+            Some(Some(route)) if route.is_thrifty && !admission.vital => Err(Rejection::Early),
+            _ => Ok(admission),
+        }
+    }
+
+    /// A marker makes a ledger spend blocks, so only its own validators may send one.
+    fn may_send(&self, sender: &Identity, entry: &Entry) -> bool {
+        let Entry::Marker { ledger, .. } = entry else { return true };
+        self.routes.contains_key(ledger) && self.cx.sets().latest(*ledger).weight_of(sender) > 0
+    }
+
+    fn leads(&self) -> bool {
+        self.routes.values().any(|route| route.is_current && self.cx.members.leader(&route.ballot) == self.cx.me)
+    }
+
+    fn is_joint(&self) -> bool {
+        self.routes.values().all(|route| route.is_current && route.ballot.is_joint())
+    }
+
+    /// Whether the leader is building on a block, as far as this replica can tell.
+    fn is_alive(&self, ledger: LedgerId, block: &Hash) -> bool {
+        let (tree, Route { proposed, decided, .. }) = (self.tree, &self.routes[&ledger]);
+        let leads_to_it = |tip: &Hash| {
+            let on_chain = tree.extends(ledger, tip, decided) || tree.extends(ledger, decided, tip);
+            !tree.contains(tip) || (on_chain && tree.extends(ledger, tip, block))
+        };
+        tree.contains(block) && proposed.as_ref().is_some_and(leads_to_it)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Mempool {
+    queue: Queue,
+    /// In order of arrival.
+    tracked: BTreeMap<u64, Tracked>,
+    by_hash: BTreeMap<Hash, u64>,
+    arrivals: u64,
+    tracked_bytes: usize,
+    complained_at: Duration,
+    /// How long an author's entry had waited for the current leader when a new era made it stale.
+    arrears: BTreeMap<Party, Duration>,
+    rejections: u64,
+}
+
+/// Taking entries in.
+impl Mempool {
+    pub fn submit(&mut self, around: &mut Surroundings, entry: Entry) -> Result<Hash, Refusal> {
+        self.track_own(around, entry, Role::Own)
+    }
+
+    pub fn carry(&mut self, around: &mut Surroundings, entry: Entry) -> Result<Hash, Refusal> {
+        self.track_own(around, entry, Role::Carried)
+    }
+
+    fn track_own(&mut self, around: &mut Surroundings, entry: Entry, role: Role) -> Result<Hash, Refusal> {
+        let (hash, now) = (entry.hash(), around.cx.now.monotonic);
+        if let Some(item) = self.get_mut(&hash) {
+            item.role = if item.role == Role::Carried { item.role } else { role };
+        } else if self.tracked_bytes >= QUEUED_MAX.bytes || self.tracked.len() >= QUEUED_MAX.count {
+            return Err(Refusal::Overloaded);
+        } else {
+            // What waits for its turn is usually stale by then, and is never verified.
+            let waits = role == Role::Carried && !around.leads() && entry.size() <= BLOCK_BYTES_MAX;
+            let admission = match if waits { Err(Rejection::Early) } else { around.screen(&entry) } {
+                Err(Rejection::Early) => None,
+                verdict => Some(verdict.map_err(Refusal::Rejected)?),
+            };
+            let mut item = Tracked::new(entry, hash, role, admission, now);
+            item.offer_at += if waits { item.turn_delay(around.cx) } else { Duration::ZERO };
+            self.track(item);
+        }
+        if role == Role::Own || around.leads() {
+            self.offer(around, &hash);
+        }
+        Ok(hash)
+    }
+
+    /// The sender offers an entry again if it is refused. So one that is early isn't kept, to be screened again and again.
+    pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, payer: Payer, entry: Entry) {
+        if !self.queue.usage_of(&payer).is_below(QUEUED_MAX) || !around.may_send(&from, &entry) {
+            return;
+        }
+        let hash = entry.hash();
+        if self.queue.contains(&hash) {
+            if let Payer::Validator(validator) = payer {
+                self.queue.expedite(&hash, validator);
+            }
+        } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
+            && let Some(admission) = self.screen_for_peer(around, &entry)
+        {
+            let (bytes, born_at) = (entry.size(), around.cx.now.monotonic);
+            self.queue.push(Queued { entry, hash, bytes, admission, sender: from, payer, carried: false, born_at });
+        }
+    }
+
+    pub fn on_complaint(&mut self, around: &mut Surroundings, from: Identity, payer: Payer, entry: Entry, hash: Hash) {
+        let (cx, now) = (around.cx, around.cx.now.monotonic);
+        let raised_until = now + RAISED_TIMEOUTS * around.patience;
+        if let Some(item) = self.get_mut(&hash) {
+            item.raised_until.get_or_insert(raised_until);
+            return;
+        }
+        let has_room = self.watched(|item| item.role == Role::Watched(payer)).is_below(WATCHED_MAX);
+        if cx.mine().is_empty() || !has_room || !around.may_send(&from, &entry) || !around.may_send(&cx.me, &entry) {
+            return;
+        }
+        let Some(admission) = self.screen_for_peer(around, &entry) else { return };
+        let mut item = Tracked::new(entry, hash, Role::Watched(payer), Some(admission), now);
+        // In the leader's queue every validator's lane gets as much as this one's, and the author's backlog as much as all.
+        let in_lane =
+            self.watched(|other| other.author() == admission.author).cost + cost_of(admission.work, item.bytes);
+        item.work_ahead = 2 * cx.members.validator_count() as u64 * in_lane;
+        let (ledger, route) = (item.ledger(cx), &around.routes[&item.ledger(cx)]);
+        let proposed = route.proposed.iter().flat_map(|tip| around.tree.chain(ledger, tip));
+        let mut undecided = proposed.take_while(|node| !node.committed && !node.decided_through.contains_key(&ledger));
+        item.included_in = undecided.find(|node| node.entry_hashes.contains(&hash)).map(|node| node.hash);
+        let is_included = item.included_in.is_some();
+        self.track(item);
+        if !is_included {
+            self.offer(around, &hash);
+        }
+    }
+
+    fn screen_for_peer(&mut self, around: &mut Surroundings, entry: &Entry) -> Option<Admission> {
+        around.screen(entry).inspect_err(|_| self.rejections += 1).ok()
+    }
+
+    /// How many of its peers' entries this replica has screened in vain.
+    pub fn rejections(&self) -> u64 {
+        self.rejections
+    }
+
+    fn watched(&self, counts: impl Fn(&Tracked) -> bool) -> Usage {
+        let mut usage = Usage::default();
+        for item in self.tracked.values().filter(|item| !item.is_own() && counts(item)) {
+            usage.add(item.bytes, cost_of(item.admission.map_or(0, |admission| admission.work), item.bytes));
+        }
+        usage
+    }
+
+    fn track(&mut self, item: Tracked) {
+        self.arrivals += 1;
+        self.tracked_bytes += if item.is_own() { item.bytes } else { 0 };
+        self.by_hash.insert(item.hash, self.arrivals);
+        self.tracked.insert(self.arrivals, item);
+    }
+
+    fn get_mut(&mut self, hash: &Hash) -> Option<&mut Tracked> {
+        self.tracked.get_mut(self.by_hash.get(hash)?)
+    }
+
+    pub fn remove(&mut self, hash: &Hash) {
+        self.queue.remove(hash);
+        if let Some(item) = self.by_hash.remove(hash).and_then(|arrival| self.tracked.remove(&arrival)) {
+            self.tracked_bytes = self.tracked_bytes.saturating_sub(if item.is_own() { item.bytes } else { 0 });
+        }
+    }
+}
+
+/// Following the blocks.
+impl Mempool {
+    /// The entries for the next block, leaving out those that its undecided ancestors hold.
+    pub fn pick<'a>(&mut self, ballot: &Ballot, vital_only: bool, ancestors: impl Iterator<Item = &'a Node>) -> Picked {
+        for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
+            self.mark_included(&node.entry_hashes, node.hash);
+        }
+        self.queue.pick(ballot, vital_only)
+    }
+
+    /// A block has been executed, with this much work for each author.
+    pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[(Party, u64)]) {
+        self.mark_included(entries, block);
+        for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
+            let served = work.iter().filter(|(author, _)| Some(*author) == item.author()).map(|(_, work)| work).sum();
+            item.excuse(served, cx.now.monotonic);
+        }
+    }
+
+    fn mark_included(&mut self, entries: &[Hash], block: Hash) {
+        for hash in entries {
+            self.queue.remove(hash);
+            self.get_mut(hash).into_iter().for_each(|item| item.included_in = Some(block));
+        }
+    }
+
+    /// Forgets what a block has finished with, now that `ledger` has decided it.
+    pub fn on_decided(&mut self, node: &Node, ledger: LedgerId) {
+        for hash in &node.entry_hashes {
+            let Some(item) = self.get_mut(hash) else { continue };
+            // A carried entry that is still early has no known owner.
+            let is_carried = item.role == Role::Carried;
+            match node.committed || item.admission.map_or(is_carried, |admission| admission.owner == Some(ledger)) {
+                true if is_carried => (item.admission, item.offered_at, item.included_in) = (None, None, None),
+                true => self.remove(hash),
+                false => {}
+            }
+        }
+    }
+}
+
+/// Chasing the leader.
+impl Mempool {
+    /// Sends an entry to the leader that can order it, if there is one.
+    fn offer(&mut self, around: &mut Surroundings, hash: &Hash) {
+        let (cx, now) = (around.cx, around.cx.now.monotonic);
+        let Some(item) = self.by_hash.get(hash).and_then(|arrival| self.tracked.get_mut(arrival)) else { return };
+        let route = &around.routes[&item.ledger(cx)];
+        let is_joint = route.ballot.is_joint() && route.is_current;
+        let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
+        let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
+        item.offered_at.get_or_insert(now.saturating_sub(arrears));
+        item.offer_at = now + route.timeout / 2 + around.patience / 4 + item.repeat_delay(cx);
+        let successor = route.leader_is_down.then(|| cx.members.successor(&route.ballot));
+        let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(successor).collect();
+        if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
+            let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
+            let (sender, payer) = (cx.me, Payer::Validator(cx.me));
+            self.queue.expedite(hash, sender);
+            self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, payer, carried, born_at: now });
+        }
+        around.outbox.send(to, Message::Submit(item.entry.clone()));
+    }
+
+    /// What was on its way to a leader that is now down can be waiting for the next one when its term begins.
+    pub fn on_leader_down(&mut self, cx: &Context) {
+        let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
+        offered.for_each(|item| item.offer_at = cx.now.monotonic);
+    }
+
+    /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
+    /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
+    pub fn on_new_leaders(&mut self, around: &mut Surroundings, ledgers: &[LedgerId]) {
+        let (now, leads) = (around.cx.now.monotonic, around.leads());
+        for item in self.tracked.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
+            let delay = if item.role == Role::Carried && !leads { item.turn_delay(around.cx) } else { Duration::ZERO };
+            (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
+        }
+        self.arrears.clear();
+        self.on_timer(around);
+    }
+
+    /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores this replica.
+    pub fn on_timer(&mut self, around: &mut Surroundings) {
+        let now = around.cx.now.monotonic;
+        let thrifty: Vec<_> = around.routes.iter().filter(|(_, route)| route.is_thrifty).map(|(&l, _)| l).collect();
+        self.queue.sweep(now, &thrifty);
+        let mut due = Vec::new();
+        for item in self.tracked.values_mut() {
+            let ledger = item.ledger(around.cx);
+            if item.admission.take_if(|a| !a.vital && a.owner.is_some_and(|owner| thrifty.contains(&owner))).is_some() {
+                (item.offered_at, item.included_in) = (None, None);
+            }
+            item.included_in.take_if(|block| !around.is_alive(ledger, block));
+            if item.offered_at.is_some() && !around.routes[&ledger].has_caught_up {
+                // The blocks that this replica lacks may well hold it, so its time hasn't begun to run.
+                item.offered_at = Some(now);
+            } else if item.included_in.is_none() && now >= item.offer_at {
+                due.push(item.hash);
+            }
+        }
+        due.into_iter().for_each(|hash| self.review(around, hash));
+        self.complain(around);
+    }
+
+    fn review(&mut self, around: &mut Surroundings, hash: Hash) {
+        let now = around.cx.now.monotonic;
+        let Some(item) = self.get_mut(&hash) else { return };
+        item.offer_at = now + around.cx.config.timing.timeout / 5;
+        match around.screen(&item.entry) {
+            Ok(admission) if !item.is_own() && admission.owner.is_none() && !around.is_joint() => self.remove(&hash),
+            Ok(admission) => {
+                item.admission = Some(admission);
+                self.offer(around, &hash);
+            }
+            Err(Rejection::Early) if item.is_own() => {
+                (item.admission, item.offered_at) = (None, None);
+                self.queue.remove(&hash);
+            }
+            Err(rejection) => {
+                if item.is_own() {
+                    around.outbox.emit(Output::Dropped(hash));
+                }
+                // The author signs it again for the new era, and the clock runs on. A correct leader's merge may have
+                // taken long, though, so half of its time is always left.
+                let waited = item.offered_at.map(|since| (now - since).min(around.patience / 2));
+                let arrears = item.author().zip(waited).filter(|_| rejection == Rejection::Stale);
+                self.arrears.extend(arrears);
+                self.remove(&hash);
+            }
+        }
+    }
+
+    /// Shows every validator the oldest entry that each leader has ignored.
+    fn complain(&mut self, around: &mut Surroundings) {
+        let (cx, now) = (around.cx, around.cx.now.monotonic);
+        if now < self.complained_at + around.patience {
+            return;
+        }
+        let mut oldest = BTreeMap::new();
+        for item in self.tracked.values_mut().filter(|item| item.is_own() && is_ignored(around, item)) {
+            oldest.entry(item.owner()).or_insert(item);
+        }
+        for item in oldest.into_values().filter(|item| item.raised_until.is_none_or(|until| now >= until)) {
+            item.raised_until = Some(now + (now - item.born_at).min(2 * RAISED_TIMEOUTS * around.patience) / 2);
+            self.complained_at = now;
+            let members = cx.members.placement(&around.routes[&item.ledger(cx)].ballot).members();
+            around.outbox.send(members.filter(|member| *member != cx.me), Message::Complain(item.entry.clone()));
+        }
+    }
+}
+
+fn is_ignored(around: &Surroundings, item: &Tracked) -> bool {
+    let (cx, route) = (around.cx, &around.routes[&item.ledger(around.cx)]);
+    let Some(offered_at) = item.offered_at.filter(|_| item.included_in.is_none() && item.admission.is_some()) else {
+        return false;
+    };
+    let waited = cx.now.monotonic.saturating_sub(offered_at + route.lag);
+    // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
+    // They take turns, since each complaint goes to all.
+    let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
+    if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
+        return waited >= 3 * around.patience + item.turn_delay(cx);
+    }
+    waited >= around.patience || route.leader_is_down
+}
+
+/// What the other modules ask.
+impl Mempool {
+    pub fn is_empty(&self) -> bool {
+        self.tracked.is_empty() && self.queue.is_empty()
+    }
+
+    /// Whether this replica still offers or watches an entry.
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.by_hash.contains_key(hash)
+    }
+
+    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool) -> bool {
+        self.queue.has_work_for(ballot, vital_only)
+    }
+
+    /// Since when the leader has left out an entry that this replica vouches for, with no excuse.
+    pub fn watched_since(&self, ledger: LedgerId, joint: bool) -> Option<Duration> {
+        self.tracked.values().filter(|item| item.waits_for(ledger, joint)).filter_map(|item| item.offered_at).min()
+    }
+
+    /// When the oldest of the ledger's own business arrived that no block holds.
+    pub fn oldest_watched(&self, ledger: LedgerId) -> Option<Duration> {
+        self.tracked.values().find(|item| item.waits_for(ledger, false)).map(|item| item.born_at)
+    }
+
+    /// Whether this replica carries an entry that the application hasn't admitted.
+    pub fn carries_early(&self) -> bool {
+        self.tracked.values().any(|item| item.role == Role::Carried && item.admission.is_none())
+    }
+
+    pub fn oldest_own(&self) -> Option<Duration> {
+        self.tracked.values().find(|item| item.is_own()).map(|item| item.born_at)
+    }
+}

@@ -1,0 +1,279 @@
+//! The entries that a leader may order, and whose turn it is.
+//!
+//! Parties take turns by work, and so do the senders within a party. Both levels are self-clocked fair queues: whoever
+//! would have been served least after its next entry goes first, and a newcomer counts as served like the last to go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party};
+
+use super::{Payer, Usage, cost_of};
+
+/// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
+pub(super) const BLOCK_WORK_AIM: u64 = 60_000;
+/// The sender offers an entry again if it still matters.
+const LIFETIME: Duration = Duration::from_secs(5);
+
+/// Whose turns an entry takes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flow {
+    /// What a party's followers send, whoever signed it. Otherwise replaying a rival's batches would use up its turns.
+    Direct(Party),
+    /// What validators send for this author: complaints that they pass on, and their own entries.
+    Relayed(Option<Party>),
+}
+
+/// One sender's entries for one owner, which keep their order.
+type LaneId = (Identity, Option<LedgerId>);
+
+pub(super) struct Queued {
+    pub entry: Entry,
+    pub hash: Hash,
+    pub bytes: usize,
+    pub admission: Admission,
+    pub sender: Identity,
+    pub payer: Payer,
+    pub carried: bool,
+    pub born_at: Duration,
+}
+
+impl Queued {
+    fn place(&self) -> (Flow, LaneId) {
+        let flow = match self.payer {
+            Payer::Party(party) => Flow::Direct(party),
+            Payer::Validator(_) => Flow::Relayed(self.admission.author),
+        };
+        (flow, (self.sender, self.admission.owner))
+    }
+
+    fn cost(&self) -> u64 {
+        cost_of(self.admission.work, self.bytes)
+    }
+}
+
+#[derive(Default)]
+struct FlowQueue {
+    served: u64,
+    /// How much the lane that went last had been served.
+    clock: u64,
+    lanes: BTreeMap<LaneId, Lane>,
+}
+
+struct Lane {
+    served: u64,
+    arrivals: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// In order of arrival.
+    entries: BTreeMap<u64, Queued>,
+    by_hash: BTreeMap<Hash, u64>,
+    arrivals: u64,
+    flows: BTreeMap<Flow, FlowQueue>,
+    /// How much the flow that went last had been served.
+    clock: u64,
+    usage: BTreeMap<Payer, Usage>,
+}
+
+/// The entries of a new block.
+#[derive(Default)]
+pub(crate) struct Picked {
+    pub entries: Vec<Entry>,
+    pub hashes: Vec<Hash>,
+    pub has_own_business: bool,
+}
+
+impl Picked {
+    pub fn add_if_room(&mut self, entry: Entry) {
+        if self.entries.iter().chain([&entry]).map(Entry::size).sum::<usize>() <= BLOCK_BYTES_MAX {
+            self.hashes.push(entry.hash());
+            self.entries.push(entry);
+        }
+    }
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.by_hash.contains_key(hash)
+    }
+
+    pub fn usage_of(&self, payer: &Payer) -> Usage {
+        self.usage.get(payer).copied().unwrap_or_default()
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        if self.contains(&queued.hash) {
+            return;
+        }
+        self.arrivals += 1;
+        let (flow, lane) = queued.place();
+        let flow = self.flows.entry(flow).or_insert_with(|| FlowQueue { served: self.clock, ..FlowQueue::default() });
+        let lane = flow.lanes.entry(lane).or_insert(Lane { served: flow.clock, arrivals: BTreeSet::new() });
+        lane.arrivals.insert(self.arrivals);
+        self.usage.entry(queued.payer).or_default().add(queued.bytes, queued.cost());
+        self.by_hash.insert(queued.hash, self.arrivals);
+        self.entries.insert(self.arrivals, queued);
+    }
+
+    /// A validator passes on an entry that is waiting already. Since the validator will want another leader if it waits
+    /// much longer, it leaves its party's backlog for that validator's lane.
+    pub fn expedite(&mut self, hash: &Hash, validator: Identity) {
+        let is_direct = |arrival: &u64| matches!(self.entries[arrival].payer, Payer::Party(_));
+        if self.by_hash.get(hash).is_some_and(is_direct)
+            && let Some(queued) = self.remove(hash)
+        {
+            self.push(Queued { sender: validator, payer: Payer::Validator(validator), ..queued });
+        }
+    }
+
+    pub fn remove(&mut self, hash: &Hash) -> Option<Queued> {
+        let arrival = self.by_hash.remove(hash)?;
+        let queued = self.entries.remove(&arrival)?;
+        let (flow_id, lane_id) = queued.place();
+        let flow = self.flows.get_mut(&flow_id)?;
+        let lane = flow.lanes.get_mut(&lane_id)?;
+        lane.arrivals.remove(&arrival);
+        if lane.arrivals.is_empty() {
+            flow.lanes.remove(&lane_id);
+        }
+        if flow.lanes.is_empty() {
+            self.flows.remove(&flow_id);
+        }
+        if self.usage.get_mut(&queued.payer)?.subtract(queued.bytes, queued.cost()) {
+            self.usage.remove(&queued.payer);
+        }
+        Some(queued)
+    }
+
+    /// Drops what is too old, and what these ledgers may no longer order.
+    pub fn sweep(&mut self, now: Duration, essential_only: &[LedgerId]) {
+        let old = self.entries.values().take_while(|queued| now >= queued.born_at + LIFETIME);
+        let is_barred = |a: Admission| !a.vital && a.owner.is_some_and(|owner| essential_only.contains(&owner));
+        let barred =
+            self.entries.values().take_while(|_| !essential_only.is_empty()).filter(|q| is_barred(q.admission));
+        for hash in old.chain(barred).map(|queued| queued.hash).collect::<Vec<_>>() {
+            self.remove(&hash);
+        }
+    }
+
+    /// The entry of a flow that is next for this ballot.
+    fn head_of(&self, flow: &FlowQueue, ballot: &Ballot, vital_only: bool) -> Option<&Queued> {
+        let fits = |owner: Option<LedgerId>| owner.map_or(ballot.is_joint(), |owner| ballot.rank(owner).is_some());
+        let heads = flow.lanes.iter().filter(|((_, owner), _)| fits(*owner)).filter_map(|(_, lane)| {
+            let mut entries = lane.arrivals.iter().map(|arrival| (arrival, &self.entries[arrival]));
+            let (arrival, head) = entries.find(|(_, queued)| queued.admission.vital || !vital_only)?;
+            Some(((lane.served + head.cost(), arrival), head))
+        });
+        heads.min_by_key(|(turn, _)| *turn).map(|(_, head)| head)
+    }
+
+    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool) -> bool {
+        self.flows.values().any(|flow| self.head_of(flow, ballot, vital_only).is_some())
+    }
+
+    /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
+    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool) -> Picked {
+        let turn_of = |queue: &Queue, id: Flow| {
+            let flow = queue.flows.get(&id)?;
+            queue.head_of(flow, ballot, vital_only).map(|head| (flow.served + head.cost(), id, head.hash))
+        };
+        let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
+        let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
+        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < BLOCK_WORK_AIM) {
+            let next = &self.entries[&self.by_hash[&hash]];
+            (bytes, work) = (bytes + next.bytes, work + next.admission.work);
+            if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
+                break;
+            }
+            let flow = self.flows.get_mut(&id).expect("a flow stays while it has entries");
+            let lane = flow.lanes.get_mut(&next.place().1).expect("and so does a lane");
+            // One that had nothing for the last ballots has saved up no turns.
+            (self.clock, flow.clock) = (self.clock.max(served), flow.clock.max(lane.served + next.cost()));
+            (flow.served, lane.served) = (self.clock, flow.clock);
+            picked.has_own_business |= next.admission.owner.is_some() && !next.carried;
+            picked.hashes.push(hash);
+            picked.entries.extend(self.remove(&hash).map(|queued| queued.entry));
+            turns.extend(turn_of(self, id));
+        }
+        picked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{A, joint_ballot, party, solo_ballot};
+
+    /// The entry's first byte names the party, and its second the sender.
+    fn push(queue: &mut Queue, [account, sender]: [u8; 2], work: u64) -> Hash {
+        let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
+        let admission = Admission { owner: None, author: Some(party(account)), work, vital: false };
+        let (hash, sender, payer) = (entry.hash(), Identity([sender; 32]), Payer::Party(party(account)));
+        queue.push(Queued {
+            entry,
+            hash,
+            bytes: 10,
+            admission,
+            sender,
+            payer,
+            carried: false,
+            born_at: Duration::ZERO,
+        });
+        hash
+    }
+
+    fn block(queue: &mut Queue) -> Vec<[u8; 2]> {
+        let names = |entry: Entry| if let Entry::Application(bytes) = entry { [bytes[0], bytes[1]] } else { panic!() };
+        queue.pick(&joint_ballot(0), false).entries.into_iter().map(names).collect()
+    }
+
+    #[test]
+    fn a_light_entry_passes_a_backlog_of_any_length() {
+        let mut queue = Queue::default();
+        (0..1_000).for_each(|number| _ = push(&mut queue, [1, number as u8], 50_000));
+        for _ in 0..100 {
+            let hash = push(&mut queue, [2, 0], 200);
+            block(&mut queue);
+            block(&mut queue);
+            assert!(!queue.contains(&hash));
+        }
+    }
+
+    #[test]
+    fn parties_get_equal_work_whatever_their_senders_and_sizes() {
+        let mut queue = Queue::default();
+        (0..6_000).for_each(|number| _ = push(&mut queue, [1, number as u8], 500));
+        (0..100).for_each(|_| _ = push(&mut queue, [2, 0], 30_000));
+        let ordered: Vec<_> = (0..40).flat_map(|_| block(&mut queue)).collect();
+        let cost = |account, work| ordered.iter().filter(|[of, _]| *of == account).count() as u64 * cost_of(work, 10);
+        assert!(cost(1, 500).abs_diff(cost(2, 30_000)) <= cost_of(30_000, 10));
+    }
+
+    #[test]
+    fn an_entry_that_needs_a_whole_block_gets_one_among_endless_small_ones() {
+        let mut queue = Queue::default();
+        let heavy = push(&mut queue, [1, 0], BLOCK_WORK_MAX);
+        for _ in 0..6 {
+            (0..100).for_each(|_| _ = push(&mut queue, [2, 0], 1_000));
+            block(&mut queue);
+        }
+        assert!(!queue.contains(&heavy));
+    }
+
+    #[test]
+    fn a_sender_keeps_its_order_and_a_complaint_passes_it() {
+        let mut queue = Queue::default();
+        let hashes = [40_000, 100, 40_000, 40_000, 300].map(|work| push(&mut queue, [1, 0], work));
+        queue.expedite(&hashes[4], Identity([9; 32]));
+        assert!(!queue.has_work_for(&solo_ballot(A, 1), false));
+        assert_eq!(queue.pick(&joint_ballot(0), false).hashes, [4, 0, 1, 2].map(|index| hashes[index]));
+        queue.sweep(LIFETIME, &[]);
+        assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
+    }
+}

@@ -1,0 +1,114 @@
+//! An entry that this replica sees through: its own, or another's about which it has heard a complaint.
+
+use std::time::Duration;
+
+use chimera_types::{Admission, Entry, Hash, LedgerId, Party};
+
+use super::Payer;
+use super::queue::BLOCK_WORK_AIM;
+use crate::context::Context;
+
+/// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
+const CARRY_DELAY: Duration = Duration::from_millis(400);
+const CARRY_SPREAD: Duration = Duration::from_secs(2);
+/// The turns are further apart if all validators' copies of an entry would otherwise come faster than this.
+const COPIED_BYTES_PER_MS: usize = 2_000;
+const CARRY_SPREAD_MAX: Duration = Duration::from_secs(30);
+/// An author that gets this much ordered within a timeout isn't being ignored.
+const SHARE_WORK: u64 = BLOCK_WORK_AIM / 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// This replica's own, which it offers until it is decided.
+    Own,
+    /// The same, but done with only once it is stale. A leader may order it before what it depends on, to no effect.
+    Carried,
+    /// Another's, and who complained of it.
+    Watched(Payer),
+}
+
+pub(super) struct Tracked {
+    pub entry: Entry,
+    pub hash: Hash,
+    pub bytes: usize,
+    pub role: Role,
+    /// `None` while the application calls it early.
+    pub admission: Option<Admission>,
+    pub born_at: Duration,
+    /// Since when the current leader owes it.
+    pub offered_at: Option<Duration>,
+    pub offer_at: Duration,
+    /// Until when the last complaint of it, or the first by another replica, will do.
+    pub raised_until: Option<Duration>,
+    /// An undecided block that holds it.
+    pub included_in: Option<Hash>,
+    /// How much of its author's other work a correct leader may still order first, and how much it just has.
+    pub work_ahead: u64,
+    pub work_served: u64,
+}
+
+impl Tracked {
+    pub fn new(entry: Entry, hash: Hash, role: Role, admission: Option<Admission>, now: Duration) -> Tracked {
+        Tracked {
+            bytes: entry.size(),
+            entry,
+            hash,
+            role,
+            admission,
+            born_at: now,
+            offered_at: None,
+            offer_at: now,
+            raised_until: None,
+            included_in: None,
+            work_ahead: 0,
+            work_served: 0,
+        }
+    }
+
+    pub fn is_own(&self) -> bool {
+        !matches!(self.role, Role::Watched(_))
+    }
+
+    pub fn owner(&self) -> Option<LedgerId> {
+        self.admission?.owner
+    }
+
+    pub fn author(&self) -> Option<Party> {
+        self.admission?.author
+    }
+
+    /// The ledger whose leader it goes to. A marketplace's entry needs a joint ballot, which any ledger's then is.
+    pub fn ledger(&self, cx: &Context) -> LedgerId {
+        self.owner().unwrap_or(cx.ledgers()[0])
+    }
+
+    pub fn waits_for(&self, ledger: LedgerId, joint: bool) -> bool {
+        self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
+    }
+
+    /// A block has this much of its author's work. An account could otherwise depose every leader, by complaining of
+    /// more than any can order. The excuse runs out, since a censor can serve an account with replays.
+    pub fn excuse(&mut self, work: u64, now: Duration) {
+        self.work_served += work;
+        if self.work_served >= SHARE_WORK && self.work_ahead >= SHARE_WORK && self.offered_at.is_some() {
+            self.work_ahead = self.work_ahead.saturating_sub(std::mem::take(&mut self.work_served));
+            self.offered_at = Some(now);
+        }
+    }
+
+    fn spread(&self, cx: &Context) -> Duration {
+        let copying = Duration::from_millis((self.bytes * cx.members.validator_count() / COPIED_BYTES_PER_MS) as u64);
+        copying.clamp(CARRY_SPREAD, CARRY_SPREAD_MAX)
+    }
+
+    /// Validators take turns, so that a slow leader isn't buried under copies that each cost it a pairing.
+    pub fn turn_delay(&self, cx: &Context) -> Duration {
+        let turn = Hash::of("chimera/1/carrier", &(&cx.me, &self.hash)).0[0];
+        CARRY_DELAY + self.spread(cx) * u32::from(turn) / 256
+    }
+
+    /// How much longer than usual a validator waits before it sends a large entry again.
+    pub fn repeat_delay(&self, cx: &Context) -> Duration {
+        if cx.mine().is_empty() { Duration::ZERO } else { (self.spread(cx) - CARRY_SPREAD) / 4 }
+    }
+}
