@@ -10,16 +10,23 @@
  *   margins: Margin[], sides: Side[], in_flight: number}} Partition
  * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[]}} Status
  * @typedef {{pool: string, free: number, booked: number, pending: number}} Pool
- * @typedef {{block: string, operation: string, proof: {quorums: {signature: string}[]}}} Certificate
+ * @typedef {{account: string | null, books: boolean, operates: string[]}} Me
+ * @typedef {{block: string, operation: string, author: {account?: string},
+ *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
+ * @typedef {{ledger: string, pool: string, units: number[]}} Hold
+ * @typedef {{state: string, holds: Hold[], expires_ms?: number}} BookingState
+ * @typedef {{account: string, booking: string, state: string, holds: Hold[]}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
- *   error?: {message: string}, reason?: string, leg?: number, height?: number, index?: number, assurance?: string,
- *   holds?: {ledger: string, pool: string, units: number[]}[], certificate?: Certificate, pools?: Pool[],
- *   next?: string}} Outcome
+ *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
+ *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[],
+ *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean}} Outcome
  */
 
 /** Longer than an operation's default `wait_ms`. */
 const WRITE_WAIT_MS_MAX = 15_000;
 const READ_WAIT_MS_MAX = 5_000;
+/** A partition without a quorum holds up a look-up for this long. */
+const LOOKUP_WAIT_MS = 2_000;
 
 export class Unauthorized extends Error {
   constructor() {
@@ -62,28 +69,60 @@ export class Api {
     return (await this.#get("v1/status")).json();
   }
 
+  /** @returns {Promise<Me>} */
+  async me() {
+    return (await this.#get("v1/me")).json();
+  }
+
+  /** @param {string} partition */
+  async sets(partition) {
+    return (await this.#get(`v1/sets?partition=${encodeURIComponent(partition)}`)).text();
+  }
+
   async metrics() {
     return (await this.#get("metrics")).text();
   }
 
   /**
    * Reads what this node knows to be decided, which costs the validators nothing.
+   * @param {string} op
    * @param {object} fields
    * @returns {Promise<Outcome>}
    */
-  async search(fields) {
-    const body = JSON.stringify({ op: "search", consistency: "local", ...fields });
+  async read(op, fields) {
+    const body = JSON.stringify({ op, consistency: "local", ...fields });
     return (await this.#call("v1/ops", READ_WAIT_MS_MAX, body)).json();
   }
 
   /**
-   * Also returns the answer's own text, since parsing may round a certificate's numbers.
-   * @param {object} fields
+   * The booking's present state, which a quorum confirms. It is undefined if that can't be had.
+   * @type {(partition: string, booking: string) => Promise<BookingState | undefined>}
+   */
+  async booking(partition, booking) {
+    const read = this.read("read_booking", { partition, booking, consistency: "latest", wait_ms: LOOKUP_WAIT_MS });
+    return (await read.catch(() => undefined))?.booking;
+  }
+
+  /**
+   * With no answer the outcome is `pending`. The answer's own text comes too, since parsing may round its numbers.
+   * @param {object} op
    * @returns {Promise<{outcome: Outcome, text: string}>}
    */
-  async book(fields) {
-    const response = await this.#call("v1/ops", WRITE_WAIT_MS_MAX, JSON.stringify({ op: "book", ...fields }));
-    const text = await response.text();
-    return { outcome: JSON.parse(text), text };
+  async write(op) {
+    try {
+      const text = await (await this.#call("v1/ops", WRITE_WAIT_MS_MAX, JSON.stringify(op))).text();
+      return { outcome: JSON.parse(text), text };
+    } catch {
+      return { outcome: { status: "pending" }, text: "" };
+    }
   }
 }
+
+export function freshKey() {
+  const digits = [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => byte.toString(16).padStart(2, "0"));
+  return `console-${digits.join("")}`;
+}
+
+/** @type {(partitions: Partition[], ledger: string) => string[]} */
+export const partitionsOf = (partitions, ledger) =>
+  partitions.filter(({ sides }) => sides.some((side) => side.ledger === ledger)).map(({ name }) => name);

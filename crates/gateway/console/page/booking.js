@@ -1,10 +1,17 @@
-// The form that books a bundle, and the outcome with its certificate.
+// The form that books a bundle, and its outcome.
 
-/** @import {Api, Certificate, Outcome, Status} from "./api.js" */
-import { badge, describe, element, figure, find, muted, offer, show, table } from "./dom.js";
+/** @import {Api, Outcome, Status} from "./api.js" */
+import { freshKey, partitionsOf } from "./api.js";
+import { certificateView } from "./certificate.js";
+import { badge, element, figure, find, muted, offer, show, table } from "./dom.js";
+import { explainError, explainRefusal, holdsTable, stands, stateBadge } from "./words.js";
+
+/** @typedef {{ledger: string, pools: string[], count: number}} Leg */
 
 const LEGS_MAX = 8;
-const REPEAT = "It may still take effect. Book again with the same key and legs to learn the outcome.";
+const REPEAT = "It may still take effect. Press Book again, with the same key and legs, to learn the outcome.";
+/** Where a booking is kept, in this tab, from before it is sent until its outcome is known. */
+const UNDECIDED = "undecided booking";
 
 /** @param {Element} row */
 const fieldsOf = (row) => ({
@@ -15,7 +22,8 @@ const fieldsOf = (row) => ({
 
 export class Booking {
   #api;
-  #ledgers;
+  #status;
+  #booked;
   #fields = find("#booking-fields", HTMLFieldSetElement);
   #legs = find("#legs", HTMLElement);
   #key = find("#booking-key", HTMLInputElement);
@@ -24,25 +32,29 @@ export class Booking {
   /**
    * @param {Api} api
    * @param {Status} status
+   * @param {(partition: string) => void} booked
    */
-  constructor(api, status) {
+  constructor(api, status, booked) {
     this.#api = api;
-    this.#ledgers = status.ledgers.map(({ name }) => name);
+    this.#status = status;
+    this.#booked = booked;
     this.#add.onclick = () => this.#addLeg();
     find("#booking", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
       void this.#book();
     };
-    // After a change of token, the form keeps a booking that may still be pending.
-    if (this.#key.value !== "") return;
-    this.#addLeg();
-    this.#addLeg();
-    this.#renewKey();
+    const undecided = JSON.parse(sessionStorage.getItem(UNDECIDED) ?? "null");
+    this.#fill(undecided ?? {});
+    if (undecided) showPending("This booking was sent, and its outcome is not known.");
+  }
+
+  get #ledgers() {
+    return this.#status.ledgers.map(({ name }) => name);
   }
 
   /** @param {Status} status */
   refresh(status) {
-    this.#ledgers = status.ledgers.map(({ name }) => name);
+    this.#status = status;
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
   }
 
@@ -74,74 +86,84 @@ export class Booking {
     return fields;
   }
 
-  #renewKey() {
-    const digits = [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => byte.toString(16).padStart(2, "0"));
-    this.#key.value = `console-${digits.join("")}`;
+  /** @param {{key?: string, legs?: (Leg | undefined)[]}} booking */
+  #fill({ key = freshKey(), legs = [undefined, undefined] }) {
+    this.#key.value = key;
+    this.#legs.replaceChildren();
+    for (const leg of legs) {
+      const fields = this.#addLeg();
+      if (!leg || !fields) continue;
+      fields.ledger.value = leg.ledger;
+      fields.pool.value = leg.pools[0] ?? "";
+      fields.count.valueAsNumber = leg.count;
+    }
   }
 
-  /** The key changes only after a final outcome, so trying again can't book twice. */
+  /** The key changes only after a final outcome, and a commit empties the form, so pressing again can't book twice. */
   async #book() {
     const legs = [...this.#legs.children].map(fieldsOf).map(({ ledger, pool, count }) => ({
       ledger: ledger.value,
       pools: [pool.value],
       count: count.valueAsNumber,
     }));
-    const start = performance.now();
+    const [key, start, earlier] = [this.#key.value, performance.now(), sessionStorage.getItem(UNDECIDED)];
+    sessionStorage.setItem(UNDECIDED, JSON.stringify({ key, legs }));
     this.#fields.disabled = true;
     show("#outcome", muted("Booking…"));
     try {
-      const { outcome, text } = await this.#api.book({ key: this.#key.value, legs });
+      const { outcome, text } = await this.#api.write({ op: "book", key, legs });
       if (outcome.certificate) {
-        show("#outcome", ...verdict(outcome, performance.now() - start), ...proof(outcome, outcome.certificate, text));
-        this.#renewKey();
+        const verdict = this.#verdict(outcome, legs, performance.now() - start);
+        const parts = await Promise.all([verdict, certificateView(this.#api, outcome, outcome.certificate, text)]);
+        show("#outcome", ...parts.flat());
+        sessionStorage.removeItem(UNDECIDED);
+        this.#fill(outcome.reason ? { legs } : {});
+        this.#booked(outcome.partition ?? "");
       } else if (outcome.error) {
-        show("#outcome", badge("bad", "error"), element("p", "problem", outcome.error.message));
+        show("#outcome", badge("bad", "not booked"), element("p", "problem", explainError(outcome)));
+        // This attempt changed nothing, but an earlier one may have.
+        if (earlier === null) sessionStorage.removeItem(UNDECIDED);
+        else sessionStorage.setItem(UNDECIDED, earlier);
+        if (earlier !== null)
+          find("#outcome", HTMLElement).append(element("p", "", "The attempt before may still take effect."));
       } else {
-        show("#outcome", badge("warn", "pending"), element("p", "", REPEAT));
+        showPending("There was no answer in time.");
       }
-    } catch (error) {
-      show("#outcome", badge("warn", "no answer"), element("p", "", `${describe(error)}. ${REPEAT}`));
     } finally {
       this.#fields.disabled = false;
     }
   }
-}
 
-/** @type {(outcome: Outcome, waitMs: number) => HTMLElement[]} */
-function verdict({ status, key, reason, leg, holds }, waitMs) {
-  const state = badge(status === "committed" ? "good" : "bad", status);
-  const heading = element("div", "spread", state, element("code", "", key ?? ""), muted(`in ${figure(waitMs)} ms`));
-  if (reason) {
-    const where = leg === undefined ? "" : ` at leg ${leg + 1}`;
-    return [heading, element("p", "", `Nothing was booked: ${reason.replaceAll("_", " ")}${where}.`)];
+  /** @type {(outcome: Outcome, legs: Leg[], waitMs: number) => Promise<HTMLElement[]>} */
+  async #verdict(outcome, legs, waitMs) {
+    const { key = "", partition = "", height, certificate, holds = [] } = outcome;
+    /** @type {(state: HTMLElement) => HTMLElement} */
+    const heading = (state) =>
+      element("div", "spread", state, element("code", "", key), muted(`in ${figure(waitMs)} ms`));
+    const isRepeat = height !== certificate?.proof.header.draft.height;
+    const repeat = "This key was used before, so nothing new was booked. The certificate is of its first outcome.";
+    const notes = isRepeat ? [element("p", "", repeat)] : [];
+    if (outcome.reason) return [heading(badge("bad", "refused")), ...notes, ...(await this.#refusal(outcome, legs))];
+    if (!isRepeat) return [heading(badge("good", "committed")), holdsTable(holds)];
+    const now = await this.#api.booking(partition, key);
+    if (!now) return [heading(badge("warn", "present state unknown")), ...notes];
+    return [heading(stateBadge(now.state)), ...notes, ...(stands(now.state) ? [holdsTable(now.holds)] : [])];
   }
-  const rows = holds?.map(({ ledger, pool, units }) => [ledger, pool, units.join(", ")]) ?? [];
-  return [heading, table(["Ledger", "Pool", "Unit numbers"], rows)];
+
+  /** @type {(outcome: Outcome, legs: Leg[]) => Promise<HTMLElement[]>} */
+  async #refusal(outcome, legs) {
+    const leg = legs[outcome.leg ?? -1];
+    if (!leg) return [element("p", "", `Nothing was booked: ${explainRefusal(outcome)}.`)];
+    const { ledger, pools, count } = leg;
+    const wanted = `The bundle needs ${count} of ${ledger}'s ${pools[0]} in ${outcome.partition}`;
+    const rows = partitionsOf(this.#status.partitions, ledger).map(async (partition) => {
+      const found = await this.#api.read("search", { ledger, partition, pools }).catch(() => undefined);
+      return [partition, found?.pools ? figure(found.pools[0]?.free ?? 0) : "unknown"];
+    });
+    const left = table(["Partition", "Free now"], await Promise.all(rows));
+    return [element("p", "", `Nothing was booked. ${wanted}, and ${explainRefusal(outcome)}.`), left];
+  }
 }
 
-/** @type {(outcome: Outcome, certificate: Certificate, text: string) => HTMLElement[]} */
-function proof({ partition, height, index, assurance }, { block, operation, proof }, text) {
-  const facts = {
-    Place: `${partition}, height ${height}, index ${index}`,
-    Assurance: assurance ?? "",
-    Block: element("code", "", block),
-    Operation: element("code", "", operation),
-    Signature: element("code", "", proof.quorums.map(({ signature }) => signature).join(" ")),
-  };
-  const list = Object.entries(facts).flatMap(([name, fact]) => [element("dt", "", name), element("dd", "", fact)]);
-  const save = element("a", "", "Save outcome.json");
-  save.href = `data:application/json,${encodeURIComponent(text)}`;
-  save.download = "outcome.json";
-  const command = element("code", "", "chimera verify --genesis genesis.json outcome.json");
-  return [
-    element("p", "spread", element("b", "", "Certificate"), save),
-    element("dl", "", ...list),
-    element(
-      "details",
-      "",
-      element("summary", "", "JSON"),
-      element("pre", "", JSON.stringify(JSON.parse(text), null, 2)),
-    ),
-    element("p", "muted", "This page does not check the signature. To do so offline:", element("br", ""), command),
-  ];
-}
+/** @type {(why: string) => void} */
+const showPending = (why) => show("#outcome", badge("warn", "pending"), element("p", "", `${why} ${REPEAT}`));

@@ -53,10 +53,16 @@ export function drawing(classes, label, children) {
 
 /** @type {(headings: string[], rows: Child[][]) => HTMLTableElement} */
 export function table(headings, rows) {
-  /** @type {(tag: "th" | "td", cells: Child[]) => HTMLElement} */
-  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
-  const body = element("tbody", "", ...rows.map((cells) => row("td", cells)));
-  return element("table", "", element("thead", "", row("th", headings)), body);
+  const head = element("tr", "", ...headings.map((heading) => element("th", "", heading)));
+  /** @type {(content: Child, column: number) => HTMLElement} */
+  const cell = (content, column) => {
+    const node = element("td", "", content);
+    // A narrow screen has no row of headings, and shows each beside its cell.
+    node.dataset.heading = headings[column];
+    return node;
+  };
+  const body = element("tbody", "", ...rows.map((cells) => element("tr", "", ...cells.map(cell))));
+  return element("table", headings.length > 3 ? "wide-table" : "", element("thead", "", head), body);
 }
 
 /** @type {(tone: "good" | "warn" | "bad", text: string) => HTMLElement} */
@@ -67,9 +73,6 @@ export const muted = (text) => element("span", "muted", text);
 
 /** @type {(value: number) => string} */
 export const figure = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
-
-/** @type {(error: unknown) => string} */
-export const describe = (error) => (error instanceof Error ? error.message : String(error));
 
 /**
  * Leaves equal content alone, so that a refresh doesn't take away the focus or a selection.

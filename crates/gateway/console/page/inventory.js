@@ -1,37 +1,52 @@
 // Shows a page of one ledger's pools, with their units in each of its partitions.
 
 /** @import {Api, Outcome, Status} from "./api.js" */
-import { describe, element, figure, find, muted, offer, show, table } from "./dom.js";
+import { partitionsOf } from "./api.js";
+import { element, figure, find, muted, offer, show, table } from "./dom.js";
+import { explainError, NO_ANSWER } from "./words.js";
 
 const PAGE_POOLS = 8;
+const SCAN_POOLS = 1_024;
+/** A search pauses after this many requests, and Next takes it further. */
+const SCAN_PAGES_MAX = 256;
+
+/** @typedef {{cursor?: string, skip: number}} Position A page of the API's search, and a pool on it. */
+
+/** @type {(text: string) => string} */
+const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
 export class Inventory {
   #api;
   #pick;
   #ledger = find("#inventory-ledger", HTMLSelectElement);
-  #prefix = find("#inventory-prefix", HTMLInputElement);
+  #words = find("#inventory-words", HTMLInputElement);
   #back = find("#inventory-back", HTMLButtonElement);
   #forward = find("#inventory-next", HTMLButtonElement);
   /** @type {Status["partitions"]} */
   #partitions = [];
-  /** @type {string[]} The cursors that led to this page. */
-  #cursors = [];
-  /** @type {string | undefined} */
+  /** @type {Position[]} The positions that led to this page. */
+  #positions = [];
+  /** @type {Position | undefined} */
   #next;
+  /** @type {string[] | undefined} This page's pools, if finding them took too long to repeat at each refresh. */
+  #kept;
   /** Counts the user's choices, so that a late answer to an earlier one is dropped. */
   #choice = 0;
+  #loads = 0;
 
   /**
    * @param {Api} api
+   * @param {string | undefined} own The ledger to show first.
    * @param {(ledger: string, pool: string) => void} pick
    */
-  constructor(api, pick) {
+  constructor(api, own, pick) {
+    this.#ledger.replaceChildren(...(own ? [new Option(own, own)] : []));
     this.#api = api;
     this.#pick = pick;
     this.#ledger.onchange = () => this.#turnTo([]);
-    this.#prefix.oninput = () => this.#turnTo([]);
-    this.#back.onclick = () => this.#turnTo(this.#cursors.slice(0, -1));
-    this.#forward.onclick = () => this.#turnTo(this.#cursors.concat(this.#next ?? []));
+    this.#words.oninput = () => this.#turnTo([]);
+    this.#back.onclick = () => this.#turnTo(this.#positions.slice(0, -1));
+    this.#forward.onclick = () => this.#turnTo(this.#positions.concat(this.#next ?? []));
   }
 
   /** @param {Status} status */
@@ -39,12 +54,13 @@ export class Inventory {
     this.#partitions = partitions;
     const baseChains = partitions.filter(({ sides }) => sides.length === 1).map(({ name }) => name);
     offer(this.#ledger, baseChains);
-    await this.#load();
+    if (this.#loads === 0) await this.#load();
   }
 
-  /** @param {string[]} cursors */
-  async #turnTo(cursors) {
-    this.#cursors = cursors;
+  /** @param {Position[]} positions */
+  async #turnTo(positions) {
+    this.#positions = positions;
+    this.#kept = undefined;
     this.#choice += 1;
     this.#forward.disabled = true;
     await this.#load();
@@ -52,40 +68,69 @@ export class Inventory {
 
   async #load() {
     const choice = this.#choice;
-    const { view, next } = await this.#read(this.#ledger.value).catch((error) => ({
-      view: element("p", "problem", describe(error)),
-      next: undefined,
-    }));
+    this.#loads += 1;
+    const view = await this.#read(this.#ledger.value, choice).catch(() => element("p", "problem", NO_ANSWER));
+    this.#loads -= 1;
     if (choice !== this.#choice) return;
-    this.#next = next;
-    this.#back.disabled = this.#cursors.length === 0;
-    this.#forward.disabled = next === undefined;
+    this.#back.disabled = this.#positions.length === 0;
+    this.#forward.disabled = this.#next === undefined;
     show("#inventory", view);
   }
 
-  /**
-   * All stock starts on the base chain, so that is where the pools are listed.
-   * @param {string} ledger
-   */
-  async #read(ledger) {
-    const query = { prefix: this.#prefix.value, cursor: this.#cursors.at(-1), limit: PAGE_POOLS };
-    const base = await this.#api.search({ ledger, partition: ledger, ...query });
-    if (base.error) throw new Error(base.error.message);
-    const pools = base.pools?.map(({ pool }) => pool) ?? [];
-    if (pools.length === 0) return { view: element("p", "muted", "No pools."), next: base.next };
+  /** @type {(ledger: string, choice: number) => Promise<HTMLElement>} */
+  async #read(ledger, choice) {
+    const pools = this.#kept ?? (await this.#scan(ledger, choice));
+    if (!Array.isArray(pools)) return element("p", "problem", explainError(pools));
+    if (pools.length === 0)
+      return element("p", "muted", this.#next ? "No pools so far. Next searches on." : "No pools.");
+    const partitions = partitionsOf(this.#partitions, ledger).sort(
+      (a, b) => Number(b === ledger) - Number(a === ledger),
+    );
+    const found = await Promise.all(
+      partitions.map((partition) => this.#api.read("search", { ledger, partition, pools })),
+    );
+    const rows = pools.map((pool) => [this.#name(ledger, pool), ...found.map((one) => units(one, pool))]);
+    return table(["Pool: free / all units in", ...partitions], rows);
+  }
 
-    const shared = this.#partitions
-      .filter(({ name, sides }) => name !== ledger && sides.some((side) => side.ledger === ledger))
-      .map(({ name }) => name);
-    const others = await Promise.all(shared.map((partition) => this.#api.search({ ledger, partition, pools })));
-    const rows = pools.map((pool) => [this.#name(ledger, pool), ...[base, ...others].map((one) => units(one, pool))]);
-    return { view: table(["Pool: free / all units in", ledger, ...shared], rows), next: base.next };
+  /**
+   * Finds a page of pools that have every word, in any case and with or without accents, or else an error.
+   * All stock starts on the base chain, so that is where the pools are listed.
+   * @type {(ledger: string, choice: number) => Promise<string[] | Outcome>}
+   */
+  async #scan(ledger, choice) {
+    const words = fold(this.#words.value).split(/\s+/).filter(Boolean);
+    /** @type {string[]} */
+    const pools = [];
+    /** @type {Position | undefined} */
+    let position = this.#positions.at(-1) ?? { skip: 0 };
+    let pages = 0;
+    while (position && pools.length < PAGE_POOLS && pages++ < SCAN_PAGES_MAX) {
+      const [{ cursor, skip }, limit] = /** @type {[Position, number]} */ ([
+        position,
+        words.length > 0 ? SCAN_POOLS : PAGE_POOLS,
+      ]);
+      const page = await this.#api.read("search", { ledger, partition: ledger, prefix: "", cursor, limit });
+      if (!page.pools || choice !== this.#choice) return page;
+      position = page.next === undefined ? undefined : { cursor: page.next, skip: 0 };
+      for (const [at, { pool }] of page.pools.entries()) {
+        if (at < skip || !words.every((word) => fold(pool).includes(word))) continue;
+        if (pools.length === PAGE_POOLS) {
+          position = { cursor, skip: at };
+          break;
+        }
+        pools.push(pool);
+      }
+    }
+    this.#next = position;
+    this.#kept = pages > 2 ? pools : undefined;
+    return pools;
   }
 
   /** @type {(ledger: string, pool: string) => HTMLElement} */
   #name(ledger, pool) {
     const button = element("button", "link", pool);
-    button.title = "Add to the bundle";
+    button.title = "Put it in the form";
     button.onclick = () => this.#pick(ledger, pool);
     return button;
   }
@@ -93,7 +138,7 @@ export class Inventory {
 
 /** @type {(answer: Outcome, name: string) => HTMLElement} */
 function units(answer, name) {
-  if (!answer.pools) return Object.assign(element("span", "warn", "unknown"), { title: answer.error?.message ?? "" });
+  if (!answer.pools) return Object.assign(element("span", "warn", "unknown"), { title: explainError(answer) });
   const { free = 0, booked = 0, pending = 0 } = answer.pools.find(({ pool }) => pool === name) ?? {};
   const all = free + booked + pending;
   if (all === 0) return muted("–");

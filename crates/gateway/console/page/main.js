@@ -1,11 +1,15 @@
 // Takes a token, and then keeps the page up to date.
 
+/** @import {Me, Status} from "./api.js" */
 import { Api, Unauthorized } from "./api.js";
 import { Booking } from "./booking.js";
-import { badge, describe, find, show } from "./dom.js";
+import { Bookings } from "./bookings.js";
+import { badge, find, show } from "./dom.js";
 import { Inventory } from "./inventory.js";
-import { showNetwork } from "./network.js";
+import { isCutOff, showNetwork } from "./network.js";
+import { Tools } from "./tools.js";
 import { showTraffic } from "./traffic.js";
+import { NO_ANSWER } from "./words.js";
 
 const REFRESH_EVERY_MS = 2_000;
 
@@ -22,37 +26,60 @@ signIn.onsubmit = async (event) => {
   connect.disabled = true;
   try {
     const api = new Api(find("#token", HTMLInputElement).value.trim());
-    const booking = new Booking(api, await api.status());
+    const [me, status] = await Promise.all([api.me(), api.status()]);
     signIn.reset();
     show("#sign-in-error");
     [signIn.hidden, signOut.hidden, panels.hidden] = [true, false, false];
-    await watch(api, booking);
+    await watch(api, arrange(api, me, status));
   } catch (error) {
-    show("#sign-in-error", describe(error));
+    show("#sign-in-error", error instanceof Unauthorized ? error.message : NO_ANSWER);
     show("#connection");
     [signIn.hidden, signOut.hidden, panels.hidden] = [false, true, true];
   }
   connect.disabled = false;
 };
 
+/** @typedef {{refresh: (status: Status) => Promise<void> | void}} Panel */
+
+/**
+ * Shows the panels that this token can use at this node.
+ * @type {(api: Api, me: Me, status: Status) => Panel[]}
+ */
+function arrange(api, me, status) {
+  const isGateway = status.role === "gateway";
+  const bookings = me.books || me.operates.length > 0 ? new Bookings(api, me) : undefined;
+  const booking =
+    isGateway && me.books ? new Booking(api, status, (partition) => bookings?.turnTo(partition)) : undefined;
+  const tools = isGateway && me.operates.length > 0 ? new Tools(api, me) : undefined;
+  const inventory = new Inventory(api, me.operates[0], (ledger, pool) => (booking ?? tools)?.pick(ledger, pool));
+  for (const [name, panel] of Object.entries({ bookings, booking, tools }))
+    find(`#${name}-card`, HTMLElement).hidden = !panel;
+  return [inventory, bookings, booking, tools].filter((panel) => panel !== undefined);
+}
+
+/** @param {Status} status */
+function connection(status) {
+  if (isCutOff(status)) return badge("bad", `${status.role} cut off`);
+  return status.ready ? badge("good", `${status.role} ready`) : badge("warn", `${status.role} not ready`);
+}
+
 /**
  * Ends only when the node stops accepting the token.
- * @type {(api: Api, booking: Booking) => Promise<never>}
+ * @type {(api: Api, parts: Panel[]) => Promise<never>}
  */
-async function watch(api, booking) {
-  const inventory = new Inventory(api, (ledger, pool) => booking.pick(ledger, pool));
+async function watch(api, parts) {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, REFRESH_EVERY_MS));
     try {
       const [status] = await Promise.all([api.status(), api.metrics().then(showTraffic)]);
       showNetwork(status);
-      booking.refresh(status);
-      show("#connection", status.ready ? badge("good", `${status.role} ready`) : badge("warn", "catching up"));
+      show("#connection", connection(status));
       panels.classList.remove("stale");
-      await inventory.refresh(status);
+      // A long search must not hold up the status.
+      await Promise.race([Promise.all(parts.map((panel) => panel.refresh(status))), pause]);
     } catch (error) {
       if (error instanceof Unauthorized) throw error;
-      show("#connection", badge("bad", `no answer: ${describe(error)}`));
+      show("#connection", badge("bad", "no answer from this node"));
       panels.classList.add("stale");
     }
     await pause;

@@ -3,8 +3,22 @@
 /** @import {Ledger, Margin, Partition, Status, Validator} from "./api.js" */
 import { badge, drawing, element, figure, muted, shape, show, table } from "./dom.js";
 
+/**
+ * A gateway that reaches nobody knows nothing of the ledgers.
+ * @type {(status: Status) => boolean}
+ */
+export const isCutOff = ({ ledgers }) =>
+  ledgers.some(({ reachable_weight }) => reachable_weight === 0) &&
+  ledgers.every(({ reachable_weight }) => !reachable_weight);
+
+/** @type {(ledger: Ledger) => boolean} */
+const lacksQuorum = ({ reachable_weight, quorum }) => reachable_weight !== null && reachable_weight < quorum;
+
 /** @param {Status} status */
-export function showNetwork({ warnings, ledgers, partitions }) {
+export function showNetwork(status) {
+  const { warnings, partitions } = status;
+  const unknown = { reachable_weight: null, missing: [] };
+  const ledgers = isCutOff(status) ? status.ledgers.map((ledger) => ({ ...ledger, ...unknown })) : status.ledgers;
   show("#warnings", ...warnings.map((warning) => element("li", "", warning)));
   show("#ledgers", ...ledgers.map((ledger) => ledgerSummary(ledger, ledgers)));
   show("#overlap", table(["Ledgers", "Shared validators", "Margins", "State"], overlapRows(ledgers, partitions)));
@@ -82,7 +96,14 @@ function partitionRow({ name, mode, ready, leader, sides, height, in_flight }, l
     return element("div", "", `${prefix}${leader ?? "none"} `, muted(region ?? ""));
   };
   const leaders = mode === "joint" ? [led("", leader)] : sides.map((side) => led(`${side.ledger}: `, side.leader));
-  const state = element("span", "", badge(mode === "joint" ? "good" : "bad", mode));
-  if (!ready) state.append(" ", badge("warn", "catching up"));
+  const own = ledgers.filter((ledger) => sides.some((side) => side.ledger === ledger.name));
+  const dark = own.filter(lacksQuorum).map((ledger) => ledger.name);
+  const isKnown = own.every((ledger) => ledger.reachable_weight !== null);
+  const state = element("span", "badges");
+  if (mode === "solo") state.append(badge("bad", mode));
+  if (dark.length > 0) state.append(badge("bad", `no quorum in ${dark.join(", ")}`));
+  else if (!isKnown) state.append(badge("warn", "unknown"));
+  else if (!ready) state.append(badge("warn", "not ready"));
+  else if (mode === "joint") state.append(badge("good", mode));
   return [name, state, element("div", "", ...leaders), figure(height), figure(in_flight)];
 }

@@ -14,6 +14,9 @@ const INVENTORY = [
   "hotel,room,0-9,hotel+rail",
   "hotel,room,10-14,hotel",
   "hotel,suite,0-0,hotel+rail",
+  "hotel,single,0-9,hotel+rail",
+  "hotel,zone/Graz/Harborline/Double/2027-07-14,0-39,air+hotel+rail",
+  ...Array.from({ length: 3_000 }, (_, number) => `hotel,zone/Bern/${number},0-0,hotel`),
   `hotel,${MARKUP},0-0,hotel+rail`,
   ...Array.from({ length: 10 }, (_, number) => `air,flight-${number},0-9,air+hotel`),
 ].join("\n");
@@ -39,9 +42,11 @@ function pageTest(name, body, token = net.token) {
     page.on("request", (request) => {
       if (!request.url().startsWith(net.url) || request.url().includes(token)) faults.push(request.url());
     });
+    page.on("dialog", (dialog) => dialog.accept());
     await page.goto(net.url);
     await connect(page, token);
     await body(page);
+    assert.doesNotMatch(await page.locator("body").innerText(), /fetch|HTTP \d|undefined|NaN|legs\[|Error/);
     assert.deepEqual(faults, []);
   });
 }
@@ -105,24 +110,60 @@ pageTest("it shows the ledgers, their overlap and the partitions", async (page) 
   assert.equal(await page.locator("#partitions tbody tr").count(), 7);
 });
 
-pageTest("a bundle takes its units, and its saved certificate verifies", async (page) => {
+/** @type {(page: Page) => Promise<void>} */
+async function verifyAsThePageSays(page) {
+  for (const name of ["outcome.json", "sets.json"]) {
+    const [download] = await Promise.all([page.waitForEvent("download"), page.getByText(`Save ${name}`).click()]);
+    await download.saveAs(join(net.scratch, name));
+  }
+  const words = (await page.locator(".command").innerText()).split(" ").slice(1);
+  const path = (/** @type {string} */ word) => (word === "genesis.json" ? net.genesis : join(net.scratch, word));
+  await chimera(...words.map((word) => (word.endsWith(".json") ? path(word) : word)));
+}
+
+/** @type {(pool: string) => Promise<number>} */
+async function booked(pool) {
+  const { stdout } = await chimera(
+    "search",
+    "--dir",
+    net.dir,
+    "--json",
+    "--ledger",
+    "hotel",
+    "--partition",
+    "hotel+rail",
+    "--prefix",
+    pool,
+  );
+  return JSON.parse(stdout).pools[0].booked;
+}
+
+pageTest("a bundle takes its units and empties the form, and a refusal says what is left where", async (page) => {
   await page.locator("#inventory-ledger").selectOption("hotel");
   await shows(page.locator("#inventory tr"), /^room5 \/ 5.*10 \/ 10/);
   await fillTrip(page, "room", 2);
   await submit(page);
-  await shows(page.locator("#outcome tr"), "hotelroom0, 1");
+  await shows(page.locator("#outcome tr"), "hotelroom0-1");
   await shows(page.locator("#inventory tr"), /^room5 \/ 5.*8 \/ 10/);
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Save outcome.json").click()]);
-  const file = join(net.scratch, "outcome.json");
-  await download.saveAs(file);
-  await chimera("verify", "--genesis", net.genesis, file);
+  for (const pool of await page.locator(".leg .pool").all()) assert.equal(await pool.inputValue(), "");
+  await verifyAsThePageSays(page);
 
   await fillTrip(page, "room", 9);
   await submit(page);
-  await shows(page.locator("#outcome"), /^refused.*sold out at leg 2.*Certificate/);
+  await shows(page.locator("#outcome"), /^refused.*needs 9 of hotel's room in hotel\+rail.*Certificate/);
+  for (const left of [/^hotel5$/, /^hotel\+rail8$/]) await shows(page.locator("#outcome tr"), left);
 });
 
-pageTest("after a lost answer, booking again takes nothing more", async (page) => {
+pageTest("a double click books once, however fast the answer", async (page) => {
+  await fillTrip(page, "single");
+  await page.getByRole("button", { name: "Book", exact: true }).dblclick();
+  await shows(page.locator("#outcome"), /^committed/);
+  await submit(page);
+  await shows(page.locator("#bookings tr"), "single");
+  assert.equal(await booked("single"), 1);
+});
+
+pageTest("after a lost answer and a reload, booking again takes nothing more", async (page) => {
   await fillTrip(page, "suite");
   await page.route("**/v1/ops", async (route) => {
     if (route.request().postDataJSON().op !== "book") return route.continue();
@@ -130,16 +171,74 @@ pageTest("after a lost answer, booking again takes nothing more", async (page) =
     await route.abort();
   });
   await submit(page);
-  await shows(page.locator("#outcome"), /^no answer.*may still take effect/);
+  await shows(page.locator("#outcome"), /^pending.*may still take effect/);
   await page.unrouteAll({ behavior: "wait" });
+  await page.reload();
+  await connect(page, net.token);
+  await shows(page.locator("#outcome"), /^pending.*outcome is not known/);
   // There is only one suite, so a second booking would be refused.
   await submit(page);
-  await shows(page.locator("#outcome"), /^committed.*hotelsuite0/);
+  await shows(page.locator("#outcome"), /^booked.*nothing new.*hotelsuite0/);
+});
+
+pageTest("a booking is found by key or in the list, and stays cancelled when its key is repeated", async (page) => {
+  const book = async () => {
+    await fillTrip(page, "room");
+    await page.getByLabel("Booking key").fill("order-81");
+    await submit(page);
+  };
+  await page.getByLabel("Key to find").fill("order-81");
+  await page.getByRole("button", { name: "Find" }).click();
+  await shows(page.locator("#found"), "No partition has a booking with that key");
+  await book();
+  await page.locator("#bookings").getByRole("button", { name: "order-81" }).click();
+  await shows(page.locator("#found"), /^bookedorder-81in hotel\+rail.*hotelroom2/);
+  await page.getByRole("button", { name: "Cancel booking" }).click();
+  await shows(page.locator("#found"), /^cancelledorder-81/);
+  await shows(page.locator("#bookings tr"), /^order-81cancelled/);
+  await book();
+  await shows(page.locator("#outcome"), /^cancelledorder-81.*nothing new/);
+  assert.equal(await page.locator("#outcome table").count(), 0);
+});
+
+pageTest("a mistake is explained in words", async (page) => {
+  await fillTrip(page, "x".repeat(200));
+  await submit(page);
+  await shows(page.locator("#outcome"), /^not bookedA pool's name has at most 128 bytes\.$/);
+});
+
+pageTest("search finds any part of a name, in any case", async (page) => {
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  for (const [words, pool] of Object.entries({
+    graz: "Graz/",
+    zurich: MARKUP,
+    "double Harborline": "Graz/",
+    "bern/29": "Bern/29",
+  })) {
+    await page.getByLabel("Pools with the words").fill(words);
+    await shows(page.locator("#inventory tbody tr:first-child"), pool);
+  }
+  await page.getByRole("button", { name: "Next" }).click();
+  await shows(page.locator("#inventory tbody tr:first-child"), "Bern/2906");
+});
+
+pageTest("at 390 px nothing is clipped", async (page) => {
+  await page.setViewportSize({ width: 390, height: 844 });
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  await page.getByLabel("Pools with the words").fill("graz");
+  await fillTrip(page, "room");
+  await submit(page);
+  await Promise.all([shows(page.locator("#bookings tr"), "room"), shows(page.locator("#inventory"), "40 / 40")]);
+  const clipped = await page.evaluate(() => {
+    const boxes = [document.documentElement, ...document.querySelectorAll(".card, .scroll, td, .spread")];
+    return boxes.filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.textContent?.slice(0, 80));
+  });
+  assert.deepEqual(clipped, []);
 });
 
 pageTest("markup in a pool's name or a key stays text", async (page) => {
   await page.locator("#inventory-ledger").selectOption("rail");
-  await page.getByRole("button", { name: "train" }).click();
+  await page.locator("#inventory").getByRole("button", { name: "train" }).click();
   await page.locator("#inventory-ledger").selectOption("hotel");
   await page.getByRole("button", { name: MARKUP }).click();
   await page.getByLabel("Booking key").fill(MARKUP);
@@ -158,18 +257,29 @@ pageTest("the inventory pages and filters", async (page) => {
   assert.deepEqual(await pools.allTextContents(), ["flight-8", "flight-9"]);
   await page.getByRole("button", { name: "Previous" }).click();
   await shows(pools, "flight-0");
-  await page.getByLabel("Pools that start with").fill("flight-9");
+  await page.getByLabel("Pools with the words").fill("flight-9");
   await shows(pools, "flight-9");
   assert.equal(await pools.count(), 1);
 });
 
 pageTest(
-  "an operator's token can look but not book",
+  "an operator sees its own tools and no booking form",
   async (page) => {
-    await fillTrip(page, "room");
-    await submit(page);
-    await shows(page.locator("#outcome"), /^error.+/);
-    assert.ok(await page.locator("#partitions table").isVisible());
+    await shows(page.locator("#partitions tr"), "hotel+rail");
+    assert.ok(await page.locator("#booking").isHidden());
+    await page.getByLabel("Listed partition").selectOption("hotel+rail");
+    await shows(page.locator("#bookings tr"), /^marketplace: order-81cancelledroom$/);
+    await page.locator("#inventory").getByRole("button", { name: "room", exact: true }).click();
+    await page.getByLabel("Unit numbers").fill("10-11");
+    await page.locator("#tools-partition").selectOption("hotel");
+    await page.locator("#tools-to").selectOption("air+hotel");
+    await page.getByRole("button", { name: "Send" }).click();
+    await shows(page.locator("#tools-outcome"), /^committed.*hotelroom10-11/);
+    await shows(page.locator("#inventory tr"), /^room3 \/ 32 \/ 2/);
+    await page.getByLabel("Action").selectOption("stock");
+    await page.getByLabel("Unit numbers").fill("10");
+    await page.getByRole("button", { name: "Send" }).click();
+    await shows(page.locator("#tools-outcome"), "already has some of those units");
   },
   net.operator_tokens.hotel,
 );
@@ -193,7 +303,9 @@ pageTest("it says when the node stops answering, and recovers", async (page) => 
 pageTest("it shows a ledger going dark and coming back", async (page) => {
   await chimera("localnet", "cut", "--dir", net.dir, "air-1", "air-2");
   await shows(page.locator("#ledgers .ledger-summary"), /^air.*no quorum/);
-  await shows(page.locator("#warnings li"), "air has no quorum");
+  await shows(page.locator("#warnings li"), /air has no quorum.*air-1, air-2/);
+  await shows(page.locator("#partitions tr"), /^air\+rail(solo)?no quorum in air/);
+  assert.equal(await page.locator("#partitions tr").filter({ hasText: /^air/ }).locator(".good").count(), 0);
   // An idle partition has no reason to go solo.
   await page.locator(".leg").first().getByLabel("Pool").fill("flight-0");
   await page.locator(".leg").last().getByLabel("Pool").fill("room");
@@ -202,4 +314,23 @@ pageTest("it shows a ledger going dark and coming back", async (page) => {
   await chimera("localnet", "heal", "--dir", net.dir);
   await shows(page.locator("#partitions tr"), /^air\+hoteljoint/);
   await shows(page.locator("#ledgers .ledger-summary"), /^air.*100% of weight/);
+});
+
+pageTest("a gateway that is cut off says so, and blames no ledger", async (page) => {
+  await chimera("localnet", "cut", "--dir", net.dir, net.gateways[0]?.name ?? "");
+  await shows(page.getByRole("status"), "gateway cut off");
+  await shows(page.locator("#warnings li"), "cut off");
+  assert.doesNotMatch(await page.locator("main").innerText(), /no quorum/);
+  assert.equal(await page.locator("#partitions .good").count(), 0);
+  await chimera("localnet", "heal", "--dir", net.dir);
+  await shows(page.getByRole("status"), "gateway ready");
+});
+
+pageTest("its verify command works after the validators have changed", async (page) => {
+  await chimera("validators", "set", "--dir", net.dir, "--ledger", "rail", "rail-1=11");
+  await shows(page.locator("#ledgers .ledger-summary"), /^rail.*set 1/);
+  await fillTrip(page, "room");
+  await submit(page);
+  await shows(page.locator("#outcome"), /^committed.*"epoch": 1/s);
+  await verifyAsThePageSays(page);
 });

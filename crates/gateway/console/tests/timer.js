@@ -36,7 +36,7 @@ for (let repeat = 0; repeat < REPEATS; repeat++) {
   await page.getByLabel("API token").fill(net.token);
   await time("Show the network", () => page.getByLabel("API token").press("Enter"), "#partitions", "hotel+rail");
   await page.locator("#inventory-ledger").selectOption("hotel");
-  await time("Find a pool by prefix", () => page.locator("#inventory-prefix").fill(pool), "#inventory", pool);
+  await time("Find a pool by name", () => page.locator("#inventory-words").fill(pool), "#inventory", pool);
   for (const [position, ledger] of ["rail", "hotel"].entries()) {
     await page.locator(".leg").nth(position).getByLabel("Ledger").selectOption(ledger);
     await page.locator(".leg").nth(position).getByLabel("Pool").fill(pool);
