@@ -16,7 +16,9 @@ const lacksQuorum = ({ reachable_weight, quorum }) => reachable_weight !== null 
 
 /** @param {Status} status */
 export function showNetwork(status) {
-  const { warnings, partitions } = status;
+  const { role, partitions } = status;
+  const cutOff = `This ${role} is cut off: it reaches no validator. The ledgers may be well, so try another one.`;
+  const warnings = isCutOff(status) ? [cutOff] : status.warnings;
   const unknown = { reachable_weight: null, missing: [] };
   const ledgers = isCutOff(status) ? status.ledgers.map((ledger) => ({ ...ledger, ...unknown })) : status.ledgers;
   show("#warnings", ...warnings.map((warning) => element("li", "", warning)));

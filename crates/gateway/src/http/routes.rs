@@ -13,9 +13,9 @@ use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use chimera_ops::{ErrorCode, OpError, Outcome, Request, SetHistory};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::{IntoParams, OpenApi};
+use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -46,6 +46,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(operate_many))
         .routes(routes!(get_status))
         .routes(routes!(get_sets))
+        .routes(routes!(get_me))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
         .routes(routes!(metrics))
@@ -188,6 +189,24 @@ async fn operate_many(
 ))]
 async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
     Json(status::gather(&api.office, true).await)
+}
+
+#[derive(Serialize, ToSchema)]
+struct Me {
+    /// Whether the token acts for this node's account.
+    books: bool,
+    /// The ledgers for whose operators it acts.
+    operates: Vec<String>,
+}
+
+/// What the caller's token may do here.
+#[utoipa::path(get, path = "/v1/me", security(("bearer" = [])), responses(
+    (status = 200, description = "The token's roles", body = Me),
+    (status = 401, description = "`unauthorized`", body = Outcome),
+))]
+async fn get_me(State(api): State<Arc<Api>>, Caller { roles, .. }: Caller) -> Json<Me> {
+    let operates = roles.operator_of.iter().map(|&ledger| api.office.network.ledger(ledger).name.clone());
+    Json(Me { books: roles.account, operates: operates.collect() })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -226,7 +226,8 @@ fn warnings(status: &Status) -> Vec<String> {
     for LedgerStatus { name, reachable_weight, weight, quorum, missing, .. } in &status.ledgers {
         match reachable_weight {
             Some(reachable) if reachable < quorum => warnings.push(format!(
-                "{name} has no quorum: weight {reachable} of {weight} is reachable, and it needs {quorum}"
+                "{name} has no quorum: weight {reachable} of {weight} is reachable, and it needs {quorum}. It is missing {}",
+                missing.join(", ")
             )),
             _ if !missing.is_empty() => warnings.push(format!("{name} is missing {}", missing.join(", "))),
             _ => {}
