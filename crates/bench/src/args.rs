@@ -2,7 +2,8 @@ use std::path::PathBuf;
 
 use clap::ArgGroup;
 
-use crate::workload::Cast;
+use crate::cast::Cast;
+use crate::report::SECONDS_KEPT_MAX;
 
 /// Offers open-loop load through the HTTP API, verifies every certificate, and reports the waits.
 #[derive(Debug, Clone, clap::Args)]
@@ -33,6 +34,9 @@ pub struct Args {
     /// Writes the figures as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Also reports the bookings that were due from this second of the load on. With --merge it works afterwards
+    #[arg(long, value_name = "SECOND", value_parser = clap::value_parser!(u16).range(..SECONDS_KEPT_MAX as i64))]
+    pub from: Option<u16>,
 
     /// For how long an operation is tried again. 0 makes one attempt
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
@@ -48,7 +52,7 @@ pub struct TargetArgs {
     /// A localnet's directory
     #[arg(long, required_unless_present_any = ["gateways", "merge"], conflicts_with_all = ["gateways", "genesis"])]
     pub dir: Option<PathBuf>,
-    /// A gateway of a real network. Each region that is named sends an equal share
+    /// A gateway of a real network. Each region that is named sends a share
     #[arg(long = "gateway", value_name = "REGION=URL", value_parser = pair, requires_all = ["genesis", "token"])]
     pub gateways: Vec<(String, String)>,
     /// That network's genesis
@@ -111,6 +115,8 @@ pub struct Shape {
 pub enum Workload {
     /// Trains and flights with hotels, on ample stock
     Holiday,
+    /// Real traffic's traits: bursts, sales that open, many pools, uneven regions, holds, moves, retries, mass cancellation
+    Rush,
     /// Holiday, with a fight over one city's last 200 rooms
     HotCity,
     /// Holiday, while the hotel moves its busiest rooms between partitions

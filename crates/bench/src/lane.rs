@@ -1,6 +1,5 @@
 //! One thread of load: it sends each operation when it is due, whatever has become of the earlier ones.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -9,33 +8,12 @@ use chimera_client::{Attempt, Client, Error, Stream};
 use chimera_ops::{Consistency, Operation, Outcome, Request, Status};
 use chimera_types::PartitionId;
 
-use crate::report::{Class, Minute, Tally, Waits, bump};
+use crate::report::{ByTime, Class, Tally, Waits, bump};
 use crate::session::{Recorder, STOP_CHECK_EVERY, Session, runtime};
-use crate::target::Route;
+use crate::source::{Lane, REPEAT_TAG, Route, Source, Tag};
 
 /// A lane that has fallen behind still takes in answers after this many operations.
 const BURST_MAX: usize = 512;
-
-pub type Tag = Cow<'static, str>;
-
-/// A sequence of operations. Times count from the start of the load.
-pub trait Source: Send {
-    /// When the next operation is due, if one is planned.
-    fn due(&self) -> Option<Duration>;
-
-    /// Takes the operation that `due` spoke of.
-    fn take(&mut self) -> (Request, Tag);
-
-    /// Hears that one of its operations has committed.
-    fn committed(&mut self, _op: &Operation, _at: Duration) {}
-}
-
-/// Reads have lanes of their own, so that they never wait behind a pairing.
-pub struct Lane {
-    pub region: usize,
-    pub route: Route,
-    pub sources: Vec<Box<dyn Source>>,
-}
 
 pub struct Group {
     pub class: Class,
@@ -48,7 +26,7 @@ pub struct Findings {
     pub groups: Vec<Group>,
     pub lag: Waits,
     /// Of bookings.
-    pub by_minute: Vec<Minute>,
+    pub by_time: ByTime,
     pub last_answer: Duration,
     pub unverified: u64,
     pub starved_s: Option<f64>,
@@ -128,11 +106,11 @@ impl Running<'_> {
             }
             let (request, tag) = self.sources[source].take();
             let partition = request.op.partition(self.session.target.network()).ok();
-            let class = if self.floods { Class::Other } else { class_of(&request) };
+            let class = if self.floods || tag == REPEAT_TAG { Class::Other } else { class_of(&request) };
             let ticket = Ticket { due, source, group: self.group(class, tag), partition };
             if self.stream.submit(request, ticket).is_err() {
                 bump(&mut self.findings.groups[ticket.group].tally.missed, "too_many_in_flight", 1);
-                self.note_minute(ticket, None);
+                self.note_time(ticket, None);
             }
         }
         Some(now)
@@ -146,13 +124,9 @@ impl Running<'_> {
     }
 
     /// `None` is a miss.
-    fn note_minute(&mut self, Ticket { due, group, .. }: Ticket, wait: Option<Duration>) {
+    fn note_time(&mut self, Ticket { due, group, .. }: Ticket, wait: Option<Duration>) {
         if self.findings.groups[group].class == Class::Booking {
-            let minute = Minute::nth(&mut self.findings.by_minute, (due - self.start).as_secs() as usize / 60);
-            match wait {
-                Some(wait) => minute.answered.record(wait),
-                None => minute.missed += 1,
-            }
+            self.findings.by_time.record(due - self.start, wait);
         }
     }
 
@@ -173,7 +147,7 @@ impl Running<'_> {
             let [due_ms, done_ms] = [due - self.start, done].map(|time| time.as_millis() as u32);
             tally.timelines.entry(partition).or_default().record(due_ms, done_ms, answered);
         }
-        self.note_minute(attempt.call.context, answered.then(|| attempt.done - due));
+        self.note_time(attempt.call.context, answered.then(|| attempt.done - due));
         if answered {
             self.findings.last_answer = done;
         }

@@ -1,15 +1,18 @@
 //! `chimera bench`: open-loop load through the public HTTP API.
 //!
-//! A [`workload`] or a trace gives [`lane`]s, each a thread with its own stream to a region's gateway. Lanes write
+//! A [`workload`] or a trace gives [`source::Lane`]s, each a thread with its own stream to a region's gateway. Lanes write
 //! every attempt to the history and tally their waits, and the tallies add up to the [`report`].
 
 pub mod args;
+mod cast;
+mod churn;
 mod cpu;
 mod history;
-pub mod lane;
+mod lane;
 mod load;
 pub mod report;
 mod session;
+pub mod source;
 pub mod target;
 mod trace;
 pub mod workload;
@@ -34,7 +37,7 @@ use target::Target;
 /// Blocks until the run is over. An interrupt ends it early, with its history and report, and a second at once.
 pub fn run(args: Args) -> Result<ExitCode> {
     if !args.merge.is_empty() {
-        let report = Report::merge(&args.merge)?;
+        let report = Report::merge(&args.merge)?.counting_from(args.from);
         publish(&report, args.report.as_deref().map(create_report).transpose()?)?;
         return Ok(ExitCode::SUCCESS);
     }
@@ -49,7 +52,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         interrupted: watch_signals()?,
     };
     let outcome = load.run(&mut session).and_then(|(measurements, aftermath)| {
-        let report = Report::new(measurements);
+        let report = Report::new(measurements).counting_from(args.from);
         publish(&report, report_file)?;
         ensure!(report.unverified == 0, "the certificate did not verify in {} of the answers", report.unverified);
         aftermath

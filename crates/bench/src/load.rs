@@ -8,19 +8,20 @@ use clap::ValueEnum;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::args::{Args, Workload};
+use crate::churn::Churn;
 use crate::cpu::{self, Meter};
-use crate::lane::{Findings, Lane};
-use crate::report::{Effort, Measurements, Minute};
+use crate::lane::Findings;
+use crate::report::{Effort, Measurements};
 use crate::session::{STOP_CHECK_EVERY, Session};
-use crate::target::{Route, Target};
+use crate::source::{Lane, Route};
+use crate::target::Target;
 use crate::trace;
-use crate::workload::churn::Churn;
 use crate::workload::{LEDGERS, PARTITIONS, Plan, Pools};
 
 /// Time for the lanes to connect before anything is due.
 const LEAD_IN: Duration = Duration::from_millis(300);
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
-const STOCKINGS_IN_FLIGHT: usize = 32;
+const STOCKINGS_IN_FLIGHT: usize = 64;
 const AUDITS_IN_FLIGHT: usize = 16_384;
 
 pub struct Load<'a> {
@@ -169,11 +170,11 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
         gateway_cpu_s: meter.gateways(),
         ..Measurements::default()
     };
-    for (region, Findings { groups, lag, by_minute, last_answer, unverified, starved_s }) in findings {
+    for (region, Findings { groups, lag, by_time, last_answer, unverified, starved_s }) in findings {
         groups
             .iter()
             .for_each(|group| run.record(group.class, &group.tag, &session.target.regions[region], &group.tally));
-        Minute::add_each(&mut run.by_minute, &by_minute);
+        run.by_time.add(&by_time);
         effort.lag.add(&lag);
         effort.starved_s = effort.starved_s.into_iter().chain(starved_s).reduce(f64::max);
         run.last_answer_s = run.last_answer_s.max(last_answer.as_secs_f64());

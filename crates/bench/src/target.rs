@@ -11,17 +11,7 @@ use chimera_localnet::Localnet;
 use chimera_types::Network;
 
 use crate::args::TargetArgs;
-
-/// Whom a client talks to, and as whom.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Route {
-    Gateways,
-    /// To the gateways, with one attempt for each operation, and apart from the report's bookings.
-    Flood,
-    /// The hotel's validators, which have every partition with hotel rooms.
-    HotelValidators,
-    Operator(String),
-}
+pub use crate::source::Route;
 
 pub struct Target {
     pub localnet: Option<Localnet>,

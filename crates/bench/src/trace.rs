@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use chimera_ops::{Operation, Request};
 use serde::Deserialize;
 
-use crate::lane::{Lane, Source, Tag};
-use crate::target::{Route, Target};
+use crate::source::{Lane, Route, Source, Tag};
+use crate::target::Target;
 
 /// Each tag has figures of its own.
 const TAGS_MAX: usize = 1_024;

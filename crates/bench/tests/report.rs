@@ -54,6 +54,21 @@ fn merged_reports_add_rates_and_pool_waits() {
     assert!(Report::merge(&[near, later]).unwrap_err().to_string().contains("--start-at"));
 }
 
+#[test]
+fn waits_can_be_counted_from_any_second_after_the_run() {
+    let (dir, mut run) = (tempfile::tempdir().unwrap(), run("oslo", 1..2, 0));
+    for (due_s, wait_ms) in [(2, None), (3, Some(9_000)), (4, Some(400)), (5, Some(300)), (2_000, Some(200))] {
+        run.by_time.record(Duration::from_secs(due_s), wait_ms.map(Duration::from_millis));
+    }
+    std::fs::write(dir.path().join("report"), json!(Report::new(run)).to_string()).unwrap();
+    let from = |second| json!(Report::merge(&[dir.path().join("report")]).unwrap().counting_from(Some(second)));
+    assert_eq!((&from(2)["from"]["p99_ms"], &from(2)["by_second"][2]["missed"]), (&Value::Null, &json!(1)));
+    assert_ms(&from(3)["from"]["p99_ms"], 9_000.0);
+    assert_ms(&from(4)["from"]["p99_ms"], 400.0);
+    assert_ms(&from(4)["from"]["p50_ms"], 300.0);
+    assert_eq!(from(4)["from"]["offered"], 3);
+}
+
 proptest! {
     #[test]
     fn the_longest_gap_is_that_found_by_looking_at_every_millisecond(

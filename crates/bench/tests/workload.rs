@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use chimera_bench::Args;
-use chimera_bench::lane::Tag;
+use chimera_bench::source::Tag;
 use chimera_bench::workload::{LEDGERS, Plan};
 use chimera_ops::{Book, Consistency, Operation, Request, Units};
 use clap::Parser;
@@ -157,10 +157,10 @@ fn hot_bundles_want_200_rooms_and_winners_give_them_back() {
         200
     );
 
-    let mut rush = plan(flags, 1).lanes.remove(0).sources.remove(1);
-    rush.committed(hot[0], Duration::from_millis(100));
-    rush.committed(hot[1], Duration::from_millis(3_000));
-    let ops = std::iter::from_fn(|| rush.due().map(|_| rush.take().0.op));
+    let mut fight = plan(flags, 1).lanes.remove(0).sources.remove(1);
+    fight.committed(hot[0], Duration::from_millis(100));
+    fight.committed(hot[1], Duration::from_millis(3_000));
+    let ops = std::iter::from_fn(|| fight.due().map(|_| fight.take().0.op));
     let cancelled = ops.filter_map(|op| if let Operation::Cancel(cancel) = op { Some(cancel.booking) } else { None });
     assert_eq!(Vec::from_iter(cancelled), [book.key.as_str()]);
 }
@@ -215,4 +215,76 @@ fn a_giant_is_valid_and_reaches_every_limit_of_a_bundle() {
     let units =
         book.legs.iter().flat_map(|leg| leg.options()).map(|option| option.pools.len() as u32 * option.count.unwrap());
     assert_eq!(units.sum::<u32>(), 8 * 32 * 31 * 16);
+}
+
+/// The traffic if every booking commits after 300 ms.
+fn answered_traffic(flags: &str) -> Vec<(usize, Duration, Request, Tag)> {
+    let mut all = Vec::new();
+    for lane in plan(flags, 1).lanes {
+        for mut source in lane.sources {
+            while let Some(due) = source.due() {
+                let (request, tag) = source.take();
+                source.committed(&request.op, due + Duration::from_millis(300));
+                all.push((lane.region, due, request, tag));
+            }
+        }
+    }
+    all
+}
+
+/// How many of the operations are due in each quarter of a second.
+fn by_quarter<'a>(dues: impl Iterator<Item = &'a Duration>) -> Vec<usize> {
+    let mut counts = vec![0; 121];
+    dues.for_each(|due| counts[due.as_millis() as usize / 250] += 1);
+    counts
+}
+
+#[test]
+fn rush_has_the_traits_of_real_traffic() {
+    let flags = "rush --rate 10000 --seconds 30 --reads-per-booking 0";
+    let (all, stock) = (answered_traffic(flags), stocked(&plan(flags, 1)));
+    let tagged = |wanted: &'static str| all.iter().filter(move |(.., tag)| tag == wanted);
+    let is_booking = |request: &Request, tag: &Tag| matches!(request.op, Operation::Book(_)) && tag != "retry";
+    let bookings: Vec<_> = all.iter().filter(|(.., request, tag)| is_booking(request, tag)).collect();
+    let by_region = [0, 1, 2, 3, 4].map(|region| bookings.iter().filter(|booking| booking.0 == region).count());
+    assert_eq!(bookings.len(), 300_000);
+    by_region
+        .into_iter()
+        .zip([0.10, 0.18, 0.27, 0.30, 0.15])
+        .for_each(|(count, share)| assert_near(count, 300_000, share));
+
+    let rates = by_quarter(bookings.iter().map(|(_, due, ..)| due));
+    let bursts = rates.iter().filter(|&&count| (5_000..7_800).contains(&count)).count();
+    assert!(bursts >= 5 && rates[40] > 7_800 && rates.iter().max() == Some(&rates[40]), "{rates:?}");
+    let rooms: usize = stock.iter().filter(|((_, pool), _)| pool.contains("/Inn ")).map(|(_, units)| units).sum();
+    assert_near(rooms, tagged("sale").count(), 1.0 / 3.0);
+    assert!(stock.keys().map(|(_, pool)| pool).collect::<HashSet<_>>().len() > 150_000);
+
+    assert_near(tagged("hold").count(), 300_000, 0.39);
+    assert_near(tagged("confirm").count(), tagged("hold").count(), 0.72);
+    assert_near(tagged("move").count(), 30, 120.0);
+    let mass = by_quarter(tagged("mass-cancel").map(|(_, due, ..)| due));
+    assert!(mass[80..88].iter().all(|&count| count > 800) && mass[..80].iter().all(|&count| count == 0), "{mass:?}");
+    let keys: HashSet<_> = bookings.iter().map(|(.., request, _)| request.op.key()).collect();
+    assert_eq!(tagged("retry").count(), 2 * (rates[98..102].iter().sum::<usize>()));
+    assert!(tagged("retry").all(|(.., request, _)| keys.contains(&request.op.key())));
+
+    for (.., request, _) in bookings {
+        let Operation::Book(book) = &request.op else { continue };
+        let mut pools = book.legs.iter().flat_map(|leg| leg.options()).flat_map(|option| option.pools);
+        assert!(
+            request.op.validate().is_ok() && pools.all(|pool| stock.contains_key(&(partition(book), pool.clone())))
+        );
+    }
+}
+
+#[test]
+fn generators_of_rush_have_uneven_shares_and_burst_together() {
+    let rates = [1, 2, 3, 4, 5].map(|nth| {
+        let all = traffic(&format!("rush --rate 5000 --seconds 30 --reads-per-booking 0 --generator {nth}/5"), nth);
+        by_quarter(all.iter().filter(|(.., tag)| tag != "move" && tag != "retry").map(|(_, due, ..)| due))
+    });
+    assert_eq!(rates.each_ref().map(|rates| rates.iter().sum::<usize>()), [15_000, 27_000, 40_500, 45_000, 22_500]);
+    let is_alike = |(fewer, more): (&usize, &usize)| (3 * fewer).abs_diff(*more) < 60 + more / 3;
+    assert!(rates[0].iter().zip(&rates[3]).all(is_alike), "{rates:?}");
 }

@@ -72,6 +72,23 @@ fn every_workload_runs_on_one_localnet_with_one_seed() {
 }
 
 #[test]
+fn rush_confirms_expires_moves_and_repeats_with_a_sound_history() {
+    let net = Net::up(&[]);
+    net.run("bench --workload rush --rate 300 --seconds 7 --from 3", &OUTPUT).ok();
+    let (report, history) = (report(&net, "report"), checked(&net));
+    assert_eq!(
+        (&report["offered"], &report["missed"], &report["from"]["second"]),
+        (&json!(2_100), &json!(0), &json!(3))
+    );
+    for tag in ["hold", "confirm", "cancel", "mass-cancel", "sale", "retry", "move"] {
+        assert!(report["by_tag"][tag]["committed_per_s"].as_f64() > Some(0.0), "{tag}");
+    }
+    let refused = history.iter().filter(|line| line["outcome"]["reason"] == "sold_out");
+    assert_eq!(BTreeSet::from_iter(refused.map(|line| line["tag"].as_str())), [Some("sale")].into());
+    assert!(net.run("feed --partition hotel+rail", &[]).ok().out.contains("expired"));
+}
+
+#[test]
 fn a_killed_gateway_costs_nothing_and_an_interrupt_keeps_the_history() {
     let net = Net::up(&[]);
     let mut bench = start_load(&net, 4);

@@ -1,6 +1,7 @@
 //! The report: figures computed from [`Measurements`], as JSON and as a table.
 
 mod gaps;
+mod periods;
 mod tally;
 mod waits;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub use gaps::Timeline;
+pub use periods::*;
 pub use tally::*;
 pub use waits::Waits;
 
@@ -103,16 +105,25 @@ impl RegionalFigures {
 }
 
 #[derive(Debug, Serialize)]
-pub struct MinuteFigures {
+pub struct PeriodFigures {
     #[serde(flatten)]
     pub waits: Quantiles,
     pub missed: u64,
+    pub offered: u64,
 }
 
-impl MinuteFigures {
-    fn of(Minute { answered, missed }: &Minute) -> MinuteFigures {
-        MinuteFigures { waits: Quantiles::of(answered, *missed), missed: *missed }
+impl PeriodFigures {
+    fn of(Period { answered, missed }: &Period) -> PeriodFigures {
+        PeriodFigures { waits: Quantiles::of(answered, *missed), missed: *missed, offered: answered.count() + missed }
     }
+}
+
+/// The bookings that were due from a second of the load on.
+#[derive(Debug, Serialize)]
+pub struct Tail {
+    pub second: u16,
+    #[serde(flatten)]
+    pub figures: PeriodFigures,
 }
 
 #[derive(Debug, Serialize)]
@@ -133,7 +144,10 @@ pub struct Report {
     #[serde(flatten)]
     pub bookings: RegionalFigures,
     pub by_tag: BTreeMap<String, Figures>,
-    pub by_minute: Vec<MinuteFigures>,
+    pub by_minute: Vec<PeriodFigures>,
+    pub by_second: Vec<PeriodFigures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<Tail>,
     pub linearizable_reads: RegionalFigures,
     pub local_reads: RegionalFigures,
     pub unverified: u64,
@@ -159,7 +173,9 @@ impl Report {
             seconds: run.seconds,
             bookings: RegionalFigures::of(&run.bookings, &run),
             by_tag: run.by_tag.iter().map(|(tag, tally)| (tag.clone(), Figures::of(tally, &run, None))).collect(),
-            by_minute: run.by_minute.iter().map(MinuteFigures::of).collect(),
+            by_minute: run.by_time.by_minute.iter().map(PeriodFigures::of).collect(),
+            by_second: run.by_time.by_second.iter().map(PeriodFigures::of).collect(),
+            from: None,
             linearizable_reads: RegionalFigures::of(&run.linearizable_reads, &run),
             local_reads: RegionalFigures::of(&run.local_reads, &run),
             unverified: run.unverified,
@@ -168,6 +184,12 @@ impl Report {
             validator_changes: run.changes.clone(),
             measurements: run,
         }
+    }
+
+    pub fn counting_from(self, second: Option<u16>) -> Report {
+        let tail =
+            |second: u16| Tail { second, figures: PeriodFigures::of(&self.measurements.by_time.since(second.into())) };
+        Report { from: second.map(tail), ..self }
     }
 
     /// One report for generators that ran side by side.
@@ -227,6 +249,13 @@ impl fmt::Display for Report {
         row(f, "bookings", &self.bookings.all)?;
         self.bookings.by_region.iter().try_for_each(|(name, figures)| row(f, &format!("  from {name}"), figures))?;
         self.by_tag.iter().try_for_each(|(name, figures)| row(f, &format!("tag {name}"), figures))?;
+        if let Some(Tail { second, figures: PeriodFigures { waits, missed, .. } }) = &self.from {
+            let [p50, p99, p999] = [waits.p50_ms, waits.p99_ms, waits.p999_ms].map(shown);
+            writeln!(
+                f,
+                "Bookings due from {second} s on: p50 {p50}, p99 {p99}, p99.9 {p999} ms, and {missed} missed."
+            )?;
+        }
         for (tag, figures) in self.by_tag.iter().filter(|(_, figures)| figures.missed > 0) {
             writeln!(f, "Missed under {tag:?}: {:?}", figures.missed_by_cause)?;
         }

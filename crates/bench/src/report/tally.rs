@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use chimera_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
-use super::{Timeline, Waits};
+use super::gaps::Timeline;
+use super::periods::ByTime;
+use super::waits::Waits;
 
 /// How one group of operations ended.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -87,30 +89,6 @@ pub enum Class {
     Other,
 }
 
-/// The bookings that were due in one minute of the load.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Minute {
-    pub answered: Waits,
-    pub missed: u64,
-}
-
-impl Minute {
-    pub fn nth(minutes: &mut Vec<Minute>, index: usize) -> &mut Minute {
-        if minutes.len() <= index {
-            minutes.resize_with(index + 1, Minute::default);
-        }
-        &mut minutes[index]
-    }
-
-    pub fn add_each(minutes: &mut Vec<Minute>, others: &[Minute]) {
-        for (index, other) in others.iter().enumerate() {
-            let minute = Minute::nth(minutes, index);
-            minute.answered.add(&other.answered);
-            minute.missed += other.missed;
-        }
-    }
-}
-
 /// What one generator measured of itself.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Effort {
@@ -139,7 +117,8 @@ pub struct Measurements {
     pub linearizable_reads: Regional,
     pub local_reads: Regional,
     pub by_tag: BTreeMap<String, Tally>,
-    pub by_minute: Vec<Minute>,
+    #[serde(flatten)]
+    pub by_time: ByTime,
     /// Answers whose certificate did not verify.
     pub unverified: u64,
     pub validator_cpu_s: BTreeMap<String, f64>,
@@ -184,7 +163,7 @@ impl Measurements {
         self.linearizable_reads.add(&other.linearizable_reads);
         self.local_reads.add(&other.local_reads);
         add_groups(&mut self.by_tag, &other.by_tag);
-        Minute::add_each(&mut self.by_minute, &other.by_minute);
+        self.by_time.add(&other.by_time);
         self.unverified += other.unverified;
         // Generators that can see the processes all see the same ones.
         if self.validator_cpu_s.is_empty() {

@@ -18,6 +18,13 @@ impl Default for Waits {
 }
 
 impl Waits {
+    /// Takes a fifth of the memory, and tells waits apart only to a quarter of a millisecond.
+    pub fn coarse() -> Waits {
+        let mut histogram = Histogram::new_with_bounds(256, 512, 3).expect("these bounds are allowed");
+        histogram.auto(true);
+        Waits(histogram)
+    }
+
     pub fn record(&mut self, wait: Duration) {
         self.0.record(wait.as_micros() as u64).expect("the histogram grows as needed");
     }

@@ -38,7 +38,8 @@ const DAYS: usize = FIRST_DAYS + NIGHTS_MAX;
 const SINGLE_LEDGER_SHARE: f32 = 0.08;
 const DEARER_SHARE: f32 = 0.2;
 
-pub const POOL_COUNT: usize = Ledger::ALL.len() * CITIES.len() * OFFERS_PER_CITY * DAYS;
+pub const NAMED_CITIES: usize = CITIES.len();
+pub const POOLS_PER_CITY: usize = Ledger::ALL.len() * OFFERS_PER_CITY * DAYS;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Ledger {
@@ -80,23 +81,25 @@ impl Product {
     }
 }
 
-/// A pool's number, below [`POOL_COUNT`].
+/// A pool's number. Those of a city are together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Pool(pub usize);
 
 impl Pool {
     fn at(ledger: Ledger, city: usize, offer: usize, day: usize) -> Pool {
-        Pool(((ledger as usize * CITIES.len() + city) * OFFERS_PER_CITY + offer) * DAYS + day)
+        Pool(((city * Ledger::ALL.len() + ledger as usize) * OFFERS_PER_CITY + offer) * DAYS + day)
     }
 
     pub fn ledger(self) -> Ledger {
-        Ledger::ALL[self.0 / (POOL_COUNT / Ledger::ALL.len())]
+        Ledger::ALL[self.0 / DAYS / OFFERS_PER_CITY % Ledger::ALL.len()]
     }
 
     /// About 45 bytes, with a run's eight.
     pub fn name(self, run: &str) -> String {
         let (day, offer) = (self.0 % DAYS, self.0 / DAYS % OFFERS_PER_CITY);
-        let city = CITIES[self.0 / DAYS / OFFERS_PER_CITY % CITIES.len()];
+        let city = self.0 / POOLS_PER_CITY;
+        let district = if city < NAMED_CITIES { String::new() } else { format!(" {}", city / NAMED_CITIES) };
+        let city = format!("{}{district}", CITIES[city % NAMED_CITIES]);
         let date = format!("2027-{:02}-{:02}", 7 + day / 31, 1 + day % 31);
         let (number, dearer) = (offer / 2, offer % 2);
         let route = if number % 2 == 0 { format!("Wien-{city}") } else { format!("{city}-Wien") };
@@ -130,6 +133,8 @@ impl Leg {
 #[derive(Debug, Clone, Copy)]
 pub struct Trip {
     pub product: Product,
+    /// By popularity, from 0.
+    pub city: usize,
     pub journey: Option<Leg>,
     pub stay: Option<Leg>,
     /// A random number, which chooses among a pool's wings.
@@ -176,8 +181,12 @@ pub struct Travelers {
 }
 
 impl Travelers {
-    pub fn new(rng: Rng) -> Travelers {
-        Travelers { rng, cities: Zipf::new(CITIES.len()), hotels: Zipf::new(HOTELS.len()), days: Zipf::new(FIRST_DAYS) }
+    pub fn new(rng: Rng, cities: usize) -> Travelers {
+        Travelers { rng, cities: Zipf::new(cities), hotels: Zipf::new(HOTELS.len()), days: Zipf::new(FIRST_DAYS) }
+    }
+
+    pub fn pool_count(&self) -> usize {
+        self.cities.0.len() * POOLS_PER_CITY
     }
 
     pub fn next_trip(&mut self) -> Trip {
@@ -199,7 +208,7 @@ impl Travelers {
             (false, Ledger::Rail) => (Product::TrainAndHotel, Some(journey), Some(stay)),
             (false, _) => (Product::FlightAndHotel, Some(journey), Some(stay)),
         };
-        Trip { product, journey, stay, lot: rng.u32(..) }
+        Trip { product, city, journey, stay, lot: rng.u32(..) }
     }
 }
 

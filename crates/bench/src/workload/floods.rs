@@ -10,7 +10,7 @@ use fastrand::Rng;
 use super::arrivals::Arrivals;
 use super::holiday::fresh_key;
 use super::stock::Shelf;
-use crate::lane::{Source, Tag};
+use crate::source::{Source, Tag};
 
 const PARTITION: &str = "air+hotel";
 const LEDGERS: [&str; 2] = ["air", "hotel"];

@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_ops::{Amend, Assurance, Book, Consistency, Leg, Operation, ReadBooking, ReadPool, Request};
+use chimera_ops::{Amend, Assurance, Book, Consistency, Operation, ReadBooking, ReadPool, Request};
 use fastrand::Rng;
 
 use super::arrivals::Arrivals;
-use super::catalogue::{self, Pool, Product, Travelers};
+use super::catalogue::{Pool, Product, Travelers};
 use super::stock::Stock;
-use crate::lane::{Source, Tag};
+use crate::source::{Source, Tag};
 
-const CANCELLED_SHARE: f64 = 0.12;
+pub const CANCELLED_SHARE: f64 = 0.12;
 /// Looked up again, which lets a checker compare bookings with their outcomes.
-const LOOKED_UP_SHARE: f64 = 0.02;
-const FOLLOW_UP_AFTER: Duration = Duration::from_secs(1);
+pub const LOOKED_UP_SHARE: f64 = 0.02;
+pub const FOLLOW_UP_AFTER: Duration = Duration::from_secs(1);
 
 /// Random UUIDs. Unlike the traffic they differ from run to run, or a second run would only repeat the first's keys.
 pub fn fresh_key(keys: &mut Rng) -> String {
@@ -42,13 +42,7 @@ pub struct Bookings {
 impl Bookings {
     fn book(&mut self, due: Duration) -> (Request, Tag) {
         let trip = self.travelers.next_trip();
-        let leg = |leg: catalogue::Leg| Leg {
-            ledger: leg.ledger().name().into(),
-            pools: leg.pools().map(|pool| self.stock.name(pool, trip.lot).clone()).collect(),
-            count: Some(leg.count.into()),
-            ..Leg::default()
-        };
-        let (legs, key) = (trip.legs().map(leg).collect(), fresh_key(&mut self.keys));
+        let (legs, key) = (self.stock.legs(&trip), fresh_key(&mut self.keys));
         self.plan_follow_up(due + FOLLOW_UP_AFTER, trip.partition(), &key);
 
         let traveler = Some(format!("t-{}", self.rng.u32(..10_000_000)));

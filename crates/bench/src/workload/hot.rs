@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::arrivals::Arrivals;
 use super::holiday::{cancel, fresh_key};
 use super::stock::Shelf;
-use crate::lane::{Source, Tag};
+use crate::source::{Source, Tag};
 
 const PARTITION: &str = "hotel+rail";
 const HOTELS: usize = 8;
@@ -39,7 +39,7 @@ impl HotCity {
     }
 }
 
-pub struct Rush {
+pub struct Fight {
     pub city: HotCity,
     pub arrivals: Arrivals,
     pub length: Duration,
@@ -49,7 +49,7 @@ pub struct Rush {
     pub winners: VecDeque<(Duration, String)>,
 }
 
-impl Source for Rush {
+impl Source for Fight {
     fn due(&self) -> Option<Duration> {
         self.winners.front().map(|(due, _)| *due).into_iter().chain(self.arrivals.peek()).min()
     }

@@ -1,14 +1,14 @@
 //! Turns a workload's name, rate and seed into the stock that it needs and the lanes that send it.
 
 mod arrivals;
-mod cast;
 mod catalogue;
-pub mod churn;
 mod floods;
 mod holiday;
 mod hot;
 mod moves;
+mod rush;
 mod stock;
+mod weather;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,18 +18,18 @@ use chimera_ops::{Operation, ReadPool, Request};
 use fastrand::Rng;
 
 use crate::args::{Shape, Workload};
-use crate::lane::{Lane, Source};
-use crate::target::Route;
-use arrivals::{Arrivals, portion};
-pub use cast::Cast;
-use catalogue::{Ledger, POOL_COUNT, Pool, Travelers};
+pub use crate::cast::{Cast, LEDGERS};
+use crate::source::{Lane, Route, Source};
+use arrivals::{Arrivals, Profile, portions};
+use catalogue::{Ledger, NAMED_CITIES, Pool, Travelers};
 use floods::{Flood, FloodPools};
 use holiday::{Bookings, Reads};
-use hot::{HotCity, Rush};
+use hot::{Fight, HotCity};
 use moves::{MOVED_POOLS, Moves};
+use rush::{Crowd, Festivals, Trips};
 use stock::{Demand, Shelf, Stock};
+use weather::Weather;
 
-pub const LEDGERS: [&str; 3] = ["air", "hotel", "rail"];
 pub const PARTITIONS: [&str; 2] = ["air+hotel", "hotel+rail"];
 const HOT_RATE_DEFAULT: f64 = 4_000.0;
 const FLOOD_PER_BOOKING_DEFAULT: f64 = 4.0;
@@ -40,6 +40,14 @@ const READS_PER_LANE_MAX: f64 = 30_000.0;
 const FLOOD_PER_LANE_MAX: f64 = 30_000.0;
 const GIANTS_PER_LANE_MAX: f64 = 200.0;
 const POOLS_PER_STOCKING: usize = 256;
+/// In `moves`: how often the hotel moves rooms, and of how many pools.
+const LARGE_MOVES: (Duration, usize) = (Duration::from_millis(100), 32);
+/// In `rush`: the cities of all generators together, each with 2,016 pools.
+const RUSH_CITIES: usize = 240;
+const RUSH_MOVES_PER_BOOKING: f64 = 0.012;
+const RUSH_POOLS_PER_MOVE: usize = 2;
+/// In `rush`: the weights of regions in the order of their names, and of generators in the order of their numbers.
+const RUSH_WEIGHTS: [u64; 5] = [10, 18, 27, 30, 15];
 
 pub struct Plan {
     pub lanes: Vec<Lane>,
@@ -57,6 +65,9 @@ pub struct Pools {
 struct Planner<'a> {
     shape: &'a Shape,
     regions: usize,
+    /// Of regions and of generators, repeated as needed.
+    weights: &'static [u64],
+    profile: Profile,
     length: Duration,
     rng: Rng,
     keys: Rng,
@@ -69,28 +80,13 @@ impl Plan {
         let rng = Rng::with_seed(shape.seed ^ u64::from(shape.generator.0 - 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let (keys, run) = (Rng::with_seed(run.into()), format!("{run:08x}"));
         let length = Duration::from_secs_f64(shape.seconds);
-        let mut planner = Planner { shape, regions, length, rng, keys, lanes: Vec::new() };
-
-        let hot_rate = match workload {
-            Workload::HotCity => shape.hot_rate.unwrap_or(HOT_RATE_DEFAULT.min(shape.rate / 2.0)).min(shape.rate),
-            _ => 0.0,
+        let weights: &[u64] = if workload == Workload::Rush { &RUSH_WEIGHTS } else { &[1] };
+        let profile = Profile::even();
+        let mut planner = Planner { shape, regions, weights, profile, length, rng, keys, lanes: Vec::new() };
+        let (stock, scarce) = match workload {
+            Workload::Rush => planner.add_rush(&run),
+            _ => planner.add_holiday(workload, &run),
         };
-        let lanes = planner.lanes_for(shape.rate, BOOKINGS_PER_LANE_MAX);
-        let trips = planner.portions(shape.rate - hot_rate, lanes);
-        let sequences: Vec<_> = trips.into_iter().map(|trips| (Travelers::new(planner.rng.fork()), trips)).collect();
-        let stock = Arc::new(Stock::new(Demand::of(&sequences), &run));
-        let moved = stock.busiest_rooms(if workload == Workload::Moves { MOVED_POOLS } else { 0 });
-        planner.add_bookings(sequences, &stock, &moved);
-
-        let mut scarce = Vec::new();
-        if hot_rate > 0.0 {
-            let city = HotCity::new(&run);
-            scarce.extend(city.shelves());
-            planner.add_rush(&city, hot_rate);
-        }
-        if !moved.is_empty() {
-            planner.add_moves(moved.iter().map(|&pool| stock.name(pool, 0).clone()).collect());
-        }
         let read_rate = shape.rate * shape.reads_per_booking;
         planner.add_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
         planner.add_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
@@ -106,22 +102,97 @@ impl Plan {
 }
 
 impl Planner<'_> {
+    fn weights(&self, count: usize) -> Vec<u64> {
+        self.weights.iter().copied().cycle().take(count).collect()
+    }
+
     fn own_rate(&self, rate: f64) -> f64 {
-        rate / f64::from(self.shape.generator.1)
+        let (nth, count) = self.shape.generator;
+        let weights = self.weights(count as usize);
+        rate * weights[nth as usize - 1] as f64 / weights.iter().sum::<u64>() as f64
     }
 
+    /// As many lanes in each region as the busiest needs.
     fn lanes_for(&self, rate: f64, lane_rate_max: f64) -> usize {
-        self.regions * (self.own_rate(rate) / self.regions as f64 / lane_rate_max).ceil() as usize
+        let weights = self.weights(self.regions);
+        let (most, all) = (weights.iter().max().map_or(1.0, |&most| most as f64), weights.iter().sum::<u64>() as f64);
+        self.regions * (self.own_rate(rate) * most / all / lane_rate_max).ceil() as usize
     }
 
-    /// How many operations each lane sends.
-    fn portions(&self, rate: f64, lanes: usize) -> Vec<u64> {
-        let total = (self.own_rate(rate) * self.shape.seconds).round() as u64;
-        (0..lanes).map(|lane| portion(total, lane, lanes)).collect()
+    fn total(&self, rate: f64) -> u64 {
+        (self.own_rate(rate) * self.shape.seconds).round() as u64
+    }
+
+    /// How many of these operations each lane sends.
+    fn portions(&self, total: u64, lanes: usize) -> Vec<u64> {
+        portions(total, &Vec::from_iter(self.weights(self.regions).into_iter().cycle().take(lanes)))
     }
 
     fn arrivals(&mut self, count: u64) -> Arrivals {
-        Arrivals::new(self.rng.fork(), count, self.length)
+        Arrivals::new(self.rng.fork(), count, self.length, self.profile.clone())
+    }
+
+    /// Each lane's trips, and the stock that they need.
+    fn rehearse(&mut self, trips: Vec<u64>, cities: usize, run: &str) -> (Vec<(Travelers, u64)>, Arc<Stock>) {
+        let sequences: Vec<_> =
+            trips.into_iter().map(|trips| (Travelers::new(self.rng.fork(), cities), trips)).collect();
+        let stock = Arc::new(Stock::new(Demand::of(&sequences), run));
+        (sequences, stock)
+    }
+
+    /// Adds the writes of `holiday` or a variant, and returns their ample and their scarce stock.
+    fn add_holiday(&mut self, workload: Workload, run: &str) -> (Arc<Stock>, Vec<Shelf>) {
+        let Shape { rate, hot_rate, .. } = *self.shape;
+        let hot_rate = match workload {
+            Workload::HotCity => hot_rate.unwrap_or(HOT_RATE_DEFAULT.min(rate / 2.0)).min(rate),
+            _ => 0.0,
+        };
+        let trips = self.portions(self.total(rate - hot_rate), self.lanes_for(rate, BOOKINGS_PER_LANE_MAX));
+        let (sequences, stock) = self.rehearse(trips, NAMED_CITIES, run);
+        let moved = stock.busiest_rooms(if workload == Workload::Moves { MOVED_POOLS } else { 0 });
+        self.add_bookings(sequences, &stock, &moved);
+        let mut scarce = Vec::new();
+        if hot_rate > 0.0 {
+            let city = HotCity::new(run);
+            scarce.extend(city.shelves());
+            self.add_fight(&city, hot_rate);
+        }
+        self.add_moves(&stock, &moved, LARGE_MOVES);
+        (stock, scarce)
+    }
+
+    /// The same for `rush`. Reads that are added afterwards follow its bursts.
+    fn add_rush(&mut self, run: &str) -> (Arc<Stock>, Vec<Shelf>) {
+        let (Shape { rate, seed, overlap, generator, .. }, length) = (self.shape.clone(), self.length);
+        let weather = Weather::new(seed, length);
+        self.profile = weather.trips.clone();
+        // Bursts and follow-ups bring a lane several times its mean.
+        let lanes = self.lanes_for(rate, BOOKINGS_PER_LANE_MAX / 2.0);
+        let guests = self.total(rate * weather.sale_share);
+        let trips = self.portions(self.total(rate) - guests, lanes);
+        let cities = RUSH_CITIES.div_ceil(generator.1 as usize).max(NAMED_CITIES);
+        let (sequences, stock) = self.rehearse(trips, cities, run);
+        let festivals = Festivals { run: run.into(), weather: weather.clone() };
+        for (nth, ((travelers, trips), guests)) in sequences.into_iter().zip(self.portions(guests, lanes)).enumerate() {
+            let trips = Trips {
+                arrivals: self.arrivals(trips),
+                length,
+                weather: weather.clone(),
+                travelers,
+                rng: self.rng.fork(),
+                keys: self.keys.fork(),
+                stock: stock.clone(),
+                overlap_share: overlap,
+                agenda: Default::default(),
+            };
+            self.add_lane(nth, Route::Gateways, trips);
+            let arrivals = Arrivals::new(self.rng.fork(), guests, length, weather.sales.clone());
+            let crowd = Crowd { festivals: festivals.clone(), arrivals, rng: self.rng.fork(), keys: self.keys.fork() };
+            self.lanes[nth].sources.push(Box::new(crowd));
+        }
+        let every = Duration::from_secs_f64(1.0 / self.own_rate(rate * RUSH_MOVES_PER_BOOKING));
+        self.add_moves(&stock, &stock.busiest_rooms(MOVED_POOLS), (every, RUSH_POOLS_PER_MOVE));
+        (stock, festivals.shelves(guests).into())
     }
 
     fn add_lane(&mut self, nth: usize, route: Route, source: impl Source + 'static) {
@@ -129,7 +200,7 @@ impl Planner<'_> {
     }
 
     fn add_bookings(&mut self, sequences: Vec<(Travelers, u64)>, stock: &Arc<Stock>, moved: &[Pool]) {
-        let moving: Arc<[bool]> = (0..POOL_COUNT).map(|index| moved.contains(&Pool(index))).collect();
+        let moving: Arc<[bool]> = (0..stock.pool_count()).map(|index| moved.contains(&Pool(index))).collect();
         for (nth, (travelers, trips)) in sequences.into_iter().enumerate() {
             let bookings = Bookings {
                 arrivals: self.arrivals(trips),
@@ -147,11 +218,12 @@ impl Planner<'_> {
     }
 
     /// Joins the lanes so far, which are those of the bookings.
-    fn add_rush(&mut self, city: &HotCity, rate: f64) {
-        for (nth, count) in self.portions(rate, self.lanes.len()).into_iter().enumerate() {
+    fn add_fight(&mut self, city: &HotCity, rate: f64) {
+        for (nth, count) in self.portions(self.total(rate), self.lanes.len()).into_iter().enumerate() {
             let (arrivals, rng, keys) = (self.arrivals(count), self.rng.fork(), self.keys.fork());
-            let rush = Rush { city: city.clone(), arrivals, length: self.length, rng, keys, winners: VecDeque::new() };
-            self.lanes[nth].sources.push(Box::new(rush));
+            let fight =
+                Fight { city: city.clone(), arrivals, length: self.length, rng, keys, winners: VecDeque::new() };
+            self.lanes[nth].sources.push(Box::new(fight));
         }
     }
 
@@ -161,22 +233,28 @@ impl Planner<'_> {
             false => (FLOOD_PER_BOOKING_DEFAULT * self.shape.rate, FLOOD_PER_LANE_MAX),
         };
         let rate = self.shape.flood_rate.unwrap_or(usual);
-        for (nth, count) in self.portions(rate, self.lanes_for(rate, lane_rate_max)).into_iter().enumerate() {
+        for (nth, count) in self.portions(self.total(rate), self.lanes_for(rate, lane_rate_max)).into_iter().enumerate()
+        {
             let (arrivals, rng, keys) = (self.arrivals(count), self.rng.fork(), self.keys.fork());
             self.add_lane(nth, Route::Flood, Flood { pools: pools.clone(), largest, arrivals, rng, keys });
         }
     }
 
-    fn add_moves(&mut self, pools: Vec<String>) {
-        let moves = Moves { pools, length: self.length, keys: self.keys.fork(), made: 0 };
-        self.add_lane(0, Route::Operator("hotel".into()), moves);
+    fn add_moves(&mut self, stock: &Stock, moved: &[Pool], (every, pools_per_move): (Duration, usize)) {
+        if !moved.is_empty() {
+            let pools = moved.iter().map(|&pool| stock.name(pool, 0).clone()).collect();
+            let moves = Moves { pools, pools_per_move, every, length: self.length, keys: self.keys.fork(), made: 0 };
+            self.add_lane(0, Route::Operator("hotel".into()), moves);
+        }
     }
 
     fn add_reads(&mut self, route: Route, rate: f64, stock: &Arc<Stock>) {
         let at_gateways = route == Route::Gateways;
         let servable = stock.samples().iter().filter(|(pool, _)| at_gateways || pool.ledger() == Ledger::Hotel);
         let choices: Arc<[_]> = servable.copied().collect();
-        for (nth, count) in self.portions(rate, self.lanes_for(rate, READS_PER_LANE_MAX)).into_iter().enumerate() {
+        for (nth, count) in
+            self.portions(self.total(rate), self.lanes_for(rate, READS_PER_LANE_MAX)).into_iter().enumerate()
+        {
             let reads = Reads {
                 arrivals: self.arrivals(count),
                 rng: self.rng.fork(),

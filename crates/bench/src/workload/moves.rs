@@ -6,17 +6,17 @@ use chimera_ops::{Move, Operation, Request};
 use fastrand::Rng;
 
 use super::holiday::fresh_key;
-use crate::lane::{Source, Tag};
+use crate::source::{Source, Tag};
 
 /// At 25,000 bookings a second, some thousands of bundles are in flight on this many pools.
 pub const MOVED_POOLS: usize = 256;
-const POOLS_PER_MOVE: usize = 32;
 /// Within the spare units of any pool, so that no bundle is refused for a move.
 const ROOMS_PER_POOL: u32 = 8;
-const MOVE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Moves {
     pub pools: Vec<String>,
+    pub pools_per_move: usize,
+    pub every: Duration,
     pub length: Duration,
     pub keys: Rng,
     pub made: u32,
@@ -24,15 +24,16 @@ pub struct Moves {
 
 impl Source for Moves {
     fn due(&self) -> Option<Duration> {
-        Some(MOVE_EVERY * self.made).filter(|&due| due < self.length && !self.pools.is_empty())
+        Some(self.every * self.made).filter(|&due| due < self.length && !self.pools.is_empty())
     }
 
     fn take(&mut self) -> (Request, Tag) {
-        let (made, groups) = (self.made as usize, self.pools.len().div_ceil(POOLS_PER_MOVE));
+        let (made, groups) = (self.made as usize, self.pools.len().div_ceil(self.pools_per_move));
         self.made += 1;
         let (there, back) = ("hotel+rail".to_owned(), "air+hotel".to_owned());
         let (from, to) = if (made / groups).is_multiple_of(2) { (there, back) } else { (back, there) };
-        let pools = self.pools.iter().skip(made % groups * POOLS_PER_MOVE).take(POOLS_PER_MOVE).cloned().collect();
+        let pools =
+            self.pools.iter().skip(made % groups * self.pools_per_move).take(self.pools_per_move).cloned().collect();
         let (key, count) = (fresh_key(&mut self.keys), Some(ROOMS_PER_POOL));
         (
             Operation::Move(Move { key, ledger: "hotel".into(), pools, count, from, to, ..Move::default() }).into(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::catalogue::{Ledger, POOL_COUNT, Pool, Product, Travelers};
+use super::catalogue::{Ledger, Leg, Pool, Product, Travelers, Trip};
 
 /// The first unit and the room that each product has in a pool, so that pools of like size are stocked together.
 const SPANS: [(u32, u32); 3] = [(0, 28_672), (28_672, 28_672), (57_344, 8_192)];
@@ -21,11 +21,12 @@ impl Demand {
     /// Rehearses that many trips of each sequence, in parallel.
     pub fn of(sequences: &[(Travelers, u64)]) -> Demand {
         let samples_max = SAMPLES_MAX.div_ceil(sequences.len());
+        let pools = sequences.iter().map(|(travelers, _)| travelers.pool_count()).max().unwrap_or(0);
         std::thread::scope(|scope| {
             let spawn =
                 |(travelers, trips): (Travelers, u64)| scope.spawn(move || rehearse(travelers, trips, samples_max));
             let threads: Vec<_> = sequences.iter().cloned().map(spawn).collect();
-            let mut total = Demand { units: vec![[0; 3]; POOL_COUNT], samples: Vec::new() };
+            let mut total = Demand { units: vec![[0; 3]; pools], samples: Vec::new() };
             for part in threads.into_iter().map(|thread| thread.join().expect("a rehearsal does not panic")) {
                 total
                     .units
@@ -41,7 +42,7 @@ impl Demand {
 }
 
 fn rehearse(mut travelers: Travelers, trips: u64, samples_max: usize) -> Demand {
-    let mut demand = Demand { units: vec![[0; 3]; POOL_COUNT], samples: Vec::new() };
+    let mut demand = Demand { units: vec![[0; 3]; travelers.pool_count()], samples: Vec::new() };
     for trip in (0..trips).map(|_| travelers.next_trip()) {
         for (pool, count) in trip.legs().flat_map(|leg| leg.pools().map(move |pool| (pool, leg.count))) {
             demand.units[pool.0][trip.product as usize] += u64::from(count);
@@ -86,6 +87,21 @@ impl Stock {
         &wings[lot as usize % wings.len()]
     }
 
+    pub fn pool_count(&self) -> usize {
+        self.names.len()
+    }
+
+    /// A trip's legs, with the pools of this run.
+    pub fn legs(&self, trip: &Trip) -> Vec<chimera_ops::Leg> {
+        let leg = |leg: Leg| chimera_ops::Leg {
+            ledger: leg.ledger().name().into(),
+            pools: leg.pools().map(|pool| self.name(pool, trip.lot).clone()).collect(),
+            count: Some(leg.count.into()),
+            ..Default::default()
+        };
+        trip.legs().map(leg).collect()
+    }
+
     pub fn samples(&self) -> &[(Pool, Product)] {
         &self.demand.samples
     }
@@ -93,8 +109,10 @@ impl Stock {
     /// The hotel pools that the fewer of trains and flights want most, if both do.
     pub fn busiest_rooms(&self, count: usize) -> Vec<Pool> {
         let wanted = |pool: &Pool| self.demand.units[pool.0][0].min(self.demand.units[pool.0][1]);
-        let mut rooms: Vec<_> =
-            (0..POOL_COUNT).map(Pool).filter(|pool| pool.ledger() == Ledger::Hotel && wanted(pool) > 0).collect();
+        let mut rooms: Vec<_> = (0..self.pool_count())
+            .map(Pool)
+            .filter(|pool| pool.ledger() == Ledger::Hotel && wanted(pool) > 0)
+            .collect();
         rooms.sort_by_key(|pool| std::cmp::Reverse(wanted(pool)));
         rooms.truncate(count);
         rooms

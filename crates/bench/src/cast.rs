@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use chimera_ops::{Operation, Request};
 
-use super::LEDGERS;
-use crate::lane::{Lane, Source, Tag};
-use crate::target::Route;
+use crate::source::{Lane, Route, Source, Tag};
+
+pub const LEDGERS: [&str; 3] = ["air", "hotel", "rail"];
 
 /// The ledger that plays each of [`LEDGERS`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl Cast {
     pub fn request(&self, mut request: Request) -> Request {
         let names = match &mut request.op {
             Operation::Book(book) => book.legs.iter_mut().map(|leg| &mut leg.ledger).collect(),
-            Operation::Cancel(cancel) => vec![&mut cancel.partition],
+            Operation::Cancel(amend) | Operation::Confirm(amend) => vec![&mut amend.partition],
             Operation::Stock(stock) => vec![&mut stock.ledger, &mut stock.partition],
             Operation::Move(moved) => vec![&mut moved.ledger, &mut moved.from, &mut moved.to],
             Operation::ReadPool(read) => vec![&mut read.ledger, &mut read.partition],
