@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use chimera_consensus::{Message, Proposal};
+use chimera_consensus::{Message, Route};
 use chimera_types::*;
 
 use crate::bend;
@@ -118,10 +118,11 @@ fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
         (1, Message::Proposal(proposal)) => forge::bend_ballot(&mut Arc::make_mut(proposal).ballot, tape),
         (2, Message::Proposal(proposal)) => bend_quorums(&mut Arc::make_mut(proposal).quorums, tape),
         (3, Message::Proposal(proposal)) => {
-            let Proposal { hubs, resting, .. } = Arc::make_mut(proposal);
-            hubs.push(secret(tape.pick(&SENDERS)).identity());
+            let Route { aggregators, resting, absent } = &mut Arc::make_mut(proposal).route;
+            aggregators.push(secret(tape.pick(&SENDERS)).identity());
             let bits = tape.number(0);
             resting.0 = vec![bits as u8; bits.count_ones() as usize % 4];
+            absent.0 = vec![(bits >> 8) as u8; bits.count_zeros() as usize % 4];
         }
         (4.., Message::Proposal(proposal)) => bend_block(&mut Arc::make_mut(proposal).block, tape),
         (1, Message::Vote(_, seals)) => bend::list(seals, tape),
@@ -167,7 +168,7 @@ fn sign(message: &mut Message, from: &Identity, cluster: &mut Cluster, seat: usi
             let proposal = Arc::make_mut(proposal);
             complete(Arc::make_mut(&mut proposal.block), cluster, seat);
             sign_all(&mut proposal.quorums);
-            if let Some(leader) = proposal.hubs.first().and_then(forge::secret_of) {
+            if let Some(leader) = proposal.route.aggregators.first().and_then(forge::secret_of) {
                 proposal.sign(&NETWORK, leader);
             }
         }

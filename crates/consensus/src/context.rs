@@ -1,5 +1,7 @@
 //! What every module may read, and none may change.
 
+use std::time::Duration;
+
 use chimera_types::{Identity, LedgerId, Sets};
 
 use crate::membership::Membership;
@@ -31,5 +33,18 @@ impl Context {
     /// The ledgers whose latest set has this replica's key.
     pub fn mine(&self) -> &[LedgerId] {
         self.members.mine()
+    }
+
+    /// The round trip that the genesis gives, or a generous guess.
+    pub fn round_trip_to_region(&self, region: &str) -> Duration {
+        let known = self.config.network.round_trip_ms(&self.config.region, region);
+        known.map_or(self.config.timing.timeout / 4, |ms| Duration::from_millis(ms.into()))
+    }
+
+    pub fn round_trip_to(&self, validator: &Identity) -> Duration {
+        let committee = &self.members.everyone().committee;
+        self.round_trip_to_region(
+            committee.index_of(validator).map_or("", |seat| &committee.members()[seat].card.region),
+        )
     }
 }

@@ -18,7 +18,15 @@ pub(crate) fn tells_of_blocks(message: &Message) -> bool {
     use Message::*;
     matches!(
         message,
-        Proposal(_) | Blocks { .. } | Snapshot { .. } | Piece(_) | Submit(_) | Complain(_) | Quorum(_) | Status(_)
+        Proposal(_)
+            | Heartbeat(_)
+            | Blocks { .. }
+            | Snapshot { .. }
+            | Piece(_)
+            | Submit(_)
+            | Complain(_)
+            | Quorum(_)
+            | Status(_)
     )
 }
 

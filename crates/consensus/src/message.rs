@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, LedgerId, Network, Quorum, Seal, Secret, SetId,
-    Signature, Signers, Statement, Vote,
+    Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Network, Quorum, Seal, Secret,
+    SetId, Signature, Signers, Statement, Vote,
 };
 
 use crate::Manifest;
@@ -95,12 +95,21 @@ pub enum Message {
     },
     /// Highest first.
     Headers(LedgerId, Vec<Header>),
+    /// The timeout votes of over a third of a ledger, from a collector that has no certificate yet.
+    Timeouts(Quorum),
+    Heartbeat(Arc<Heartbeat>),
+    /// Answers a heartbeat that announced what the sender hasn't got, or hasn't voted on.
+    Ack {
+        ballot: Ballot,
+        lack: Lack,
+    },
 }
 
 impl Message {
     pub(crate) fn for_each_quorum(&mut self, mut change: impl FnMut(&mut Quorum)) {
         match self {
             Message::Proposal(proposal) => Arc::make_mut(proposal).quorums.iter_mut().for_each(change),
+            Message::Heartbeat(heartbeat) => Arc::make_mut(heartbeat).quorums.iter_mut().for_each(change),
             Message::Quorum(quorum) | Message::Snapshot { quorum, .. } => change(quorum),
             Message::Status(status) => status.quorums.iter_mut().for_each(change),
             Message::Blocks { quorums, .. } => quorums.iter_mut().for_each(change),
@@ -117,12 +126,9 @@ impl Message {
 pub struct Proposal {
     pub ballot: Ballot,
     pub block: Arc<Block>,
-    /// Who relays this proposal and gathers its votes: the leader, then one validator in each other region.
-    pub hubs: Vec<Identity>,
-    /// The leader promises another block soon, so that its silence is noticed at once.
+    pub route: Route,
+    /// The leader promises another block soon, which will bring this one's decision.
     pub more: bool,
-    /// Who need not vote. It counts only for the reserves.
-    pub resting: Signers,
     /// By the leader, over all of the above.
     pub signature: Signature,
     /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
@@ -139,11 +145,54 @@ impl Proposal {
     }
 
     fn digest(&self, network: &Network) -> Hash {
-        Hash::of(
-            "chimera/1/proposal",
-            &(network.id(), &self.ballot, self.block.header.hash(), &self.hubs, self.more, &self.resting),
-        )
+        Hash::of("chimera/1/proposal", &(network.id(), &self.ballot, self.block.header.hash(), &self.route, self.more))
     }
+}
+
+/// The way that a ballot's blocks and votes take. The bitmaps are over the ballot's members.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    /// Who relays proposals and adds up votes: the leader, then one validator in each other region.
+    pub aggregators: Vec<Identity>,
+    /// Who need not vote. It counts only for the standbys.
+    pub resting: Signers,
+    /// Who seems to be gone, and so relays nothing.
+    pub absent: Signers,
+}
+
+/// The leader's sign of life. It goes straight to every member and follower, also while no block can be proposed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub ballot: Ballot,
+    /// The height of the newest proposal. Without one, the leader is waiting for its members' statuses.
+    pub tip: Option<Height>,
+    pub route: Route,
+    /// The leader has nothing to do, so its next heartbeat comes later.
+    pub idle: bool,
+    /// A decision is overdue, so members send their votes again.
+    pub stalled: bool,
+    /// The leader gives way to the leader of this many terms later.
+    pub handoff: Option<u32>,
+    /// The newest polka, and the decision on a tip that nothing follows. In a stall, all that a voter may need.
+    pub quorums: Vec<Quorum>,
+}
+
+impl Heartbeat {
+    pub(crate) fn polka(&self) -> Option<&Quorum> {
+        self.quorums.iter().find(|quorum| quorum.statement.kind == Kind::OneB && quorum.statement.ballot == self.ballot)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Lack {
+    /// The sender is served, but can't vote.
+    Nothing,
+    Polka,
+    /// From this height on, which is the greatest if it only wants the coming ones. It asks only its aggregator to `resend` them, until that has failed.
+    Proposals {
+        from: Height,
+        resend: bool,
+    },
 }
 
 /// What a replica knows. It is the report to a new leader, the answer to a restarted peer, and the repair for any loss.

@@ -59,8 +59,8 @@ pub enum Output {
 pub enum Note {
     /// A 2a went out after the next ballot had begun, at its leader's request.
     LateTwoA,
-    /// This replica asked for another ballot, for the given reason.
-    Wished(&'static str),
+    /// This validator began to vote for another view.
+    TimedOut(TimeoutReason),
     /// This validator didn't vote for the proposal at this height. It still may, if the reason passes.
     RefusedVote(Height, VoteRefusal),
     /// A peer showed a vote that the log doesn't have.
@@ -129,4 +129,28 @@ impl VoteRefusal {
             VoteRefusal::Locked => "the block extends neither this validator's lock nor a later polka",
         }
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum TimeoutReason {
+    #[error("the leader is down")]
+    LeaderDown,
+    #[error("the leader is silent")]
+    LeaderSilent,
+    #[error("nothing is decided")]
+    NoProgress,
+    #[error("an entry is ignored")]
+    EntryOmitted,
+    #[error("a partner has left the ballot")]
+    PartnerLeft,
+    #[error("a ledger is beyond its fault bound")]
+    PartnerBeyondBound,
+    #[error("partners may be back")]
+    SoloWorkDone,
+    #[error("the leader hands off")]
+    Handoff,
+    #[error("the leader is slow")]
+    LeaderSlow,
+    #[error("the leader's tenure is over")]
+    TenureOver,
 }

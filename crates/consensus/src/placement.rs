@@ -1,4 +1,4 @@
-//! Who leads which ballot, and who may be a region's hub. Every replica derives the same from the sets.
+//! Who leads which ballot, and who may be a region's aggregator. Every replica derives the same from the sets.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use chimera_types::{Committee, Hash, Identity, Member, Network, PartitionId, SealKeys, Signers};
 
-use crate::reserve::Room;
+use crate::overlay::Standbys;
 
 /// With more regions than this, the leader serves the rest itself.
-pub(crate) const HUBS_MAX: usize = 8;
+pub(crate) const AGGREGATORS_MAX: usize = 8;
 
 /// A nearest quorum has weight to spare, by this part of it.
 const SPARE_PART: u64 = 12;
@@ -25,7 +25,7 @@ const CYCLE: [Option<usize>; 6] = [Some(0), Some(0), Some(1), Some(0), Some(0), 
 
 pub(crate) struct Region {
     pub name: String,
-    /// In the order in which they lead and serve as hubs.
+    /// In the order in which they lead and serve as aggregators.
     pub members: Vec<Identity>,
     /// The same members' places in the committee.
     pub seats: Vec<usize>,
@@ -37,11 +37,7 @@ pub(crate) struct Placement {
     pub regions: Vec<Region>,
     /// All members have the same host in their address.
     pub on_one_host: bool,
-    /// The weight that may go without voting.
-    pub room: Room,
-    /// The seats of those who may rest, beginning with those who take the least room; and the same by identity.
-    pub reserves: Vec<usize>,
-    reserve_seats: BTreeMap<Identity, usize>,
+    pub standbys: Standbys,
     /// This replica's keys with each member, made when it first votes.
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
@@ -83,12 +79,10 @@ impl Placement {
         };
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
-        let room = Room::new(network, &committee, &regions);
-        let reserves = room.reserves(&committee);
-        let reserve_seats = reserves.iter().map(|&seat| (committee.members()[seat].card.identity, seat)).collect();
+        let standbys = Standbys::new(network, &committee, &regions);
         let hosts = committee.members().iter().map(|member| member.card.address.rsplit_once(':').map(|(host, _)| host));
         let on_one_host = hosts.collect::<BTreeSet<_>>().len() == 1;
-        Placement { on_one_host, room, reserves, reserve_seats, committee, regions, seal_keys: OnceLock::new() }
+        Placement { on_one_host, standbys, committee, regions, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -116,12 +110,12 @@ impl Placement {
         *candidates[nth % candidates.len()]
     }
 
-    pub fn is_reserve(&self, member: &Identity) -> bool {
-        self.reserve_seats.contains_key(member)
+    pub fn is_standby(&self, member: &Identity) -> bool {
+        self.committee.index_of(member).is_some_and(|seat| self.standbys.contains(seat))
     }
 
     pub fn rests(&self, member: &Identity, resting: &Signers) -> bool {
-        self.reserve_seats.get(member).is_some_and(|&seat| resting.contains(seat))
+        self.committee.index_of(member).is_some_and(|seat| self.standbys.contains(seat) && resting.contains(seat))
     }
 
     /// Among seats at the given round trips: the round trip within which there is a quorum of the set in `slot`, and the
@@ -148,14 +142,5 @@ impl Placement {
     pub fn region_of(&self, member: &Identity) -> Option<usize> {
         let card = &self.committee.members()[self.committee.index_of(member)?].card;
         self.regions.iter().position(|region| region.name == card.region)
-    }
-
-    /// The members that `hub` relays to: its own region, and for the leader every region without a hub.
-    pub fn audience(&self, hubs: &[Identity], hub: &Identity) -> Vec<Identity> {
-        let Some(place) = hubs.iter().position(|known| known == hub) else { return Vec::new() };
-        let served: Vec<_> = hubs.iter().map(|hub| self.region_of(hub)).collect();
-        let mine = |rank: usize| served.iter().position(|&region| region == Some(rank)).unwrap_or(0) == place;
-        let regions = self.regions.iter().enumerate().filter(|&(rank, _)| mine(rank));
-        regions.flat_map(|(_, region)| &region.members).filter(|member| !hubs.contains(member)).copied().collect()
     }
 }

@@ -7,16 +7,13 @@ mod executing;
 mod gathering;
 mod gossip;
 mod guests;
-mod hubs;
+mod heartbeats;
 mod leading;
-mod pings;
 mod proposals;
 mod reads;
 mod recovery;
 mod rejoining;
-mod relay;
 mod repair;
-mod resting;
 mod seals;
 mod snapshots;
 mod status;
@@ -24,14 +21,13 @@ mod tempo;
 mod views;
 mod voting;
 mod waypoints;
-mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets, Signers,
+    Application, Ballot, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets,
     Statement, Vote,
 };
 
@@ -44,6 +40,9 @@ use crate::followers::Followers;
 use crate::mempool::{Mempool, Refusal, Route, Surroundings};
 use crate::orphans::Orphans;
 use crate::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::pacemaker::Pacemaker;
+use crate::peers::FailureDetector;
 use crate::rejoin::Rejoin;
 use crate::sync::{Ancestry, Archive, Snapshots, WantedPieces};
 use crate::tally::Tallies;
@@ -55,8 +54,6 @@ use crate::{Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
 const RELAXED_STEP: Duration = Duration::from_millis(75);
-/// How long a peer counts as down after its connection last broke.
-const DOWN_FOR: Duration = Duration::from_secs(3);
 /// A correct hub passes on a false sum for each block in flight, until it has found the voter at fault.
 const FALSEHOODS_MAX: u32 = 64;
 const FALSEHOOD_PENALTY: Duration = Duration::from_millis(200);
@@ -64,10 +61,6 @@ const IDLE_STEP: Duration = Duration::from_millis(250);
 
 /// What a replica knows about one ledger's chain.
 struct Side {
-    /// The term and round that the ledger is in.
-    view: (u32, u32),
-    /// Any quorum that shows that the ledger entered this view.
-    ticket: Option<Quorum>,
     /// The highest polka, or a decision that implies one.
     best: Option<Quorum>,
     /// The highest polka that was believed for its seal, and hasn't been verified.
@@ -84,20 +77,14 @@ struct Side {
     /// The newest proposal of the current ballot.
     proposed: Option<Mark>,
     /// The last proposal of the term before, if that worked until its leader stopped.
-    bequest: Option<Hash>,
+    inherited: Option<Hash>,
     /// Proposals that await this replica's 1b, oldest first.
     offers: VecDeque<Statement>,
-    hubs: Vec<Identity>,
-    /// Whom the newest proposal lets rest.
-    resting: Signers,
-    pace: views::Pace,
 }
 
 impl Side {
     fn new(root: Hash, standing: Standing) -> Side {
         Side {
-            view: (0, 0),
-            ticket: None,
             best: None,
             sealed: None,
             decision: None,
@@ -106,11 +93,8 @@ impl Side {
             standing,
             pad_to: 0,
             proposed: None,
-            bequest: None,
+            inherited: None,
             offers: VecDeque::new(),
-            hubs: Vec::new(),
-            resting: Signers::default(),
-            pace: views::Pace::default(),
         }
     }
 }
@@ -134,22 +118,12 @@ impl Chains for Knowledge<'_> {
 
 #[derive(Default)]
 struct Peer {
-    heard_at: Option<Duration>,
-    /// When it was first heard on the connection that it has now.
-    connected_at: Option<Duration>,
-    /// When its connection last broke, if nothing has come since, and whether that shows it to be down.
-    broke_at: Option<Duration>,
-    down: bool,
-    down_since: Duration,
     last_vote: Option<Vote>,
     /// When it was last sent a status that it hadn't asked for.
     prompted_at: Option<Duration>,
     caught: bool,
     /// When it will have worked off the pairings that its false signatures have cost.
     forgiven_at: Duration,
-    /// When it was pinged as the next leader, if nothing has come since.
-    hailed_at: Option<Duration>,
-    last_hailed_at: Duration,
     /// Since when a question for reads has had no useful answer.
     unanswered_since: Option<Duration>,
     /// When it last answered such a question as a voter of each ledger.
@@ -165,6 +139,8 @@ pub struct Replica<A, D> {
     app: A,
     disk: D,
     next_step: Duration,
+    /// A step is due then too, unless a heartbeat comes first.
+    look_at: Option<Duration>,
     /// While the log is replayed: the position of the record in hand, which must not be appended again.
     replaying: Option<Position>,
 
@@ -180,13 +156,16 @@ pub struct Replica<A, D> {
     tallies: Tallies,
     peers: BTreeMap<Identity, Peer>,
     followers: Followers,
-    ambient: pings::Ambient,
+    detector: FailureDetector,
+    overlay: Overlay,
+    pacemaker: Pacemaker,
+    pulse: heartbeats::Pulse,
     learning: deciding::Learning,
     leads: BTreeMap<Ballot, leading::Lead>,
     mempool: Mempool,
     gossip: gossip::Gossip,
-    relaying: relay::Relaying,
-    backlogs: resting::Backlogs,
+    /// A proposal whose execution waits until the driver has had a chance to send it on.
+    unfinished: Option<proposals::Unfinished>,
     fetching: catch_up::Fetching,
     snapshots: Snapshots,
     wanted_pieces: WantedPieces,
@@ -205,9 +184,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.knows(&from) {
             return self.on_stranger(from, message);
         }
-        let peer = self.peers.entry(from).or_default();
-        (peer.heard_at, peer.broke_at, peer.hailed_at, peer.down) = (Some(now.monotonic), None, None, false);
-        peer.connected_at.get_or_insert(now.monotonic);
+        self.detector.on_message(&self.cx, from);
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
@@ -238,7 +215,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Ask { round } => self.on_ask(from, round),
             Message::Answer { round, heights } => self.on_answer(from, round, &heights),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
-            Message::Pong { sent_us } => self.on_pong(from, sent_us),
+            Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
+            Message::Timeouts(votes) => self.on_timeouts(from, votes),
+            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
         }
     }
 
@@ -248,22 +228,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.knows(&peer) {
             return;
         }
-        let (was_down, timeout) = (self.is_down(&peer), self.cx.config.timing.timeout);
-        // A leader's blocks come through others.
-        let mut ballots = self.cx.ledgers().iter().map(|&ledger| self.ballot_of(ledger));
-        let was_proposing = ballots.any(|ballot| self.cx.members.leader(&ballot) == peer && self.is_flowing(&ballot));
-        let state = self.peers.entry(peer).or_default();
-        // After a silence, one break may only be the end of an outage. A second shows that the peer can't be reached.
-        let again = state.broke_at.replace(now.monotonic).is_some();
-        state.down = again || was_proposing || state.heard_at.is_some_and(|at| now.monotonic < at + timeout);
-        (state.introduced, state.connected_at) = (false, None);
-        if !state.down {
-            return self.probe_if_leader(peer);
-        }
-        if was_down {
+        self.peers.entry(peer).or_default().introduced = false;
+        if !self.detector.on_broken(&self.cx, peer) {
             return;
         }
-        state.down_since = now.monotonic;
         self.on_source_down(&peer);
         if self.is_leading(&peer) {
             self.mempool.on_leader_down(&self.cx);
@@ -285,13 +253,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.fetch_wanted();
         self.ancestry.on_timer(&self.cx, &self.tree, &mut self.outbox);
         self.advance_reads();
-        if now.monotonic >= self.next_step {
+        if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
             self.advance_start();
             self.with_mempool(Mempool::on_timer);
-            self.watch_ballots();
+            self.watch_views();
             self.keep_in_touch();
             self.repair();
-            self.send_backlogs(&[]);
+            let decided = |ballot: &Ballot| ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min();
+            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| decided(ballot).unwrap_or(0));
             // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
             let decided = |ledger| self.sides.get(&ledger).map_or(0, |side| side.decided.0.saturating_sub(WINDOW));
             let floor =
@@ -302,6 +271,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.is_busy() {
             self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
         }
+        self.look_at = self.next_look_at();
     }
 
     /// When the next tick is due, on the monotonic clock, if no input comes first.
@@ -309,14 +279,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.stranded.has_due() {
             return self.cx.now.monotonic;
         }
-        let sooner = [self.tallies.deadline(), self.next_proposal_at(), self.next_ask_at(), self.ancestry.deadline()];
+        let sooner = [
+            self.tallies.deadline(),
+            self.next_proposal_at(),
+            self.next_heartbeat_at(),
+            self.look_at,
+            self.next_ask_at(),
+            self.ancestry.deadline(),
+        ];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
         let relaxed = flowing && self.mempool.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
-        let pause = || RELAXED_STEP.max(self.lag(self.cx.ledgers()[0]));
-        // Once the leader is late, every step counts.
-        let late = self.cx.mine().iter().filter_map(|&ledger| self.leader_late_at(ledger));
-        let relaxed_step = late.fold(self.cx.now.monotonic + pause(), Duration::min);
+        let relaxed_step = self.cx.now.monotonic + RELAXED_STEP;
         let step = if relaxed { self.next_step.max(relaxed_step) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)
     }
@@ -383,8 +357,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let ballot = self.ballot_of(ledger);
             let route = Route {
                 is_current: self.is_current(&ballot),
-                leader_is_down: self.is_down(&self.cx.members.leader(&ballot)),
-                timeout: self.timeout(ledger),
+                leader_is_down: self.detector.is_down(&self.cx, &self.cx.members.leader(&ballot)),
+                timeout: self.pacemaker.deadline(&self.cx, &self.detector, ledger),
                 lag: self.lag(ledger),
                 has_caught_up: self.has_caught_up(ledger),
                 is_thrifty: self.is_thrifty(ledger),
@@ -452,7 +426,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.
     pub fn is_hub(&self) -> bool {
-        self.relaying.feeds_others || self.sides.values().any(|side| side.hubs.contains(&self.cx.me))
+        self.overlay.feeds_others() || self.overlay.is_aggregator(&self.cx)
     }
 
     fn is_busy(&self) -> bool {
@@ -468,7 +442,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn ballot_of(&self, ledger: LedgerId) -> Ballot {
-        self.cx.members.ballot_at(ledger, self.sides[&ledger].view)
+        self.pacemaker.ballot(&self.cx, ledger)
     }
 
     /// Whether all of the ballot's ledgers are in it now.
@@ -476,7 +450,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.members.placement_of(&ballot.sets).is_some()
             && (!ballot.is_joint() || ballot.sets.len() == self.cx.ledgers().len())
             && (ballot.is_joint() || ballot.sets.len() == 1)
-            && ballot.ledgers().all(|ledger| self.sides[&ledger].view == (ballot.term, ballot.round))
+            && ballot.ledgers().all(|ledger| self.pacemaker.view(ledger) == (ballot.term, ballot.round))
     }
 
     /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
@@ -489,9 +463,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.ledgers().iter().any(|&ledger| self.cx.members.leader(&self.ballot_of(ledger)) == *peer)
     }
 
-    fn is_down(&self, peer: &Identity) -> bool {
-        let lately = |at: Duration| self.cx.now.monotonic < at + DOWN_FOR;
-        self.peers.get(peer).is_some_and(|peer| peer.down && peer.broke_at.is_some_and(lately))
+    fn patience(&self) -> Duration {
+        self.detector.patience(&self.cx)
+    }
+
+    /// How late this replica may be sent a ledger's blocks. It is zero unless it rests.
+    fn lag(&self, ledger: LedgerId) -> Duration {
+        self.overlay.lag(&self.cx, &self.ballot_of(ledger))
     }
 
     /// Runs a check of a peer's signatures, unless too many of them have been false lately.
@@ -501,7 +479,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let checked = check(self);
-        if let Some(peer) = self.peers.get_mut(&peer).filter(|_| checked.is_none()) {
+        if checked.is_none() {
+            let peer = self.peers.entry(peer).or_default();
             peer.forgiven_at = peer.forgiven_at.max(now) + FALSEHOOD_PENALTY;
         }
         checked

@@ -8,6 +8,8 @@ use chimera_types::{
     Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Seal, Sets, Share, Signers, Statement, Vote,
 };
 
+use crate::durations::{TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX};
+
 /// How many statements one voter may be the first to bring.
 const OPENED_PER_VOTER_MAX: usize = 512;
 /// How long one ledger's 2a quorum waits for the others', so that in good times there is one quorum to verify.
@@ -16,8 +18,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 fn lifetime(kind: Kind) -> Duration {
     match kind {
-        // Wishes of different minorities, long apart, must not add up to a ticket.
-        Kind::Wish => Duration::from_secs(4),
+        Kind::Wish => TIMEOUT_LIFETIME,
         Kind::OneB | Kind::TwoA => Duration::from_secs(60),
         Kind::Snapshot => Duration::from_secs(600),
     }
@@ -32,6 +33,8 @@ struct Tally {
     formed: Vec<LedgerId>,
     /// Of how many ledgers over a third was given out.
     vouched: usize,
+    /// When timeout votes were last shown to others, and whether they were a quorum.
+    shown: Option<(Duration, bool)>,
     /// An unchecked sum was given out, and no bad share has been found since.
     passed_on: bool,
     audited: bool,
@@ -72,7 +75,7 @@ impl Tallies {
             return None;
         }
         if !self.open.contains_key(statement) {
-            let committee = sets.voters(&statement.ballot).ok()?;
+            let committee = sets.voters_on(statement).ok()?;
             committee.index_of(&voter)?;
             let opened = self.opened.entry(voter).or_default();
             if *opened >= OPENED_PER_VOTER_MAX {
@@ -80,8 +83,17 @@ impl Tallies {
             }
             *opened += 1;
             let (shares, seals, formed) = Default::default();
-            let tally =
-                Tally { committee, opener: voter, shares, seals, formed, vouched: 0, passed_on: false, audited: false };
+            let tally = Tally {
+                committee,
+                opener: voter,
+                shares,
+                seals,
+                formed,
+                vouched: 0,
+                shown: None,
+                passed_on: false,
+                audited: false,
+            };
             self.open.insert(statement.clone(), tally);
         }
         self.open.get_mut(statement)
@@ -154,6 +166,24 @@ impl Tallies {
             tally.vouched = vouched(tally);
             sum
         })
+    }
+
+    pub fn has_vote(&self, voter: &Identity, statement: &Statement) -> bool {
+        let tally = self.open.get(statement);
+        tally.is_some_and(|tally| tally.committee.index_of(voter).is_some_and(|seat| tally.shares.contains_key(&seat)))
+    }
+
+    /// The checked sum of timeout votes that are over a third of their ledger, unless as much was shown just now.
+    pub fn timeouts_to_show(&mut self, statement: &Statement, sets: &Sets, now: Duration) -> Option<Quorum> {
+        let tally = self.open.get_mut(statement)?;
+        let is_quorum = !tally.committee.quorate(tally.shares.keys().copied()).is_empty();
+        let due =
+            tally.shown.is_none_or(|(at, was_quorum)| now >= at + TIMEOUT_REPEAT_MAX || (is_quorum && !was_quorum));
+        if !due || tally.committee.vouched(tally.shares.keys().copied()).is_empty() {
+            return None;
+        }
+        tally.shown = Some((now, is_quorum));
+        tally.audit(statement, sets, &mut self.liars)
     }
 
     /// Unchecked proof that `voter` has also sent a 1b for another block at this place.

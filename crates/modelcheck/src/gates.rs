@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Now, Output, Proposal};
+use chimera_consensus::{Message, Now, Output, Proposal, Route};
 use chimera_types::{Hash, Secret, Signature, Statement};
 
 use crate::facts::{self, Facts, holds};
@@ -82,9 +82,8 @@ fn proposals(world: &World, one_b: &Statement, blocks: &[Hash]) -> Vec<Message> 
             let mut proposal = Proposal {
                 ballot: one_b.ballot.clone(),
                 block: node.block.clone(),
-                hubs: vec![identity],
+                route: Route { aggregators: vec![identity], ..Route::default() },
                 more: false,
-                resting: Default::default(),
                 signature: Signature([0; 64]),
                 quorums: Vec::new(),
             };

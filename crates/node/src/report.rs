@@ -50,7 +50,7 @@ impl Report {
                 self.meters.double_signings.inc();
                 warn!(offender = %evidence.offender, "a validator signed two blocks of one height");
             }
-            Output::Noted(Note::Wished(reason)) => info!(reason, "asked for another ballot"),
+            Output::Noted(Note::TimedOut(reason)) => info!(%reason, "asked for another ballot"),
             Output::Noted(Note::RefusedVote(height, refusal)) => {
                 // One cause, such as a wrong clock, refuses many blocks a second.
                 if self.refusals.contains(refusal) {

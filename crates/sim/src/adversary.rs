@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Manifest, Message, Proposal, Standing};
+use chimera_consensus::{Manifest, Message, Proposal, Route, Standing};
 use chimera_types::*;
 
 use crate::Path;
@@ -87,7 +87,7 @@ impl World {
     pub fn misbehave(&mut self, adversary: Adversary, seat: Seat, to: &[Identity], message: Message) {
         let me = self.processes[seat.process].secret.identity();
         let own_proposal = match &message {
-            Message::Proposal(proposal) if proposal.hubs[0] == me => Some(proposal.clone()),
+            Message::Proposal(proposal) if proposal.route.aggregators[0] == me => Some(proposal.clone()),
             _ => None,
         };
         let false_version = match (adversary, own_proposal.clone()) {
@@ -101,6 +101,7 @@ impl World {
                 self.tamper(seat, proposal, own.is_some())
             }
             (Adversary::Idler, Some(proposal)) => Some(self.with_all_resting(seat, &proposal)),
+            (Adversary::Idler, None) => with_all_resting_in_heartbeat(&message),
             (Adversary::Saboteur, Some(proposal)) => {
                 self.exploit(seat, &proposal);
                 self.rival_merge(seat, &proposal)
@@ -165,7 +166,7 @@ impl World {
             let ballot = proposal.ballot.clone();
             let vote =
                 self.vote_of(seat, Statement { kind, ballot, height: header.draft.height, block: header.hash() });
-            proposal.hubs.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
+            proposal.route.aggregators.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
         }
     }
 
@@ -217,12 +218,12 @@ impl World {
     }
 
     fn with_all_resting(&mut self, seat: Seat, original: &Proposal) -> Message {
-        if !original.resting.is_empty() {
+        if !original.route.resting.is_empty() {
             self.coverage.reach(Path::AllResting);
         }
         let members = self.replica(seat).and_then(|replica| replica.sets().voters(&original.ballot).ok());
         let resting = Signers(vec![u8::MAX; members.map_or(0, |voters| voters.members().len().div_ceil(8))]);
-        let idle = Proposal { resting, more: true, ..original.clone() };
+        let idle = Proposal { route: Route { resting, ..original.route.clone() }, more: true, ..original.clone() };
         Message::Proposal(Arc::new(self.signed(seat, &idle, Block::clone(&original.block))))
     }
 
@@ -296,4 +297,12 @@ impl World {
         }
         Some(message)
     }
+}
+
+/// Otherwise the idler's true route would wake those whom its proposals let rest.
+fn with_all_resting_in_heartbeat(truth: &Message) -> Option<Message> {
+    let Message::Heartbeat(mut heartbeat) = truth.clone() else { return None };
+    let route = &mut Arc::make_mut(&mut heartbeat).route;
+    route.resting = Signers(vec![u8::MAX; route.absent.0.len()]);
+    Some(Message::Heartbeat(heartbeat))
 }

@@ -17,7 +17,11 @@ impl World {
     /// Sends one peer a mix of near misses of a real proposal. That is a hub, mostly.
     pub fn flood(&mut self, seat: Seat, proposal: &Proposal) {
         let anyone = self.dice.pick(&self.cast.cards).identity;
-        let to = self.dice.any(proposal.hubs.iter().copied()).filter(|_| self.dice.percent(70)).unwrap_or(anyone);
+        let to = self
+            .dice
+            .any(proposal.route.aggregators.iter().copied())
+            .filter(|_| self.dice.percent(70))
+            .unwrap_or(anyone);
         let burst = self.now >= self.storm.flood_at && self.dice.percent(10);
         if to == self.processes[seat.process].secret.identity() || !(burst || self.dice.percent(20)) {
             return;

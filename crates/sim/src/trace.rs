@@ -29,9 +29,14 @@ fn block(block: &Block) -> String {
 fn message(message: &Message) -> String {
     match message {
         Message::Proposal(p) => format!("Proposal {} {}{}", ballot(&p.ballot), block(&p.block), quorums(&p.quorums)),
+        Message::Heartbeat(beat) => {
+            let stalled = if beat.stalled { " stalled" } else { "" };
+            format!("Heartbeat {} tip {:?}{stalled}{}", ballot(&beat.ballot), beat.tip, quorums(&beat.quorums))
+        }
         Message::SealedPolka { polka, .. } => format!("SealedPolka {}", statement(&polka.statement)),
         Message::Vote(vote, _) => format!("Vote {}", statement(&vote.statement)),
         Message::Quorum(quorum) => format!("Quorum {} by {:?}", statement(&quorum.statement), quorum.signers.0),
+        Message::Timeouts(votes) => format!("Timeouts {} by {:?}", statement(&votes.statement), votes.signers.0),
         Message::Submit(entry) => format!("Submit {:?}", entry.hash()),
         Message::Complain(entry) => format!("Complain {:?}", entry.hash()),
         Message::Status(status) => {

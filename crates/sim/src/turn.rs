@@ -154,7 +154,7 @@ impl World {
             Note::Thrifty(ledger) if self.feast.is_some() && self.cast.is_sound(ledger) => Path::Thrifty,
             Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
             Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
-            Note::Wished(_) | Note::RefusedVote(..) => return Ok(()),
+            Note::TimedOut(_) | Note::RefusedVote(..) => return Ok(()),
             Note::Damaged { .. } | Note::Repaired if process.tampered => return Ok(()),
             Note::BadSnapshot(_) if process.tampered => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),
@@ -190,7 +190,8 @@ impl World {
             }
             (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
             (None, Message::Proposal(p))
-                if !p.resting.is_empty() && p.hubs[0] == self.processes[seat.process].secret.identity() =>
+                if !p.route.resting.is_empty()
+                    && p.route.aggregators[0] == self.processes[seat.process].secret.identity() =>
             {
                 self.coverage.reach(Path::Resting);
             }
@@ -203,7 +204,7 @@ impl World {
         self.check_disclosure(seat, to, &message)?;
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));
         if let Message::Proposal(proposal) = &message
-            && proposal.hubs[0] == self.processes[seat.process].secret.identity()
+            && proposal.route.aggregators[0] == self.processes[seat.process].secret.identity()
         {
             self.ambush(seat, proposal);
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ballot, Committee, Hash, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId,
-    ValidatorSet,
+    Statement, ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
@@ -176,6 +176,15 @@ impl Sets {
         self.committee(&ballot.sets)
     }
 
+    /// The same for a statement's ballot.
+    pub fn voters_on(&self, statement: &Statement) -> Result<Arc<Committee>, ProofError> {
+        if statement.is_timeout_for_term() {
+            self.committee(&statement.ballot.sets)
+        } else {
+            self.voters(&statement.ballot)
+        }
+    }
+
     fn check_shape(&self, ballot: &Ballot) -> Result<(), ProofError> {
         let well_formed = match ballot.is_joint() {
             true => ballot.ledgers().eq(self.ledgers().iter().copied()),
@@ -188,7 +197,7 @@ impl Sets {
     pub fn signatories(&self, quorum: &Quorum) -> Result<Arc<Committee>, ProofError> {
         let ballot = &quorum.statement.ballot;
         if quorum.enclosed.is_empty() {
-            return self.voters(ballot);
+            return self.voters_on(&quorum.statement);
         }
         self.check_shape(ballot)?;
         let fits = |set: &Arc<ValidatorSet>| ballot.sets.contains(&set.id) && set.check_shape().is_ok();

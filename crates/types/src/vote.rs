@@ -44,7 +44,8 @@ pub enum Kind {
     OneB,
     /// A ledger's quorum of these decides the block for that ledger.
     TwoA,
-    /// Asks to enter the ballot, and names no block. A quorum from each of the ballot's ledgers is its ticket.
+    /// A timeout vote. It asks to enter the ballot's term and round, names no block, and counts only for the one set that
+    /// it names.
     Wish,
     /// Vouches for the digest of a snapshot, in place of a block. Its term and round are 0.
     Snapshot,
@@ -63,6 +64,11 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Whether it is one ledger's timeout vote for a term, the only statement of round 0 that may leave out the others.
+    pub fn is_timeout_for_term(&self) -> bool {
+        self.kind == Kind::Wish && self.ballot.is_joint() && self.ballot.sets.len() == 1
+    }
+
     pub fn digest(&self, network: &Network, partition: PartitionId) -> Hash {
         Hash::of("chimera/1/vote", &(network.id(), partition, self))
     }

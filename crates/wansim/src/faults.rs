@@ -10,6 +10,8 @@ const THIRD_OF_THE_WEIGHT: [usize; 8] = [2, 3, 7, 9, 10, 15, 16, 18];
 pub enum Fault {
     None,
     KillLeader,
+    /// The leader is asked to stop, hands off, and ends a second later.
+    StopLeader,
     /// The leader is paused or cut off.
     SilentLeader,
     /// The leader's machine is cut off, with the other validators on it.
@@ -64,6 +66,14 @@ impl World {
         match fault {
             Fault::None => {}
             Fault::KillLeader => self.kill(leader),
+            Fault::StopLeader => {
+                for seat in (0..self.seats.len()).filter(|&seat| self.seats[seat].process == leader).collect::<Vec<_>>()
+                {
+                    self.seats[seat].replica.step_down();
+                    self.wake(seat, self.now);
+                }
+                self.schedule(self.now + SECOND, Event::Kill(leader));
+            }
             Fault::SilentLeader => afflicted.1 = vec![leader],
             Fault::SilentAggregator => afflicted.1 = vec![aggregator],
             Fault::CutLeaderMachine => afflicted.1 = on(leaders),

@@ -168,7 +168,7 @@ impl World {
         if let Message::Proposal(proposal) = &message
             && self.seats[seat].partition == self.partitions[0].0
         {
-            self.tally.aggregators.clone_from(&proposal.hubs);
+            self.tally.aggregators.clone_from(&proposal.route.aggregators);
         }
         let message = Rc::new(message);
         for peer in to {

@@ -34,6 +34,7 @@ pub enum Event {
     Synced(SeatId),
     Seal(SeatId),
     Cores(usize),
+    Kill(usize),
 }
 
 pub struct Machine {
@@ -158,6 +159,7 @@ impl World {
                 Event::Turn(seat) => self.take_turn(seat),
                 Event::Synced(seat) => self.on_synced(seat),
                 Event::Seal(seat) => self.seal_batch(seat),
+                Event::Kill(process) => self.kill(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
             }
         }

@@ -327,7 +327,7 @@ impl Mempool {
         let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
         let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
         item.offered_at.get_or_insert(now.saturating_sub(arrears));
-        item.offer_at = now + route.timeout / 2 + around.patience / 4 + item.repeat_delay(cx);
+        item.offer_at = now + route.timeout / 2 + item.repeat_delay(cx);
         let successor = route.leader_is_down.then(|| cx.members.successor(&route.ballot));
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(successor).collect();
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {

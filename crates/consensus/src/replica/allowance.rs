@@ -100,7 +100,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether a ledger is solo, and orders only vital entries.
     pub(super) fn is_thrifty(&self, ledger: LedgerId) -> bool {
-        self.sides[&ledger].view.1 > 0 && self.owes(Payer::Solo(ledger), THRIFTY_LEADER)
+        self.pacemaker.view(ledger).1 > 0 && self.owes(Payer::Solo(ledger), THRIFTY_LEADER)
     }
 
     /// Whether a leader should order nothing until more blocks are settled, or the log is pruned.
@@ -134,6 +134,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Who pays for a quorum of `signers`. If nobody can, it is ignored.
     pub(super) fn payer_of_quorum(&self, quorum: &Quorum, signers: &[LedgerId]) -> Option<Payer> {
+        // It costs nothing until every ledger has one.
+        if quorum.statement.is_timeout_for_term() {
+            return Some(Payer::Joint);
+        }
         let solo = signers.first().filter(|_| !quorum.statement.ballot.is_joint());
         self.payer_among(signers, solo.map_or(Payer::Joint, |&ledger| Payer::Solo(ledger)))
     }
@@ -215,7 +219,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (side, draft) = (&self.sides[&ledger], &whole.block.header.draft);
         let parent = draft.links[0].parent;
         if whole.block.entries.is_empty() {
-            let opens = !side.pace.fruitful || self.tree.get(&parent).is_some_and(|parent| parent.hands_over(ledger));
+            let opens = !self.pacemaker.is_fruitful(ledger)
+                || self.tree.get(&parent).is_some_and(|parent| parent.hands_over(ledger));
             return opens || draft.height <= side.pad_to;
         }
         let undecided = self.tree.chain(ledger, &parent).take_while(|node| node.height() > side.decided.0);

@@ -71,10 +71,6 @@ impl Fetching {
         self.from_root = false;
     }
 
-    pub fn has_begun(&self) -> bool {
-        self.asked.or(self.helper).is_some()
-    }
-
     fn are_on_their_way(&self, wanted: &[(Height, Hash)], now: Duration) -> bool {
         let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
         self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
@@ -106,14 +102,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if wanted.is_empty() {
             return self.fetching.finish();
         }
-        if now < *self.fetching.next_at.get_or_insert(now + GRACE + self.ambient.delay)
+        if now < *self.fetching.next_at.get_or_insert(now + GRACE + self.detector.ambient_delay())
             || self.snapshots.holds_up_blocks()
             || self.fetching.are_on_their_way(&wanted, now)
         {
             return;
         }
         let unanswered =
-            self.fetching.asked.is_some_and(|peer| self.silence_of(&peer).is_none_or(|s| s >= FETCH_TIMEOUT));
+            self.fetching.asked.is_some_and(|peer| !self.detector.heard_within(&self.cx, &peer, FETCH_TIMEOUT));
         if let Some(peer) = self.fetching.asked.take() {
             self.fetching.pass_over(peer);
             self.fetching.from_root = true;
@@ -131,10 +127,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let executed = executed.filter(|&height| !self.fetching.from_root && block.is_some() && height < wanted[0].0);
         let above = self.fetching.cursor.max(executed.unwrap_or(self.tree.root().height()));
-        (self.fetching.asked, self.fetching.next_at) = (Some(peer), Some(now + FETCH_TIMEOUT + 2 * self.ambient.delay));
+        (self.fetching.asked, self.fetching.next_at) =
+            (Some(peer), Some(now + FETCH_TIMEOUT + 2 * self.detector.ambient_delay()));
         self.outbox.send([peer], Message::Fetch { above, block });
-        self.bypass_relays();
-        self.subscribe();
     }
 
     /// Keeps to one block while that gets anywhere. Otherwise it draws one, often some ledger's highest decision, so
@@ -156,7 +151,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A validator that has just been heard. When many are silent, each one asked blindly costs a timeout. Some turns are
     /// blind all the same, since those who speak may all be faulty.
     fn recent_speaker(&self) -> Option<Identity> {
-        let spoke = |peer: &Identity| *peer != self.cx.me && self.heard_within(peer, 2 * self.patience());
+        let spoke =
+            |peer: &Identity| *peer != self.cx.me && self.detector.heard_within(&self.cx, peer, 2 * self.patience());
         let speakers: Vec<_> = self.cx.members.everyone().members().filter(spoke).collect();
         let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(self.cx.me, self.fetching.turn)).0;
         speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))
@@ -172,8 +168,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let cards =
             recent.iter().filter_map(|&id| self.cx.sets().get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
         let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == self.cx.config.region)).collect();
-        let usable =
-            |peer: &Identity| *peer != self.cx.me && !self.is_down(peer) && !self.fetching.unhelpful.contains(peer);
+        let usable = |peer: &Identity| {
+            *peer != self.cx.me && !self.detector.is_down(&self.cx, peer) && !self.fetching.unhelpful.contains(peer)
+        };
         let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();
         if turn % 2 == 0 && peers.iter().any(|peer| all[peer]) {
             peers.retain(|peer| all[peer]);

@@ -11,7 +11,7 @@ use super::Replica;
 use super::waypoints::Vouched;
 use crate::acceptor::Mark;
 use crate::tree::{Decision, Node, Tree};
-use crate::{Message, Note, Output, Payer, Record};
+use crate::{Message, Note, Output, Record};
 
 /// For each combination of ledgers, so that none can crowd out another's.
 const WAITING_MAX: usize = 256;
@@ -111,7 +111,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A retired set's polka on an abandoned block may be the ticket that others have followed.
     fn shows_newer_view(&self, statement: &Statement) -> bool {
-        statement.kind == Kind::OneB && self.is_ahead(&statement.ballot)
+        statement.kind == Kind::OneB && self.pacemaker.is_ahead(&statement.ballot)
     }
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
@@ -121,7 +121,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         });
         let raises = |&ledger: &LedgerId| Mark::of(statement, ledger) > self.best(ledger);
         match statement.kind {
-            Kind::Wish => self.is_ahead(&statement.ballot),
+            Kind::Wish => self.pacemaker.is_news(&self.cx, &statement.ballot),
             Kind::Snapshot => self.snapshots.is_news(statement),
             Kind::OneB | Kind::TwoA => unknown && (open || ledgers.iter().any(raises)),
         }
@@ -156,14 +156,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.tallies.was_passed_on(statement) {
             self.announce(&quorum, &ledgers);
         }
-        let now = self.cx.now.monotonic;
         for &ledger in &ledgers {
             let raises = Mark::of(statement, ledger) > self.best(ledger);
-            let side = self.side_mut(ledger);
             if raises {
-                side.best = Some(quorum.clone());
-                side.pace.progressed_at = now;
+                self.side_mut(ledger).best = Some(quorum.clone());
+                self.pacemaker.on_polka(&self.cx, ledger);
             }
+            let side = self.side_mut(ledger);
             if statement.kind == Kind::TwoA
                 && side.decision.as_ref().is_none_or(|old| old.statement.height <= statement.height)
             {
@@ -185,21 +184,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.learning.waiting.push((quorum, ledgers));
     }
 
-    /// Enters the view of a quorum, which is then logged as its ticket.
-    fn follow_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId], payer: Payer) {
-        let before: Vec<_> = ledgers.iter().map(|ledger| self.sides[ledger].view).collect();
-        self.enter_view(quorum, ledgers);
-        for (&ledger, old) in ledgers.iter().zip(before) {
-            let new = self.sides[&ledger].view;
-            if new != old {
-                self.charge_for_quorum(payer, quorum);
-            }
-            if old.1 > 0 && new.1 == 0 {
-                self.note_joint_term(ledger);
-            }
-        }
-    }
-
     /// Passes a polka or decision on to subscribers and, from a hub, to its region.
     pub(super) fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
         let statement = &quorum.statement;
@@ -209,20 +193,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut to = Vec::new();
         // Validators spend a pairing on a decision only when no later proposal will bring them one.
         if statement.kind == Kind::OneB || partial || !followed {
-            for ledger in statement.ballot.ledgers().filter(|&ledger| self.sides[&ledger].hubs.contains(&self.cx.me)) {
+            for ledger in statement
+                .ballot
+                .ledgers()
+                .filter(|&ledger| self.overlay.route(ledger).aggregators.contains(&self.cx.me))
+            {
                 let ballot = self.ballot_of(ledger);
                 let placement = if statement.kind == Kind::OneB {
                     self.cx.members.placement(&ballot)
                 } else {
                     self.cx.members.everyone()
                 };
-                let side = &self.sides[&ledger];
-                to = placement.audience(&side.hubs, &self.cx.me);
-                // The quorums must reach those whom a hub has failed, like the block.
-                if self.leads.get(&statement.ballot).is_some_and(|lead| lead.retried_height == statement.height) {
-                    to = placement.members().filter(|member| *member != self.cx.me).collect();
-                }
-                to.retain(|member| statement.kind != Kind::OneB || !placement.rests(member, &side.resting));
+                let route = self.overlay.route(ledger);
+                to = route.audience(placement, &self.cx.me);
+                to.retain(|member| statement.kind != Kind::OneB || !route.lets_rest(placement, member));
             }
         }
         if statement.kind == Kind::OneB {
@@ -265,7 +249,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             // Once a validator has reported its lock to a new leader, only that leader may ask it for a lower 2a.
             let current = |&ledger: &LedgerId| {
-                !self.cx.mine().contains(&ledger) || self.sides[&ledger].view == (ballot.term, ballot.round)
+                !self.cx.mine().contains(&ledger) || self.pacemaker.view(ledger) == (ballot.term, ballot.round)
             };
             if ledgers.iter().all(current) && !self.tallies.was_passed_on(&quorum.statement) {
                 self.lock_on(&quorum.statement, Record::Quorum(quorum.clone()));

@@ -7,7 +7,7 @@
 use chimera_types::{Application, Disk, Hash, Identity, Kind, Quorum, Seal, Statement, Vote};
 
 use super::Replica;
-use crate::{Message, Output};
+use crate::Output;
 
 /// Good seals can hide a bad signature, so a hub audits one in this many polkas, chosen in secret.
 const POLKAS_PER_AUDIT: u8 = 32;
@@ -21,14 +21,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if statement.ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
             return self.prompt(from);
         }
-        if statement.kind == Kind::Wish && !self.is_ahead(&statement.ballot) {
+        if statement.kind == Kind::Wish && !self.pacemaker.is_ahead(&statement.ballot) {
             return self.inform(from);
         }
-        if statement.kind == Kind::Wish {
-            self.echo_wish(from, &statement.ballot);
-        }
         if statement.kind == Kind::OneB
-            && !self.peers[&from].caught
+            && !self.peers.get(&from).is_some_and(|peer| peer.caught)
             && let Some(evidence) = self.tallies.double_vote(&from, &vote, self.cx.sets())
             && self
                 .check_signatures(from, |replica| evidence.verify(&replica.cx.config.network).then_some(()))
@@ -39,13 +36,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let seals =
             Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
+        let repeated = statement.kind == Kind::Wish && self.tallies.has_vote(&from, statement);
         if self.tallies.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
             self.on_complete(from, statement);
         } else if statement.kind == Kind::OneB && self.leads.contains_key(&statement.ballot) {
             self.relay_partial_polka(statement);
         }
+        if repeated && self.pacemaker.is_ahead(&statement.ballot) {
+            self.show_timeouts(statement);
+        }
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
-            self.on_voter_heard(from, statement.height);
+            if let Some(lead) = self.leads.get_mut(&statement.ballot) {
+                lead.planner.on_vote(&from, statement.height, self.cx.now.monotonic);
+            }
             self.peers.entry(from).or_default().last_vote = Some(vote);
         }
     }
@@ -59,10 +62,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return self.pass_on(quorum);
         }
+        if statement.kind == Kind::Wish && !self.pacemaker.is_news(&self.cx, &statement.ballot) {
+            return;
+        }
         let Some((quorum, ledgers)) = self.tallies.audit(statement, self.cx.sets()) else { return };
         if statement.kind == Kind::Wish {
-            let everyone = self.cx.members.everyone().clone();
-            self.outbox.send(everyone.members(), Message::Quorum(quorum.clone()));
+            return self.on_timeout_quorum(quorum, ledgers);
         }
         self.fetching.hint(last_voter);
         self.learn(quorum, ledgers);

@@ -4,21 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Handover, Hash, Identity, Kind, Quorum, SetId};
+use chimera_types::{Application, Disk, Handover, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX, Quorum, SetId};
 
 use super::Replica;
 use super::leading::distinct;
+use crate::durations::PROBE_INTERVAL;
 use crate::{Message, Note, Output, Record, SideStatus, Status};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_INTERVAL: Duration = Duration::from_millis(1_000);
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
 const SECOND_OPINION_TURNS: usize = 4;
 const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
 const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
 /// A message takes no further handover once it has this size, since a stranger's frames must be small.
 const HANDOVER_BYTES_FULL: usize = 128 << 10;
-const QUORUMS_PER_STATUS_MAX: usize = 32;
+/// Each ledger may be in another term, whose certificate has a quorum of every ledger.
+const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 1;
+/// How many of the next leaders a replica keeps in touch with.
+const HEIRS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Gossip {
@@ -30,19 +33,24 @@ pub(super) struct Gossip {
 }
 
 impl<A: Application, D: Disk> Replica<A, D> {
+    /// What shows each ledger's view, its highest polka and its highest decision.
+    pub(super) fn highest_quorums(&self) -> impl Iterator<Item = &Quorum> {
+        let certificates = self.cx.ledgers().iter().flat_map(|&ledger| self.pacemaker.certificate(ledger));
+        certificates.chain(self.sides.values().flat_map(|side| [&side.best, &side.decision]).flatten())
+    }
+
     pub(super) fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
         let report = |(&ledger, side): (_, &super::Side)| SideStatus {
             set: self.cx.sets().latest(ledger).id,
             line: self.cx.sets().line(self.cx.sets().latest(ledger).id).unwrap_or(Hash::ZERO),
             disputed: self.cx.members.is_disputed(ledger),
-            term: side.view.0,
-            round: side.view.1,
+            term: self.pacemaker.view(ledger).0,
+            round: self.pacemaker.view(ledger).1,
             standing: side.standing,
             lock: self.acceptor.votes(ledger).lock,
         };
         let sides: Vec<_> = self.sides.iter().map(report).collect();
-        let quorums = self.sides.values().flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten();
-        let quorums = distinct(quorums.chain(self.snapshots.newest_quorum()));
+        let quorums = distinct(self.highest_quorums().chain(self.snapshots.newest_quorum()));
         for peer in to.into_iter().filter(|peer| *peer != self.cx.me).collect::<BTreeSet<_>>() {
             let your_vote = self.peers.get(&peer).and_then(|peer| peer.last_vote.clone());
             let quorums = if self.knows(&peer) { quorums.clone() } else { Vec::new() };
@@ -64,7 +72,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn send_status_unasked(&mut self, peer: Identity, reply: bool) {
         let now = self.cx.now.monotonic;
         let prompted_at = &mut self.peers.entry(peer).or_default().prompted_at;
-        if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL + 2 * self.ambient.delay) {
+        if prompted_at.is_none_or(|at| now >= at + PROMPT_INTERVAL + 2 * self.detector.ambient_delay()) {
             *prompted_at = Some(now);
             self.send_status([peer], reply);
         }
@@ -166,8 +174,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return false;
         }
         self.log(Record::Handover(handover.clone()));
-        let (ledger, now) = (handover.set.id.ledger, self.cx.now.monotonic);
-        if self.sides[&ledger].hubs.contains(&self.cx.me) {
+        let ledger = handover.set.id.ledger;
+        if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
             let joiners: Vec<_> = self
                 .cx
                 .members
@@ -180,7 +188,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // A joint ballot changes for every ledger when one of them hands over.
         let changed: Vec<_> = self.ballot_of(ledger).ledgers().collect();
         for &ledger in &changed {
-            self.side_mut(ledger).pace.on_proposal(true, now);
+            self.pacemaker.on_handover(&self.cx, ledger);
         }
         self.reads.restart();
         self.on_new_ballots(&changed);
@@ -209,40 +217,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
             self.followers.subscribe(&self.cx, from, payer, proposals);
         }
-        self.send_backlogs(&[from]);
+        self.overlay.release(&mut self.outbox, &from);
         self.send_status([from], false);
     }
 
-    /// Whom to follow, and whether for proposals. A follower takes blocks from its region's tree, and hears the hub,
-    /// the leader and the next two. A validator follows its hub only while it has reads waiting, or a relay fails.
+    /// Whom to follow, and whether for proposals. A follower takes blocks from its region's tree, and hears the
+    /// aggregator, the leader and the next two. A validator follows its aggregator only while it has reads waiting.
     fn sources(&self) -> BTreeMap<Identity, bool> {
         let mut sources = BTreeMap::new();
-        // Decisions that come without their blocks show a hub's silence soonest.
-        let patience = if self.fetching.has_begun() { FOLLOW_INTERVAL / 5 } else { 2 * FOLLOW_INTERVAL };
-        let silent = |peer: &Identity| {
-            let silent = self.silence_of(peer).map_or(self.fetching.has_begun(), |silence| silence > patience);
-            silent && self.gossip.sources.contains_key(peer)
-        };
-        for &ledger in self.cx.ledgers() {
-            let ballot = self.ballot_of(ledger);
-            let voter = ballot.ledgers().any(|ledger| self.cx.mine().contains(&ledger));
-            let (placement, leader) = (self.cx.members.placement(&ballot), self.cx.members.leader(&ballot));
-            let near = |hub: &&Identity| {
-                placement.region_of(hub).is_some_and(|rank| placement.regions[rank].name == self.cx.config.region)
-            };
-            let hub = self.sides[&ledger].hubs.iter().find(near).copied().unwrap_or(leader);
-            let listens = self.cx.mine().is_empty() || self.reads.is_recent(self.cx.now.monotonic);
-            let feeder = self.block_source(placement, &self.sides[&ledger].hubs, hub);
-            sources.extend(feeder.filter(|_| voter || listens).map(|feeder| (feeder, true)));
-            if !listens {
-                continue;
-            }
-            sources.entry(hub).or_default();
-            if !voter {
-                *sources.entry(leader).or_default() |= self.is_down(&hub) || silent(&hub);
+        let listens = self.cx.mine().is_empty() || self.reads.is_recent(self.cx.now.monotonic);
+        for ballot in self.cx.ledgers().iter().filter(|_| listens).map(|&ledger| self.ballot_of(ledger)) {
+            let [feeder, aggregator] = self.overlay.sources(&self.cx, &self.detector, &ballot);
+            sources.entry(aggregator).or_default();
+            if !ballot.ledgers().any(|ledger| self.cx.mine().contains(&ledger)) {
+                sources.insert(feeder, true);
                 // The leader after next is in another region, in case this one's is lost.
-                let next = |step| placement.leader(ballot.term.saturating_add(step), ballot.round);
-                [next(1), next(2)].into_iter().for_each(|leader| _ = sources.entry(leader).or_default());
+                let leader =
+                    |step| self.cx.members.placement(&ballot).leader(ballot.term.saturating_add(step), ballot.round);
+                (0..=2).for_each(|step| _ = sources.entry(leader(step)).or_default());
             }
         }
         sources.remove(&self.cx.me);
@@ -279,23 +271,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if now < self.gossip.status_at {
             return;
         }
-        self.gossip.status_at = now + STATUS_INTERVAL;
+        self.gossip.status_at = now + PROBE_INTERVAL;
         self.gossip.turn += 1;
         let ledger = self.cx.ledgers()[self.gossip.turn / 2 % self.cx.ledgers().len()];
         let ballot = self.ballot_of(ledger);
         let leader = self.cx.members.leader(&ballot);
         // Asking the next leaders keeps connections ready for them.
-        let heirs = self.joint_candidates(ledger);
-        let heir = self.cx.members.leader(&heirs[self.gossip.turn / 2 % heirs.len()]);
+        let steps = 1 + (self.gossip.turn / 2 % HEIRS) as u32;
+        let heir = self.cx.members.everyone().leader(ballot.term.saturating_add(steps), 0);
         let mut peers = vec![if self.gossip.turn.is_multiple_of(2) { leader } else { heir }];
-        let heard_at = self.peers.get(&leader).and_then(|peer| peer.heard_at);
-        if leader != self.cx.me && heard_at.is_none_or(|at| now > at + 3 * STATUS_INTERVAL) {
+        let heard_at = self.detector.heard_at(&leader);
+        if leader != self.cx.me && heard_at.is_none_or(|at| now > at + 3 * PROBE_INTERVAL) {
             let turn = self.gossip.turn + usize::from(self.cx.me.0[0]);
             peers.push(self.cx.members.everyone().member(turn));
             peers.extend(self.cx.config.seeds.iter().cycle().nth(turn % self.cx.config.seeds.len().max(1)));
         }
         // Leaders may all be a Byzantine partner's, and say that nothing has happened.
-        let quiet = self.sides.values().any(|side| now > side.pace.progressed_at + 3 * STATUS_INTERVAL);
+        let quiet =
+            self.cx.ledgers().iter().any(|&ledger| now > self.pacemaker.progressed_at(ledger) + 3 * PROBE_INTERVAL);
         if quiet && self.gossip.turn.is_multiple_of(SECOND_OPINION_TURNS) {
             let (turn, sides) = (self.gossip.turn / SECOND_OPINION_TURNS, self.cx.ledgers().len());
             let validators = &self.cx.sets().latest(self.cx.ledgers()[turn % sides]).validators;
@@ -304,10 +297,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if self.leads.keys().any(|ballot| !ballot.is_joint()) {
             peers.extend(
-                self.cx.members.everyone().members().filter(|member| !self.heard_within(member, 2 * STATUS_INTERVAL)),
+                self.cx
+                    .members
+                    .everyone()
+                    .members()
+                    .filter(|member| !self.detector.heard_within(&self.cx, member, 2 * PROBE_INTERVAL)),
             );
         }
         self.send_status(peers, true);
-        self.sound_out();
+        self.probe_routinely();
     }
 }

@@ -36,10 +36,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
-        let heard_at = |peer: &Identity| self.peers.get(peer).and_then(|peer| peer.heard_at);
+        let heard_at = |peer: &Identity| self.detector.heard_at(peer);
         let evicted = self.followers.on_introduction(&self.cx, &self.app, (from, key, signature), heard_at);
         if let Some(peer) = evicted.filter(|peer| !self.is_validator(peer)) {
             self.peers.remove(&peer);
+            self.detector.forget(&peer);
         }
     }
 }

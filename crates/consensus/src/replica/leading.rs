@@ -6,25 +6,23 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Draft, Entry, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
-    Signers, body_digest,
+    body_digest,
 };
 
 use super::Replica;
-use super::hubs::Hubs;
 use super::tempo::Tempo;
 use crate::acceptor::Mark;
+use crate::durations::{SETTLE_INTERVAL, progress_deadline};
+use crate::overlay::Planner;
 use crate::tree::Node;
-use crate::{Message, Note, Proposal, SideStatus};
+use crate::{Note, Proposal, SideStatus};
 
 /// Undecided blocks that a leader allows itself, in sixteenths of the window. With [`SETTLE_SIXTEENTHS`], it is less.
 const IN_FLIGHT_SIXTEENTHS: Height = 8;
-/// Validators verify a decision, and record it, after this much of the window or this long.
+/// Validators verify a decision, and record it, after this much of the window at the latest.
 const SETTLE_SIXTEENTHS: Height = 7;
-pub(super) const SETTLE_INTERVAL: Duration = Duration::from_millis(800);
 /// How long after a block with entries an empty one keeps the promise of more.
 const TAIL_DELAY: Duration = Duration::from_millis(100);
-/// A faulty hub can make every block need a retry, so that wait must not grow with the timeout for long.
-const RETRY_TIMEOUTS_MAX: u32 = 4;
 const VERDICT_ATTEMPTS_MAX: usize = 2;
 const ROUNDS_BEFORE_FRUGAL: u32 = 2;
 const FILLERS_MAX: usize = 3;
@@ -48,17 +46,24 @@ pub(super) struct Lead {
     opening: bool,
     /// It carries on from the last leader's last block.
     inherits: bool,
-    proposed_at: Duration,
+    pub proposed_at: Duration,
     settled_at: Duration,
     settled_early_at: Duration,
-    retried_at: Duration,
-    /// The height of the last block that it had to send around the hubs.
-    pub retried_height: Height,
-    pub hubs: Hubs,
+    /// The steps to the term that it has named for its handoff, and when. It proposes nothing for a while.
+    pub handoff: Option<(u32, Duration)>,
+    pub planner: Planner,
     pub tempo: Tempo,
 }
 
 impl Lead {
+    pub fn tip_height(&self) -> Option<Height> {
+        self.last.as_ref().map(|last| last.block.header.draft.height)
+    }
+
+    pub fn promises_more(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| last.more)
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.last.as_ref().is_some_and(|last| !last.more) && !self.opening
     }
@@ -78,9 +83,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 (known.term, known.round) == (ballot.term, ballot.round) && known.ledgers().eq(ballot.ledgers())
             };
             let kept = old.extract_if(.., |known, _| same(known)).next();
+            let (placement, route) = (self.cx.members.placement(&ballot), self.overlay.route(ballot.sets[0].ledger));
+            let planner = Planner::new(&self.cx, placement.clone(), route);
             let lead = match kept {
                 Some((known, lead)) if known == ballot => lead,
-                Some((_, lead)) if lead.last.is_some() => Lead { opening: true, inherits: false, ..lead },
+                Some((_, lead)) if lead.last.is_some() => Lead { opening: true, inherits: false, planner, ..lead },
                 _ => Lead {
                     started_at: now,
                     reports: BTreeSet::from([self.cx.me]),
@@ -92,10 +99,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     proposed_at: Duration::ZERO,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
-                    retried_at: now,
-                    retried_height: 0,
                     tempo: Tempo::default(),
-                    hubs: Hubs::new(&self.sides[&ballot.sets[0].ledger].hubs),
+                    handoff: None,
+                    planner,
                 },
             };
             self.leads.insert(ballot, lead);
@@ -127,8 +133,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.fill(&ballot);
                 self.extend(&ballot, Content::Entries);
             }
-            self.retry(&ballot);
         }
+        self.send_heartbeats();
     }
 
     pub(super) fn next_proposal_at(&self) -> Option<Duration> {
@@ -144,8 +150,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (lead, placement, first) = (&self.leads[ballot], self.cx.members.placement(ballot), ballot.sets[0].ledger);
         let reported = lead.reports.iter().filter_map(|member| placement.committee.index_of(member));
         // After failures, a lock that the first quorum hid may be the cause, so slower members are heard too.
-        let patience = (self.timeout(first) - self.patience()) / 4;
-        let all = placement.members().all(|member| lead.reports.contains(&member) || self.is_down(&member));
+        let patience =
+            (self.pacemaker.deadline(&self.cx, &self.detector, first) - progress_deadline(self.patience())) / 4;
+        let all = placement
+            .members()
+            .all(|member| lead.reports.contains(&member) || self.detector.is_down(&self.cx, &member));
         if placement.committee.quorate(reported).len() < ballot.sets.len()
             || (!all && self.cx.now.monotonic < lead.started_at + patience)
         {
@@ -185,12 +194,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The last block of a leader that has stopped. If that leader was correct, it extends every lock, so reports
     /// needn't be waited for. If not, acceptors refuse it, and the next leader waits.
     fn inheritance(&self, ballot: &Ballot) -> Option<Arc<Block>> {
-        let last = self.tree.get(&self.sides[&ballot.sets[0].ledger].bequest?)?;
+        let last = self.tree.get(&self.sides[&ballot.sets[0].ledger].inherited?)?;
         let fits = |ledger: LedgerId| {
             let (side, lock) = (&self.sides[&ledger], self.acceptor.votes(ledger).lock);
             let mut known = lock.into_iter().chain(self.best(ledger)).filter(|mark| mark.height > side.decided.0);
             let mut undecided = self.tree.chain(ledger, &last.hash).take_while(|node| node.height() > side.decided.0);
-            side.bequest == Some(last.hash)
+            side.inherited == Some(last.hash)
                 && last.height() > side.decided.0
                 && self.has_caught_up(ledger)
                 && self.check_credible(ledger, last).is_ok()
@@ -238,11 +247,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (last, tip) = (lead.last.as_ref()?, self.tree.get(&lead.tip)?);
         let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
         let merging = ballot.is_joint() && tip.draft().is_merge();
-        if !handed_over || (merging && !tip.committed) || tip.height() >= self.height_limit(ballot) {
+        if !handed_over
+            || self.is_handing_off(ballot).is_some()
+            || (merging && !tip.committed)
+            || tip.height() >= self.height_limit(ballot)
+        {
             return None;
         }
         let timing = &self.cx.config.timing;
-        let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.ambient.delay);
+        let paced = lead.proposed_at + lead.tempo.gap_after(&last.block, timing, self.detector.ambient_delay());
         let padding = ballot.ledgers().any(|ledger| tip.height() < self.sides[&ledger].pad_to);
         if lead.opening
             || merging
@@ -263,7 +276,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// vital. So once solo rounds keep failing, each begins with only vital entries.
     fn is_frugal(&self, ballot: &Ballot) -> bool {
         !ballot.is_joint()
-            && self.sides[&ballot.sets[0].ledger].pace.failures > ROUNDS_BEFORE_FRUGAL
+            && self.pacemaker.failed_rounds(ballot.sets[0].ledger) >= ROUNDS_BEFORE_FRUGAL
             && self.cx.now.monotonic < self.leads[ballot].started_at + self.patience() / 2
     }
 
@@ -376,7 +389,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             link.set.ledger == ledger && node.draft().settled > settled && below == Some(settled)
         };
         ballot.round > 1
-            && (!self.sides[&ledger].pace.fruitful || self.tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
+            && (!self.pacemaker.is_fruitful(ledger) || self.tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
     }
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>) {
@@ -387,7 +400,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut quorums = match (first, self.leads[ballot].inherits) {
             (true, false) => self.justification(ballot),
             // The block extends every lock, and each further quorum would cost everyone a pairing.
-            (true, true) => distinct(ballot.ledgers().filter_map(|ledger| self.sides[&ledger].ticket.as_ref())),
+            (true, true) => distinct(ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger))),
             (false, _) => Vec::new(),
         };
         if settles {
@@ -397,19 +410,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let padding = ballot.ledgers().any(|ledger| block.header.draft.height < self.sides[&ledger].pad_to);
         // Solo blocks are few, and their decisions go to every ledger at once.
         let more = ballot.is_joint() && !gated && (padding || !block.entries.is_empty());
-        let hubs = self.choose_hubs(ballot, block.header.draft.height, first && !self.leads[ballot].inherits);
-        // A block that nothing follows has no second chance.
-        let may_rest = more && (!first || self.leads[ballot].inherits);
-        let resting = may_rest.then(|| self.choose_resting(ballot)).flatten().unwrap_or_default();
+        let route = self.plan_route(ballot, block.header.draft.height, more);
         let mut proposal =
-            Proposal { ballot: ballot.clone(), block, hubs, more, resting, signature: Signature([0; 64]), quorums };
+            Proposal { ballot: ballot.clone(), block, route, more, signature: Signature([0; 64]), quorums };
         proposal.sign(&self.cx.config.network, &self.cx.config.secret);
         let proposal = Arc::new(proposal);
 
         if !ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
         }
-        self.send_to_hubs(&proposal);
         self.relay(&proposal);
         self.accept_proposal(&proposal, Self::statement_of(&proposal));
         if let Some(node) = self.tree.get_mut(&hash) {
@@ -417,19 +426,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if let Some(lead) = self.leads.get_mut(ballot) {
             lead.settled_at = if settles { now } else { lead.settled_at };
-            if lead.last.as_ref().is_none_or(|last| !last.more) {
-                lead.retried_at = now;
-            }
+            lead.planner.on_proposal(proposal.block.header.draft.height, now);
+            lead.tempo.on_proposal(proposal.block.header.draft.height, now);
             (lead.last, lead.tip) = (Some(proposal), hash);
         }
         self.vote_on_offers();
     }
 
     /// What shows that this ballot has begun, and why it builds where it does.
-    fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
+    pub(super) fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
         let sides = ballot.ledgers().map(|ledger| &self.sides[&ledger]);
-        let quorums = sides.flat_map(|side| [&side.ticket, &side.best, &side.decision]);
-        distinct(quorums.chain([&self.learning.unanimous]).flatten())
+        let quorums = sides.flat_map(|side| [&side.best, &side.decision]).chain([&self.learning.unanimous]).flatten();
+        distinct(ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger)).chain(quorums))
     }
 
     /// The decisions that show the block at `draft.settled` committed.
@@ -440,47 +448,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let link = draft.links[0];
         let settled = self.tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
         settled.and_then(|node| self.proof(&node.hash)).map_or_else(Vec::new, |proof| proof.quorums)
-    }
-
-    /// Bypasses the hubs when a ballot is stuck: asks again for reports, or repeats the last proposal to everyone.
-    fn retry(&mut self, ballot: &Ballot) {
-        let Some(lead) = self.leads.get(ballot) else { return };
-        let (now, first) = (self.cx.now.monotonic, ballot.sets[0].ledger);
-        let patience = (self.timeout(first) * 3 / 5).min(self.patience() * RETRY_TIMEOUTS_MAX);
-        if now < lead.retried_at.max(self.sides[&first].pace.progressed_at) + patience {
-            return;
-        }
-        self.prove_sealed();
-        let Some(lead) = self.leads.get(ballot) else { return };
-        let others = self
-            .cx
-            .members
-            .placement(ballot)
-            .members()
-            .filter(|member| *member != self.cx.me)
-            .collect::<Vec<_>>()
-            .into_iter();
-        match lead.last.clone() {
-            None => self.send_status(others.filter(|member| !lead.reports.contains(member)).collect::<Vec<_>>(), true),
-            Some(last)
-                if ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < last.block.header.draft.height) =>
-            {
-                let mut proposal = Proposal {
-                    quorums: self.justification(ballot),
-                    resting: Signers::default(),
-                    ..Proposal::clone(&last)
-                };
-                proposal.sign(&self.cx.config.network, &self.cx.config.secret);
-                self.outbox.send(others, Message::Proposal(Arc::new(proposal)));
-                self.leads
-                    .entry(ballot.clone())
-                    .and_modify(|lead| lead.retried_height = last.block.header.draft.height);
-            }
-            Some(_) => {}
-        }
-        if let Some(lead) = self.leads.get_mut(ballot) {
-            lead.retried_at = now;
-        }
     }
 }
 

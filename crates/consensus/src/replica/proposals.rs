@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use chimera_types::{Application, Disk, Identity, Kind, Signers, Statement};
+use chimera_types::{Application, Disk, Identity, Kind, Statement};
 
 use super::Replica;
 use crate::acceptor::Mark;
 use crate::orphans::Whole;
-use crate::placement::HUBS_MAX;
 use crate::{Proposal, WINDOW};
 
-const QUORUMS_PER_PROPOSAL_MAX: usize = 32;
+pub(super) const QUORUMS_PER_PROPOSAL_MAX: usize = 32;
+
+pub(super) type Unfinished = (Identity, Arc<Proposal>, Whole);
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) {
         let ballot = &proposal.ballot;
-        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || proposal.hubs.len() > HUBS_MAX {
+        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX {
             return;
         }
         if !self.is_current(ballot) {
@@ -24,10 +25,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 return self.prompt(from);
             }
         }
-        if proposal.resting.0.len() > self.cx.members.placement(ballot).committee.members().len().div_ceil(8) {
-            return;
-        }
-        self.on_copy(from, &proposal);
+        self.overlay.on_copy(&from, &proposal);
         let leader = self.cx.members.leader(ballot);
         let statement = Self::statement_of(&proposal);
         let first = ballot.sets[0].ledger;
@@ -37,31 +35,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .zip(mark)
             .is_some_and(|(old, new)| old.rank == new.rank && old.height >= new.height);
         if stale && self.tree.contains(&statement.block) {
-            // The leader repeats itself when it lacks votes.
-            if from == leader {
-                self.on_quorums(from, &proposal.quorums);
-                ballot.ledgers().for_each(|ledger| self.side_mut(ledger).resting = Signers::default());
-                self.repeat_votes(ballot);
-            }
             return;
         }
-        if proposal.hubs.first() != Some(&leader) || !proposal.is_signed_by(&self.cx.config.network, &leader) {
+        if !proposal.route.fits(self.cx.members.placement(ballot), &leader)
+            || !proposal.is_signed_by(&self.cx.config.network, &leader)
+        {
             return;
         }
         let Some(whole) = Whole::check(proposal.block.clone()) else { return };
-        if !stale {
-            self.relay(&proposal);
+        if self.relay(&proposal) || !stale {
             self.accept_proposal(&proposal, statement);
         }
-        self.relaying.unfinished = Some((from, proposal, whole));
-        if !self.relaying.feeds_others {
+        self.unfinished = Some((from, proposal, whole));
+        if !self.overlay.feeds_others() {
             self.finish_proposal();
         }
     }
 
     /// The costly part. A relay does it at its next input or tick, so that the block can leave first.
     pub(super) fn finish_proposal(&mut self) {
-        let Some((from, proposal, whole)) = self.relaying.unfinished.take() else { return };
+        let Some((from, proposal, whole)) = self.unfinished.take() else { return };
         self.on_quorums(from, &proposal.quorums);
         self.fetching.hint(from);
         if !self.tree.contains(&whole.hash) {
@@ -87,32 +80,39 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
+    /// Passes a proposal on, before executing it. Returns whether it is the first at its height.
+    pub(super) fn relay(&mut self, proposal: &Arc<Proposal>) -> bool {
+        let heir = self.cx.members.successor(&proposal.ballot);
+        let may_wait = |member: &Identity| *member != heir && !self.followers.is_subscriber(member);
+        self.overlay.relay(
+            &self.cx,
+            &mut self.outbox,
+            &self.detector,
+            proposal,
+            self.followers.subscribers(true),
+            may_wait,
+        )
+    }
+
+    /// Queues a proposal for this validator's vote. Proposals may overtake each other on the way.
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
-        let now = self.cx.now.monotonic;
+        let (ballot, height) = (&proposal.ballot, statement.height);
+        let first = ballot.sets[0].ledger;
         self.timeliness.on_header(statement.block, &proposal.block.header, self.cx.now.wall_ms);
-        let mut moved = false;
-        let rests = self.rests(&proposal.ballot, &self.cx.me, &proposal.resting, &proposal.hubs);
-        for ledger in proposal.ballot.ledgers() {
-            self.note_false_alarm(ledger);
-            let side = self.side_mut(ledger);
-            side.proposed = Mark::of(&statement, ledger);
-            side.pace.on_proposal(proposal.more, now);
-            moved |= side.hubs != proposal.hubs;
-            side.hubs.clone_from(&proposal.hubs);
-            side.resting.clone_from(&proposal.resting);
-            side.pace.rested |= rests;
-        }
-        let offers = &mut self.side_mut(proposal.ballot.sets[0].ledger).offers;
-        if offers.len() >= WINDOW as usize {
-            offers.pop_front();
-        }
-        if rests {
-            offers.clear();
-        }
-        offers.push_back(statement);
-        if moved {
-            self.note_sources(proposal);
+        if self.overlay.is_newer(proposal) && *self.overlay.route(first) != proposal.route {
+            self.overlay.adopt(&self.cx, &mut self.outbox, ballot, &proposal.route, height);
             self.subscribe();
         }
+        let rests = self.overlay.rests(&self.cx, ballot);
+        for ledger in ballot.ledgers() {
+            let (side, mark) = (self.side_mut(ledger), Mark::of(&statement, ledger));
+            if side.proposed < mark {
+                side.proposed = mark;
+                self.pacemaker.on_proposal(&self.cx, ledger, proposal.more);
+            }
+        }
+        let offers = &mut self.side_mut(first).offers;
+        offers.insert(offers.partition_point(|offer| offer.height <= height), statement);
+        offers.drain(..offers.len().saturating_sub(if rests { 1 } else { WINDOW as usize }));
     }
 }

@@ -109,7 +109,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// How long ago a validator answered a read for the ledger, unless its connection has broken since. One that is
     /// still recovering is heard from, but gives no such answer.
     pub fn last_answer_of(&self, validator: &Identity, ledger: LedgerId) -> Option<Duration> {
-        let peer = self.peers.get(validator).filter(|peer| peer.broke_at.is_none())?;
+        let peer = self.peers.get(validator).filter(|_| self.detector.heard_at(validator).is_some())?;
         peer.answered_at.get(&ledger).map(|&at| self.cx.now.monotonic.saturating_sub(at))
     }
 
@@ -122,9 +122,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (reads, timing) = (&self.reads, &self.cx.config.timing);
         if reads.needed > reads.asked {
             // A leader slows down when validators are short of time, and rounds then slow down with its blocks.
-            let awaits_block = |side: &super::Side| side.pace.owed_since.is_some_and(|since| since <= reads.asked_at);
-            let intervals = if self.sides.values().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
-            return Some(reads.asked_at + timing.read_interval * intervals + self.ambient.delay);
+            let awaits_block =
+                |&ledger: &LedgerId| self.pacemaker.promised_at(ledger).is_some_and(|since| since <= reads.asked_at);
+            let intervals = if self.cx.ledgers().iter().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
+            return Some(reads.asked_at + timing.read_interval * intervals + self.detector.ambient_delay());
         }
         let waiting = self.cx.ledgers().iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
         (waiting && reads.is_active(self.cx.now.monotonic)).then_some(reads.asked_at + self.patience())
@@ -199,11 +200,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn responsive(&self) -> Vec<(Duration, usize)> {
         let mut seats = Vec::new();
         for region in &self.cx.members.everyone().regions {
-            let round_trip = self.round_trip_to(&region.name);
-            let late_since = self.cx.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * self.ambient.delay);
+            let round_trip = self.cx.round_trip_to_region(&region.name);
+            let late_since =
+                self.cx.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * self.detector.ambient_delay());
             let answers = |(_, member): &(&usize, &Identity)| {
                 let since = self.peers.get(member).and_then(|peer| peer.unanswered_since);
-                !self.is_down(member) && since.is_none_or(|since| since > late_since)
+                !self.detector.is_down(&self.cx, member) && since.is_none_or(|since| since > late_since)
             };
             seats.extend(region.seats.iter().zip(&region.members).filter(answers).map(|(&seat, _)| (round_trip, seat)));
         }

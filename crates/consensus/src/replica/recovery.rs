@@ -8,6 +8,8 @@ use super::reads::Reads;
 use super::{Replica, Side};
 use crate::context::Context;
 use crate::orphans::Whole;
+use crate::overlay::Overlay;
+use crate::pacemaker::Pacemaker;
 use crate::rejoin::Rejoin;
 use crate::sync::Certified;
 use crate::tree::Tree;
@@ -28,7 +30,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let survey = Survey::of(&mut disk)?;
         let (network, partition) = (config.network.clone(), config.partition);
         let ledgers = network.ledgers_of(partition).to_vec();
+        let cx = Context::new(config.clone(), now);
         let mut replica = Replica {
+            overlay: Overlay::new(&cx),
+            pacemaker: Pacemaker::new(&cx),
             outbox: Default::default(),
             app,
             disk,
@@ -37,6 +42,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 .map(|&ledger| (ledger, Side::new(network.origin(partition), survey.standing(ledger))))
                 .collect(),
             next_step: now.monotonic,
+            look_at: None,
             replaying: Some(0),
             acceptor: survey.acceptor.clone(),
             timeliness: Default::default(),
@@ -48,14 +54,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             tallies: Default::default(),
             peers: BTreeMap::new(),
             followers: Default::default(),
-            ambient: Default::default(),
+            detector: Default::default(),
+            pulse: Default::default(),
             learning: Default::default(),
             leads: BTreeMap::new(),
             mempool: Default::default(),
             gossip: Default::default(),
             spending: Default::default(),
-            relaying: Default::default(),
-            backlogs: Default::default(),
+            unfinished: None,
             fetching: Default::default(),
             snapshots: Default::default(),
             reads: Reads::new(&config.nonce),
@@ -63,7 +69,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             wal: Wal::new(survey.repaired.clone()),
             stranded: Default::default(),
             rejoin: Rejoin::new(config.nonce),
-            cx: Context::new(config, now),
+            cx,
         };
         replica.outbox.mute(true);
         replica.replay(&survey)?;
@@ -157,8 +163,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
                 self.outbox.emit(Output::Decided { ledger, hash, block });
             }
-            self.side_mut(ledger).pace = Default::default();
         }
+        self.pacemaker.restart(&self.cx);
         let ledgers = self.cx.ledgers().to_vec();
         self.on_new_ballots(&ledgers);
         self.start_snapshot();

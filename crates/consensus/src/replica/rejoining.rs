@@ -140,7 +140,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.outbox.note(Note::Rejoined(ledger));
                 self.resume(ledger, false);
             } else if side.standing == Standing::Starting
-                && self.rejoin.may_trust_log(set, self.cx.me, side.pace.progressed_at, now)
+                && self.rejoin.may_trust_log(set, self.cx.me, self.pacemaker.progressed_at(ledger), now)
                 && self.has_caught_up(ledger)
             {
                 self.resume(ledger, true);
@@ -158,7 +158,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn ask_to_rejoin(&mut self, ledger: LedgerId) {
         let (side, now) = (&self.sides[&ledger], self.cx.now.monotonic);
         // A leader that takes over after the marker may not know to pad, and is asked again.
-        let padding = self.rejoin.resume_at(ledger).is_some() && now < side.pace.progressed_at + PATIENCE / 3;
+        let padding =
+            self.rejoin.resume_at(ledger).is_some() && now < self.pacemaker.progressed_at(ledger) + PATIENCE / 3;
         let offered = self.rejoin.offered_marker(ledger).is_some_and(|marker| self.mempool.contains(marker));
         // When a whole set starts together, nobody needs a marker.
         let early = side.standing == Standing::Starting

@@ -38,8 +38,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
         records.extend(self.cx.sets().history().into_iter().map(Record::Handover));
         records.extend(self.cx.members.rivals().cloned().map(Record::Rival));
-        let quorums =
-            distinct(self.sides.values().flat_map(|side| [&side.ticket, &side.best, &side.decision]).flatten());
+        let quorums = distinct(self.highest_quorums());
         records.extend(quorums.into_iter().map(Record::Quorum).chain(self.wal.repairs()));
         records.into_iter().for_each(|record| _ = self.log(record));
         first

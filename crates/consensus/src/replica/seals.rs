@@ -55,12 +55,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Locks on a polka whose signers did vote, though its signature may be wrong.
     pub(super) fn believe(&mut self, polka: Quorum) {
-        let now = self.cx.now.monotonic;
         for ledger in polka.statement.ballot.ledgers() {
             let side = self.side_mut(ledger);
             let mark = |quorum: &Quorum| Mark::of(&quorum.statement, ledger);
             if side.sealed.as_ref().and_then(mark) < mark(&polka) {
-                (side.sealed, side.pace.progressed_at) = (Some(polka.clone()), now);
+                side.sealed = Some(polka.clone());
+                self.pacemaker.on_polka(&self.cx, ledger);
             }
             // The provable polka below this lock must outlast a restart too.
             let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);

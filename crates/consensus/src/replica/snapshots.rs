@@ -50,7 +50,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !quorum.statement.ballot.is_joint() || !self.snapshots.is_news(&quorum.statement) {
             return;
         }
-        let mut to = self.cx.members.everyone().audience(&self.sides[&self.cx.ledgers()[0]].hubs, &self.cx.me);
+        let mut to = self.overlay.route(self.cx.ledgers()[0]).audience(self.cx.members.everyone(), &self.cx.me);
         to.extend(self.followers.subscribers(false));
         self.outbox.send(to, Message::Quorum(quorum.clone()));
         self.snapshots.note_quorum(quorum);

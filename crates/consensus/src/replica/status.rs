@@ -36,8 +36,8 @@ pub struct LedgerStatus {
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub fn is_joint(&self) -> bool {
-        let first = self.sides[&self.cx.ledgers()[0]].view;
-        first.1 == 0 && self.sides.values().all(|side| side.view == first)
+        let first = self.pacemaker.view(self.cx.ledgers()[0]);
+        first.1 == 0 && self.cx.ledgers().iter().all(|&ledger| self.pacemaker.view(ledger) == first)
     }
 
     /// Whether this replica was a validator of the partition, and is none now. Its peers soon stop answering it.
@@ -85,15 +85,5 @@ impl<A: Application, D: Disk> Replica<A, D> {
             repairs: self.repairs(),
             ledgers: self.cx.ledgers().iter().map(ledger_status).collect(),
         }
-    }
-
-    /// How long ago a peer was last heard, unless its connection has broken since.
-    pub(super) fn silence_of(&self, peer: &Identity) -> Option<Duration> {
-        let peer = self.peers.get(peer).filter(|peer| peer.broke_at.is_none())?;
-        peer.heard_at.map(|at| self.cx.now.monotonic.saturating_sub(at))
-    }
-
-    pub(super) fn heard_within(&self, peer: &Identity, time: Duration) -> bool {
-        self.silence_of(peer).is_some_and(|silence| silence <= time)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, Disk, Height, Identity, Statement};
+use chimera_types::{Application, Ballot, Block, Disk, Height, Statement};
 
 use super::Replica;
 use crate::Timing;
@@ -42,11 +42,6 @@ impl Tempo {
         }
         self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
         self.sent.push_back((height, now));
-    }
-
-    /// The highest block that had been proposed by `then`.
-    pub fn proposed_by(&self, then: Duration) -> Option<Height> {
-        self.sent.iter().rev().find(|&&(_, at)| at <= then).map(|&(height, _)| height)
     }
 
     /// `enough` is what the network alone should take, so that a lasting overload never becomes the best time.
@@ -92,15 +87,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The round trip within which a quorum of those who are voting lies.
     fn quorum_round_trip(&self, ballot: &Ballot) -> Duration {
-        let (placement, hubs) = (self.cx.members.placement(ballot), &self.leads[ballot].hubs);
-        let mut voters = Vec::new();
-        for region in &placement.regions {
-            let (round_trip, due) = (self.round_trip_to(&region.name), self.due_from(ballot, &region.name));
-            let votes = |(_, member): &(&usize, &Identity)| due.is_none_or(|due| hubs.has_voted(member, due));
-            voters.extend(region.seats.iter().zip(&region.members).filter(votes).map(|(&seat, _)| (round_trip, seat)));
-        }
+        let placement = self.cx.members.placement(ballot);
+        let trip = |seat| (self.cx.round_trip_to(&placement.member(seat)), seat);
+        let voters: Vec<_> = self.leads[ballot].planner.prompt_seats().map(trip).collect();
         let radius = |slot| placement.nearest_quorum(slot, &voters).map(|(radius, _)| radius);
-        let farthest = || placement.regions.iter().map(|region| self.round_trip_to(&region.name)).max();
+        let farthest = || placement.regions.iter().map(|region| self.cx.round_trip_to_region(&region.name)).max();
         (0..ballot.sets.len()).filter_map(|slot| radius(slot).or_else(farthest)).max().unwrap_or_default()
     }
 }

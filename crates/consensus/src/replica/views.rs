@@ -1,192 +1,64 @@
-//! Entering a ballot, and judging whether it works. None of this bears on safety.
+//! Tells the pacemaker how each ledger stands, and the other modules when a view has changed.
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Block, CLOCK_TOLERANCE_MS, Disk, Hash, LedgerId, Quorum, Signers};
+use chimera_types::{
+    Application, Ballot, Block, CLOCK_TOLERANCE_MS, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement,
+};
 
-use super::leading::SETTLE_INTERVAL;
-use super::pings::SLOW_PONGS;
-use super::wishes::{JOINT_CANDIDATES, Wishes};
-use super::{Peer, Replica};
-use crate::{Message, Output, Record};
-
-/// How many terms and rounds beyond the latest handover an older set's ticket may lead.
-const RETIRED_VIEWS_MAX: u32 = 16;
-const TIMEOUT_DOUBLINGS_MAX: u32 = 5;
-const OUSTED_UNREST_MAX: u32 = 3;
-/// A proposal takes one trip where a decision takes three, and faulty leaders may come several in a row.
-const SILENT_TIMEOUTS_MAX: u32 = 16;
-/// A leader that is under way may leave this much of a timeout between blocks. Its slowest pace takes half.
-const SILENT_FIFTHS: u32 = 3;
-/// That time doubles whenever a leader that seemed silent carries on, until this long after the last time.
-const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(10);
-const FALSE_ALARMS_MAX: u32 = 3;
-/// A view is short if it lasts fewer timeouts than this, and a spell is calm if it lasts as many.
-const CALM_TIMEOUTS: u32 = 6;
-/// How long a new view may take over its first block before the entries that it leaves out count against it.
-const OPENING_TIMEOUTS: u32 = 3;
-/// How long own business may put off a solo ledger's wish to be joint again.
-const SOLO_WORK_MAX: Duration = Duration::from_secs(2);
-const HEARD_LATELY: Duration = Duration::from_millis(100);
-/// How long a working leader stays before a better placed one is called.
-const TENURE_MIN: Duration = Duration::from_secs(10);
-/// How long an idle partition keeps a leader that is down, so that busy ones have the CPU for replacing theirs first.
-const IDLE_MOURNING: Duration = Duration::from_millis(1_500);
-
-/// One ledger's timers.
-#[derive(Default)]
-pub(super) struct Pace {
-    entered_at: Duration,
-    pub progressed_at: Duration,
-    /// Since when the leader owes a proposal.
-    pub owed_since: Option<Duration>,
-    /// Since when there has been something to decide.
-    pub busy_since: Option<Duration>,
-    /// Views entered since one did its job.
-    pub failures: u32,
-    /// Views that have followed each other quickly. Each lengthens the timeout. A view that does its job halves them,
-    /// and a calm spell takes one off.
-    pub unrest: u32,
-    /// What halving leaves at least. If working leaders are thrown out one after another, the timeout is too short.
-    unrest_min: u32,
-    calm_since: Duration,
-    /// This view has decided a block of its own kind.
-    pub fruitful: bool,
-    /// It has yet to decide an entry, so that entries must wait longer; and when that ended.
-    opening: bool,
-    opened_at: Duration,
-    /// Times gone solo since the last commit.
-    pub solo_spells: u32,
-    /// It has rested in this view, and so may have seen no polka for a while.
-    pub rested: bool,
-    /// How often leaders have carried on after seeming silent, and when that is forgotten.
-    false_alarms: (u32, Duration),
-    pub slow_pongs: u32,
-    pub wishes: Wishes,
-}
-
-impl Pace {
-    pub fn on_proposal(&mut self, more: bool, now: Duration) {
-        self.owed_since = more.then_some(now);
-    }
-
-    fn false_alarms(&self, now: Duration) -> u32 {
-        Some(self.false_alarms).filter(|&(_, until)| now < until).map_or(0, |(count, _)| count)
-    }
-}
+use super::Replica;
+use crate::pacemaker::{Situation, View};
+use crate::{Message, Output, Payer, Record};
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    /// Whether a ballot is later than the one that any of its ledgers is in.
-    pub(super) fn is_ahead(&self, ballot: &Ballot) -> bool {
-        ballot
-            .ledgers()
-            .any(|ledger| self.sides.get(&ledger).is_some_and(|side| side.view < (ballot.term, ballot.round)))
+    /// Takes in a verified quorum of `ledgers`, of any kind of vote in a ballot, and enters the view that it shows.
+    pub(super) fn follow_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId], payer: Payer) {
+        let ballot = &quorum.statement.ballot;
+        if !quorum.statement.is_timeout_for_term() {
+            let view = (ballot.term, ballot.round);
+            return self.enter_view(view, ledgers, std::slice::from_ref(quorum), payer);
+        }
+        if let Some((term, certificate)) = self.pacemaker.on_term_quorum(&self.cx, quorum.clone()) {
+            let ledgers: Vec<_> = certificate.iter().map(|quorum| quorum.statement.ballot.sets[0].ledger).collect();
+            self.enter_view((term, 0), &ledgers, &certificate, Payer::Joint);
+        }
     }
 
-    /// A quorum of `ledgers` has signed something in a ballot, so they have entered it.
-    pub(super) fn enter_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
-        let (ballot, now) = (&quorum.statement.ballot, self.cx.now.monotonic);
-        let view = (ballot.term, ballot.round);
-        let enters = |&ledger: &LedgerId| self.sides[&ledger].view < view && self.is_credible(ballot, ledger);
-        let entering: Vec<_> = ledgers.iter().copied().filter(enters).collect();
-        // A ticket that this validator's solo ledger isn't asking for was made of wishes from before the outage.
-        let ends_outage = |(ledger, side): (_, &super::Side)| {
-            side.view.1 > 0 && (side.pace.wishes.is_wishing() || !self.cx.mine().contains(ledger))
-        };
-        let after_outage = view.1 == 0 && self.sides.iter().any(ends_outage);
-        for &ledger in &entering {
-            let calm = CALM_TIMEOUTS * self.timeout(ledger);
-            let follows = view.1 == 0 && view.0 <= self.sides[&ledger].view.0.saturating_add(JOINT_CANDIDATES);
-            let bequest = self.bequest(ledger).filter(|_| follows);
-            // A leader that is gone says nothing about the timeout. One that has proposed may only be starved.
-            let (old, leader) = (&self.sides[&ledger], self.cx.members.leader(&self.ballot_of(ledger)));
-            let gone = self.is_down(&leader) || (old.proposed.is_none() && self.ignores_hail(ledger, &leader));
-            let absent = gone && old.pace.failures <= 2;
+    fn enter_view(&mut self, view: View, ledgers: &[LedgerId], certificate: &[Quorum], payer: Payer) {
+        let mut entered = Vec::new();
+        for &ledger in ledgers.iter().filter(|&&ledger| self.pacemaker.view(ledger) < view).collect::<Vec<_>>() {
+            let (old, last_block) =
+                (self.pacemaker.view(ledger), self.block_to_inherit(ledger).filter(|_| view.1 == 0));
+            if !self.pacemaker.enter(&self.cx, &mut self.detector, ledger, view, certificate) {
+                continue;
+            }
             let side = self.side_mut(ledger);
-            side.bequest = bequest;
-            // A solo round that did its work is meant to be short.
-            let served = side.view.1 > 0 && side.pace.fruitful && view.1 == 0;
-            let short = side.ticket.is_some() && !served && !absent && now < side.pace.entered_at + calm;
-            // A term that follows an outage has connections to make, blocks to fetch and a merge to decide.
-            let least = if after_outage { 3 } else { 0 };
-            let unrest = (side.pace.unrest + u32::from(short)).clamp(least, TIMEOUT_DOUBLINGS_MAX + 1);
-            let ousted = short && side.pace.fruitful && side.view.1 == 0 && view.1 == 0;
-            let solo_spells = side.pace.solo_spells + u32::from(side.view.1 == 0 && view.1 > 0);
-            let failures = if (side.view.1 == 0) == (view.1 == 0) { side.pace.failures + 1 } else { 1 };
-            side.pace = Pace {
-                entered_at: now,
-                progressed_at: side.pace.progressed_at,
-                owed_since: Some(now),
-                failures,
-                unrest,
-                unrest_min: if ousted { unrest.min(OUSTED_UNREST_MAX) } else { 0 },
-                calm_since: now,
-                opening: true,
-                solo_spells,
-                false_alarms: side.pace.false_alarms,
-                ..Pace::default()
-            };
-            (side.view, side.ticket, side.proposed) = (view, Some(quorum.clone()), None);
+            (side.inherited, side.proposed) = (last_block, None);
             side.offers.clear();
-            side.resting = Signers::default();
+            certificate.iter().for_each(|quorum| self.charge_for_quorum(payer, quorum));
+            if old.1 > 0 && view.1 == 0 {
+                self.note_joint_term(ledger);
+            }
+            entered.push(ledger);
         }
-        if !entering.is_empty() {
+        if entered.is_empty() {
+            return;
+        }
+        for quorum in certificate {
             self.log(Record::Quorum(quorum.clone()));
-            self.outbox.send(self.followers.subscribers(false).collect::<Vec<_>>(), Message::Quorum(quorum.clone()));
-            self.on_new_ballots(&entering);
+            self.outbox.send(self.followers.subscribers(false), Message::Quorum(quorum.clone()));
         }
+        self.on_new_ballots(&entered);
     }
 
-    fn bequest(&self, ledger: LedgerId) -> Option<Hash> {
-        let side = &self.sides[&ledger];
-        let stopped = self.has_owed_for(ledger, self.patience() / 2)
-            || self.is_down(&self.cx.members.leader(&self.ballot_of(ledger)));
-        side.proposed.filter(|_| stopped && side.view.1 == 0 && side.pace.fruitful).map(|last| last.block)
-    }
-
-    /// Whether the leader has owed a proposal for this long.
-    pub(super) fn has_owed_for(&self, ledger: LedgerId, time: Duration) -> bool {
-        self.sides[&ledger].pace.owed_since.is_some_and(|since| self.cx.now.monotonic >= since + time)
-    }
-
-    fn is_leader_silent(&self, ledger: LedgerId) -> bool {
-        let side = &self.sides[&ledger];
-        let timeout = self.timeout(ledger).min(SILENT_TIMEOUTS_MAX * self.patience());
-        let allowed = match side.pace.fruitful && side.proposed.is_some() {
-            true => (timeout * SILENT_FIFTHS / 5)
-                .max(self.patience() * (SILENT_FIFTHS << side.pace.false_alarms(self.cx.now.monotonic)) / 5),
-            false => timeout,
-        };
-        self.has_owed_for(ledger, allowed + self.lag(ledger))
-    }
-
-    /// A proposal has come. On starved machines every validator's blocks are late now and then, and their wishes would
-    /// add up to a ticket against each leader in turn.
-    pub(super) fn note_false_alarm(&mut self, ledger: LedgerId) {
-        let now = self.cx.now.monotonic;
-        if self.is_leader_silent(ledger) && self.sides[&ledger].pace.fruitful {
-            let pace = &mut self.side_mut(ledger).pace;
-            pace.false_alarms = (FALSE_ALARMS_MAX.min(pace.false_alarms(now) + 1), now + FALSE_ALARM_MEMORY);
-        }
-    }
-
-    /// When a leader that is under way will be half way to counting as silent.
-    pub(super) fn leader_late_at(&self, ledger: LedgerId) -> Option<Duration> {
-        let pace = &self.sides[&ledger].pace;
-        Some(pace.owed_since.filter(|_| pace.fruitful)? + self.timeout(ledger) * SILENT_FIFTHS / 10 + self.lag(ledger))
-    }
-
-    /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either:
-    /// those who followed its ticket in time would wait for the rest for ever.
-    fn is_credible(&self, ballot: &Ballot, ledger: LedgerId) -> bool {
-        let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(self.cx.sets().handovers(ledger).last())
-        else {
-            return true;
-        };
-        let last = &handover.decision.statement.ballot;
-        epoch + 1 >= handover.set.id.epoch
-            || (term <= last.term.saturating_add(RETIRED_VIEWS_MAX)
-                && round <= last.round.saturating_add(RETIRED_VIEWS_MAX))
+    /// The last proposal of a joint leader that worked until it stopped or handed off. A silent successor passes it on.
+    fn block_to_inherit(&self, ledger: LedgerId) -> Option<Hash> {
+        let (side, leader) = (&self.sides[&ledger], self.cx.members.leader(&self.ballot_of(ledger)));
+        let late = self.detector.overdue_at(&self.cx, &leader).is_some_and(|at| at <= self.cx.now.monotonic);
+        let stopped = late || self.pacemaker.heir(&self.cx, &self.detector, ledger).is_some();
+        let last =
+            side.proposed.map_or(side.inherited, |last| self.pacemaker.is_fruitful(ledger).then_some(last.block));
+        last.filter(|_| stopped && self.pacemaker.view(ledger).1 == 0)
     }
 
     /// The view or the sets of these ledgers have changed, and so perhaps their leader.
@@ -195,64 +67,40 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         self.prove_sealed();
-        self.send_backlogs(&self.backlogs.keys().copied().collect::<Vec<_>>());
+        let ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| self.ballot_of(ledger)).collect();
+        self.overlay.on_new_ballots(&mut self.outbox, ledgers, &ballots);
         self.review_leads();
-        let mine = ledgers.iter().filter(|ledger| self.cx.mine().contains(ledger));
-        let leaders: Vec<_> = mine.map(|&ledger| self.cx.members.leader(&self.ballot_of(ledger))).collect();
-        for &leader in &leaders {
-            if !self.heard_within(&leader, HEARD_LATELY) {
-                self.hail(leader);
-            }
+        let leaders = |among: &[LedgerId]| -> Vec<_> {
+            let served = among.iter().filter(|ledger| self.cx.mine().is_empty() || self.cx.mine().contains(ledger));
+            served.map(|&ledger| self.cx.members.leader(&self.ballot_of(ledger))).collect()
+        };
+        let (watched, fresh) = (leaders(self.cx.ledgers()), leaders(ledgers));
+        self.detector.watch(&self.cx, &watched, &fresh);
+        if !self.cx.mine().is_empty() {
+            self.send_status(fresh, false);
         }
-        self.send_status(leaders, false);
         self.subscribe();
         self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
         self.outbox.emit(Output::Changed);
+        self.next_step = self.cx.now.monotonic;
     }
 
     pub(super) fn on_progress(&mut self, ledger: LedgerId, block: &Block, committed: bool) {
-        let now = self.cx.now.monotonic;
-        let starving = self.mempool.oldest_watched(ledger).is_some_and(|since| now > since + 2 * self.patience());
-        let solo = self.sides[&ledger].view.1 > 0;
-        let fruit = if solo { block.header.draft.links.len() == 1 } else { committed };
-        let ledgers = if committed && !solo { self.cx.ledgers().to_vec() } else { vec![ledger] };
-        for ledger in ledgers {
-            let calm = CALM_TIMEOUTS * self.cx.config.timing.timeout;
-            let pace = &mut self.side_mut(ledger).pace;
-            pace.progressed_at = now;
-            if fruit {
-                let spells = (now.saturating_sub(pace.calm_since).as_millis() / calm.as_millis().max(1)) as u32;
-                (pace.unrest, pace.calm_since) = (pace.unrest.saturating_sub(spells), pace.calm_since + calm * spells);
-                // A merge and its child can hold no entries, so they don't show that those waiting have had their turn.
-                if !block.entries.is_empty() && std::mem::take(&mut pace.opening) {
-                    pace.opened_at = now;
-                }
-                if !std::mem::replace(&mut pace.fruitful, true) {
-                    pace.unrest = (pace.unrest / 2).max(pace.unrest_min);
-                }
-                // A Byzantine partner can vote for every merge, and for nothing after it.
-                pace.failures *= u32::from(starving || block.header.draft.is_merge());
-                pace.solo_spells *= u32::from(solo || starving);
-            }
+        let joint = committed && self.pacemaker.view(ledger).1 == 0;
+        for &ledger in self.cx.ledgers().iter().filter(|&&other| joint || other == ledger) {
+            let overdue = |since: Duration| self.cx.now.monotonic > since + 2 * self.detector.patience(&self.cx);
+            let starving = self.mempool.oldest_watched(ledger).is_some_and(overdue);
+            self.pacemaker.on_decided(&self.cx, ledger, block, committed, starving);
         }
-    }
-
-    pub(super) fn timeout(&self, ledger: LedgerId) -> Duration {
-        let doublings = self.sides[&ledger].pace.unrest.saturating_sub(1);
-        self.patience() * (1 << doublings)
     }
 
     /// Whether this replica is keeping up with a ballot whose leader has just promised another block.
     pub(super) fn is_flowing(&self, ballot: &Ballot) -> bool {
         let promised = |ledger| {
-            let side: &super::Side = &self.sides[&ledger];
-            let lately = side
-                .pace
-                .owed_since
-                .is_some_and(|since| self.cx.now.monotonic < since + self.patience() / 2 + self.lag(ledger));
-            lately
-                && side
-                    .proposed
+            let lately = |at: Duration| self.cx.now.monotonic < at + self.patience() / 2 + self.lag(ledger);
+            let proposed = self.sides[&ledger].proposed;
+            self.pacemaker.promised_at(ledger).is_some_and(lately)
+                && proposed
                     .is_some_and(|mark| Some(mark.rank) == ballot.rank(ledger) && self.tree.contains(&mark.block))
         };
         self.is_current(ballot)
@@ -276,66 +124,77 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn awaits_progress(&self, ledger: LedgerId) -> bool {
-        let pace = &self.sides[&ledger].pace;
-        pace.owed_since.is_some() || pace.busy_since.is_some() || self.has_undecided(ledger)
+        self.pacemaker.is_waiting(ledger) || self.has_undecided(ledger)
     }
 
-    /// Why this ledger's ballot has failed, if it has.
-    pub(super) fn grievance(&self, ledger: LedgerId) -> Option<&'static str> {
-        let (pace, ballot) = (&self.sides[&ledger].pace, self.ballot_of(ledger));
-        let lag = self.lag(ledger);
-        let expired = |since: Duration| self.cx.now.monotonic >= since + self.timeout(ledger) + lag;
-        let ignored = self.mempool.watched_since(ledger, ballot.is_joint());
-        // One that rests sees no polkas, only the decisions that proposals bring now and then.
-        let side = &self.sides[&ledger];
-        let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
-        let opened_at =
-            if pace.opening { pace.entered_at + OPENING_TIMEOUTS * self.timeout(ledger) } else { pace.opened_at };
-        let leader = self.cx.members.leader(&ballot);
-        // The leader of a term that ends an outage may have been in it, and so has missed earlier hails.
-        let reachable_at = if ballot.is_joint() && pace.solo_spells > 0 { pace.entered_at } else { Duration::ZERO };
-        let mourned = |peer: &Peer| peer.heard_at.is_some() && self.cx.now.monotonic >= peer.down_since + IDLE_MOURNING;
-        let missed =
-            pace.owed_since.or(pace.busy_since).or(ignored).is_some() || self.peers.get(&leader).is_some_and(mourned);
-        [
-            (missed && self.is_down(&leader), "the leader is down"),
-            (
-                side.proposed.is_none() && pace.opening && self.ignores_hail_since(ledger, &leader, reachable_at),
-                "the new leader is gone too",
-            ),
-            (self.is_leader_silent(ledger), "the leader is silent"),
-            (
-                pace.busy_since.is_some_and(|since| expired(since.max(pace.progressed_at) + unseen)),
-                "nothing is decided",
-            ),
-            (ignored.is_some_and(|since| expired(since.max(opened_at))), "an entry is ignored"),
-            (!self.is_current(&ballot), "a partner has left the ballot"),
-            (self.is_shunned(&ballot), "a ledger is beyond its fault bound"),
-        ]
-        .into_iter()
-        .find_map(|(holds, reason)| holds.then_some(reason))
+    /// Whether the ledger's highest polka is on an undecided solo handover. No term can build on that.
+    fn has_solo_handover_open(&self, ledger: LedgerId) -> bool {
+        let best = self.best(ledger).filter(|best| best.height > self.sides[&ledger].decided.0);
+        best.and_then(|best| self.tree.get(&best.block))
+            .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.cx.ledgers().len())
     }
 
-    /// Why a new term would be better than this working ballot, if it would.
-    pub(super) fn preference(&self, ledger: LedgerId) -> Option<&'static str> {
-        let (side, ballot, now) = (&self.sides[&ledger], self.ballot_of(ledger), self.cx.now.monotonic);
-        let age = now.saturating_sub(side.pace.entered_at);
-        if !ballot.is_joint() {
-            let back_off = self.cx.config.timing.timeout * (1 << side.pace.solo_spells.saturating_sub(1).min(3));
-            let back_off = back_off * self.reluctance(ledger);
-            let drained = self.mempool.watched_since(ledger, false).is_none() || age >= back_off + SOLO_WORK_MAX;
-            // After a restart nothing shows what the round has done, and an idle leader owes nothing.
-            let idle = !self.awaits_progress(ledger) && age >= CALM_TIMEOUTS * self.timeout(ledger);
-            return ((side.pace.fruitful || idle) && age >= back_off && drained && !self.cx.members.has_rivals())
-                .then_some("partners may be back");
+    pub(super) fn watch_views(&mut self) {
+        for ledger in self.cx.mine().to_vec() {
+            let ballot = self.ballot_of(ledger);
+            let situation = Situation {
+                undecided: self.has_undecided(ledger),
+                omitted_since: self.mempool.watched_since(ledger, ballot.is_joint()),
+                lag: self.lag(ledger),
+                shunned: self.is_shunned(&self.cx.members.ballot_at(ledger, (ballot.term, 0))),
+                needs_solo: self.has_solo_handover_open(ledger),
+                reluctance: self.reluctance(ledger),
+            };
+            let aggregators = &self.overlay.route(ledger).aggregators;
+            self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
-        let (placement, next) = (self.cx.members.placement(&ballot), self.cx.members.successor(&ballot));
-        let alive = next == self.cx.me
-            || self.peers.get(&next).and_then(|peer| peer.heard_at).is_some_and(|at| now < at + TENURE_MIN / 2);
-        let placed = !self.cx.config.network.genesis().round_trips_ms.is_empty();
-        let better = placed && placement.region_of(&next) < placement.region_of(&self.cx.members.leader(&ballot));
-        (side.pace.slow_pongs >= SLOW_PONGS)
-            .then_some("the leader is slow")
-            .or((better && alive && age >= TENURE_MIN).then_some("a better placed leader is up"))
+    }
+
+    /// When a leader's silence, or its successors', will next change what this replica thinks of it.
+    pub(super) fn next_look_at(&self) -> Option<Duration> {
+        let served = if self.cx.mine().is_empty() { self.cx.ledgers() } else { self.cx.mine() };
+        served.iter().filter_map(|&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger)).min()
+    }
+
+    /// This collector has a quorum of timeout votes. If that completes a certificate, everyone is sent it.
+    pub(super) fn on_timeout_quorum(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
+        let (ledger, view) = (ledgers[0], self.pacemaker.view(ledgers[0]));
+        self.learn(quorum, ledgers);
+        for quorum in self.pacemaker.certificate(ledger).iter().filter(|_| self.pacemaker.view(ledger) != view) {
+            let others = self.cx.members.everyone().members().filter(|member| *member != self.cx.me);
+            self.outbox.send(others, Message::Quorum(quorum.clone()));
+        }
+    }
+
+    /// A timeout vote has come again, so no certificate came of it. Others may follow once they see the votes so far.
+    pub(super) fn show_timeouts(&mut self, statement: &Statement) {
+        if let Some(votes) = self.tallies.timeouts_to_show(statement, self.cx.sets(), self.cx.now.monotonic) {
+            self.outbox.send(self.cx.members.everyone().members(), Message::Timeouts(votes));
+        }
+    }
+
+    pub(super) fn on_timeouts(&mut self, from: Identity, votes: Quorum) {
+        let (statement, sets) = (&votes.statement, self.cx.sets());
+        let plain = statement.kind == Kind::Wish && statement.ballot.sets.len() == 1 && votes.enclosed.is_empty();
+        let Some(voters) = sets.signatories(&votes).ok().filter(|_| plain) else { return };
+        let is_quorum = !voters.quorate(votes.signers.iter()).is_empty();
+        let shunned =
+            statement.ballot.is_joint() && self.is_shunned(&Ballot { sets: sets.latest_ids(), ..statement.ballot });
+        let following = self.pacemaker.would_follow(&self.cx, &statement.ballot, is_quorum);
+        if !following.is_empty() && !shunned && !voters.vouched(votes.signers.iter()).is_empty() {
+            let digest = statement.digest(sets.network(), sets.partition());
+            if self
+                .check_signatures(from, |_| voters.signed(&votes.signers, &digest, &votes.signature).then_some(()))
+                .is_none()
+            {
+                return;
+            }
+            for ledger in following {
+                self.pacemaker.follow(&self.cx, &mut self.outbox, ledger, &statement.ballot, &[from]);
+            }
+        }
+        if is_quorum {
+            self.on_quorum(from, votes);
+        }
     }
 }

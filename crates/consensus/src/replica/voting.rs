@@ -45,8 +45,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 {
                     continue;
                 }
-                let side = &self.sides[&ledger];
-                if !self.rests(&offer.ballot, &self.cx.me, &side.resting, &side.hubs) && self.vote_on(&offer) {
+                if !self.overlay.rests(&self.cx, &offer.ballot) && self.vote_on(&offer) {
                     waiting.clear();
                 } else {
                     waiting.push_back(offer);
@@ -259,7 +258,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn send_vote(&mut self, statement: Statement) {
         let mut hubs = Vec::new();
         for ledger in statement.ballot.ledgers() {
-            hubs.extend(&self.sides[&ledger].hubs);
+            hubs.extend(&self.overlay.route(ledger).aggregators);
             hubs.push(self.cx.members.leader(&self.ballot_of(ledger)));
         }
         let vote = self.sign(statement);

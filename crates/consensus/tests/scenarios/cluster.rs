@@ -235,7 +235,7 @@ impl Cluster {
                         let gateway = self.secrets[GATEWAY].identity();
                         *self.proposals_sent.entry(index).or_default() +=
                             to.iter().filter(|&&peer| peer != gateway).count();
-                        self.hubs.clone_from(&proposal.hubs);
+                        self.hubs.clone_from(&proposal.route.aggregators);
                     }
                     let to = to.iter().filter_map(|peer| self.secrets.iter().position(|s| s.identity() == *peer));
                     for peer in to {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::acceptor::{Mark, Votes};
-use chimera_consensus::{Message, Note, Proposal, Record, VoteRefusal};
+use chimera_consensus::{Message, Note, Proposal, Record, Route, VoteRefusal};
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
@@ -38,9 +38,8 @@ impl Cluster {
             let mut proposal = Proposal {
                 ballot: ballot.clone(),
                 block: Arc::new(Block { header: header.clone(), entries: Vec::new() }),
-                hubs: vec![leader.identity()],
+                route: Route { aggregators: vec![leader.identity()], ..Route::default() },
                 more: false,
-                resting: Signers::default(),
                 signature: Signature([0; 64]),
                 quorums: Vec::new(),
             };

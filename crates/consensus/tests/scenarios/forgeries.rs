@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Manifest, Message, Now, Output, Proposal};
+use chimera_consensus::{Manifest, Message, Now, Output, Proposal, Route};
 use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret};
@@ -62,9 +62,11 @@ impl Scene {
         let mut proposal = Proposal {
             ballot: self.statement(Kind::OneB).ballot,
             block: Arc::new(self.block.clone()),
-            hubs: [self.leader, self.target].map(|hub| secret(hub).identity()).into(),
+            route: Route {
+                aggregators: [self.leader, self.target].map(|hub| secret(hub).identity()).into(),
+                ..Route::default()
+            },
             more: false,
-            resting: Default::default(),
             signature: Signature([0; 64]),
             quorums: Vec::new(),
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Note, Proposal, Timing};
+use chimera_consensus::{Message, Note, Proposal, Route, Timing};
 use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret};
@@ -31,9 +31,8 @@ fn waste(cluster: &mut Cluster, victims: &[usize]) {
     let mut proposal = Proposal {
         ballot,
         block,
-        hubs,
+        route: Route { aggregators: hubs, ..Route::default() },
         more: false,
-        resting: Default::default(),
         signature: Signature([0; 64]),
         quorums: Vec::new(),
     };

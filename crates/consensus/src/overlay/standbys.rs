@@ -1,15 +1,24 @@
-//! Who need not vote. Each vote costs a signature, a sync and a message to every hub, and not voting is always safe.
+//! Who need not vote. Each vote costs a signature, a sync and a message to every aggregator, and not voting is always safe.
 //!
 //! As many as possible rest, so long as every region hears a quorum as soon as if all voted, and the voters are still a
 //! quorum without their heaviest.
 
-use chimera_types::{Committee, Network};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
+use chimera_types::{Committee, Identity, Network, Signers};
+
+use crate::context::Context;
+use crate::durations::HOLD;
+use crate::outbox::Outbox;
 use crate::placement::Region;
+use crate::{Message, Proposal};
 
 /// The weight beyond a quorum that keeps voting, in thousandths: near each region, and at least in all.
 const SPARE_NEARBY: u64 = 10;
 const SPARE_IN_ALL: u64 = 80;
+const HELD_BYTES_MAX: usize = 512 << 10;
 
 /// Members that must stay a quorum, and the weight of each ledger among them that may still go without voting.
 #[derive(Clone, PartialEq)]
@@ -42,17 +51,17 @@ impl Circle {
 
 /// The weight that may still go without voting.
 #[derive(Clone)]
-pub(crate) struct Room(Vec<Circle>);
+struct Room(Vec<Circle>);
 
 impl Room {
     /// `regions` begins with the usual leader's.
-    pub fn new(network: &Network, committee: &Committee, regions: &[Region]) -> Room {
+    fn new(network: &Network, committee: &Committee, regions: &[Region]) -> Room {
         let everyone = (0..committee.members().len()).collect();
         let mut circles =
             vec![Circle::new(committee, everyone, |total, heaviest| heaviest.max(total * SPARE_IN_ALL / 1_000))];
-        for hub in regions {
+        for aggregator in regions {
             let trip = |from: &Region, to: &Region| network.round_trip_ms(&from.name, &to.name).map_or(0, u64::from);
-            let arrival = |voters: &Region| trip(&regions[0], voters) + trip(voters, hub);
+            let arrival = |voters: &Region| trip(&regions[0], voters) + trip(voters, aggregator);
             let within = |radius: u64| {
                 regions.iter().filter(move |voters| arrival(voters) <= radius).flat_map(|voters| &voters.seats).copied()
             };
@@ -65,7 +74,7 @@ impl Room {
     }
 
     /// Does without a member's votes, if there is room.
-    pub fn take(&mut self, committee: &Committee, seat: usize) -> bool {
+    fn take(&mut self, committee: &Committee, seat: usize) -> bool {
         let weights = committee.members()[seat].weights.iter().map(|&weight| u64::from(weight));
         if !self.0.iter().all(|circle| circle.can_spare(committee, seat)) {
             return false;
@@ -78,13 +87,13 @@ impl Room {
 
     /// Does without a member that has failed, and gives up on the nearby quorums that can't. Returns whether the voters
     /// are still a quorum at all.
-    pub fn lose(&mut self, committee: &Committee, seat: usize) -> bool {
+    fn lose(&mut self, committee: &Committee, seat: usize) -> bool {
         self.0.extract_if(1.., |circle| !circle.can_spare(committee, seat)).for_each(drop);
         self.take(committee, seat)
     }
 
     /// The seats of those who may rest together, beginning with those who take the least room.
-    pub fn reserves(&self, committee: &Committee) -> Vec<usize> {
+    fn standbys(&self, committee: &Committee) -> Vec<usize> {
         let cost = |&seat: &usize| -> u64 {
             let rooms = self.0.iter().filter(|circle| circle.holds(seat));
             let shares = rooms.flat_map(|circle| circle.room.iter().zip(&committee.members()[seat].weights));
@@ -94,5 +103,72 @@ impl Room {
         seats.sort_by_cached_key(cost);
         seats.retain(|&seat| room.take(committee, seat));
         seats
+    }
+}
+
+/// The members who may rest. They execute and keep every block, but vote only when others are missing.
+pub(crate) struct Standbys {
+    room: Room,
+    /// Beginning with those who take the least room.
+    seats: Vec<usize>,
+    all: Signers,
+}
+
+impl Standbys {
+    pub fn new(network: &Network, committee: &Committee, regions: &[Region]) -> Standbys {
+        let room = Room::new(network, committee, regions);
+        let (seats, mut all) = (room.standbys(committee), Signers::none(committee.members().len()));
+        seats.iter().for_each(|&seat| all.insert(seat));
+        Standbys { room, seats, all }
+    }
+
+    pub fn contains(&self, seat: usize) -> bool {
+        self.all.contains(seat)
+    }
+
+    /// Those who may rest although the `missing` don't vote. A loss wakes only as many as make up for it.
+    pub fn choose(&self, committee: &Committee, missing: impl Fn(usize) -> bool) -> Signers {
+        let (mut room, seats) = (self.room.clone(), committee.members().len());
+        if self.seats.is_empty() || !(0..seats).filter(|&seat| missing(seat)).all(|seat| room.lose(committee, seat)) {
+            return Signers::default();
+        }
+        let mut resting = Signers::none(seats);
+        // One that is missing is still asked to vote, which shows when it is back.
+        let spared = self.seats.iter().filter(|&&seat| !missing(seat) && room.take(committee, seat));
+        spared.for_each(|&seat| resting.insert(seat));
+        resting
+    }
+}
+
+/// The proposals that an aggregator is holding back from one standby.
+pub(super) struct Held {
+    due: Duration,
+    bytes: usize,
+    proposals: Vec<Arc<Proposal>>,
+}
+
+impl Held {
+    pub fn is_due(&self, now: Duration) -> bool {
+        self.due <= now || self.bytes >= HELD_BYTES_MAX
+    }
+}
+
+#[derive(Default)]
+pub(super) struct HeldBack(BTreeMap<Identity, Held>);
+
+impl HeldBack {
+    pub fn hold(&mut self, cx: &Context, member: Identity, proposal: &Arc<Proposal>) {
+        // Each member has its own phase, so that they don't all work at once.
+        let (now, phase) = (cx.now.monotonic, HOLD * u32::from(member.0[0] ^ cx.me.0[0]) / 256);
+        let due = now + HOLD - Duration::from_nanos(((now + phase).as_nanos() % HOLD.as_nanos()) as u64);
+        let held = self.0.entry(member).or_insert(Held { due, bytes: 0, proposals: Vec::new() });
+        held.proposals.push(proposal.clone());
+        held.bytes += proposal.block.size();
+    }
+
+    pub fn release(&mut self, outbox: &mut Outbox, goes: impl Fn(&Identity, &Held) -> bool) {
+        for (member, held) in self.0.extract_if(.., |member, held| goes(member, held)) {
+            held.proposals.into_iter().for_each(|proposal| outbox.send([member], Message::Proposal(proposal)));
+        }
     }
 }

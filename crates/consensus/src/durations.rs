@@ -1,0 +1,117 @@
+//! How long the failure detector, the overlay, the proposer and the pacemaker wait, in one table. The test below has the
+//! order that they need. Waits that follow [`crate::Timing::timeout`] are given as multiples of it.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// Failure detection.
+
+/// Between a busy leader's heartbeats.
+pub const HEARTBEAT: Duration = ms(50);
+/// Between an idle leader's, and what it promises of them, so that one lost heartbeat doesn't matter.
+pub const IDLE_HEARTBEAT: Duration = ms(500);
+pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);
+/// A leader is busy for this long after a block.
+pub const BUSY_FOR: Duration = ms(1_000);
+/// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.
+pub const MARGIN_MIN: Duration = ms(100);
+pub const MARGIN_MAX: Duration = ms(2_000);
+/// How long a peer stays suspected after the last probe or broken connection.
+pub const SUSPICION_LIFETIME: Duration = ms(3_000);
+/// How long the lateness of an answer counts, and how long a leader's stall takes to be forgotten by half.
+pub const SAMPLE_LIFETIME: Duration = ms(4_000);
+pub const STALL_HALF_LIFE: Duration = ms(5_000);
+/// Between a replica's routine statuses and probes.
+pub const PROBE_INTERVAL: Duration = ms(1_000);
+/// A leader that answers this much later than others, several times in a row, is slow.
+pub const SLOW_BY: Duration = ms(120);
+
+// The overlay.
+
+/// How long a replica that missed a block is sent the next ones directly. It doubles at each relapse.
+pub const DIRECT_FEED_MIN: Duration = ms(400);
+pub const DIRECT_FEED_MAX: Duration = ms(256_000);
+/// How long decided proposals are kept for those who missed them.
+pub const PROPOSAL_LIFETIME: Duration = ms(2_000);
+/// Members that were heard this long before a view began count as present in it.
+pub const PRESENT_AT_START: Duration = ms(500);
+/// A standby that the leader hasn't heard for this long is absent.
+pub const STANDBY_SILENCE: Duration = ms(3_000);
+/// Those who have been absent for this long, or at most twice as long, are sent no more blocks.
+pub const GONE_AFTER: Duration = ms(500);
+/// How much sooner than an aggregator a neighbour must have been heard, to take its place at the start of a view.
+pub const HEAD_START: Duration = ms(25);
+/// An aggregator that fails this soon after its trial doubles the next one's.
+pub const RELAPSE_WITHIN: Duration = ms(5_000);
+/// How long every standby votes after a stall.
+pub const ALL_VOTE_FOR: Duration = ms(1_000);
+/// How long an aggregator may hold back a standby's blocks. Waking for each block costs more than executing it.
+pub const HOLD: Duration = ms(300);
+
+// The proposer.
+
+/// Validators verify a decision, and record it, at least this often.
+pub const SETTLE_INTERVAL: Duration = ms(800);
+
+// The pacemaker.
+
+/// How long a view may go without progress, or leave an entry out, before any back-off. `patience` is the timeout, and
+/// more when everyone is slow. A certificate is awaited for as long before a ledger goes solo.
+pub fn progress_deadline(patience: Duration) -> Duration {
+    patience * 3 / 2
+}
+/// A view that works takes one doubling off that deadline in this time.
+pub const BACKOFF_DECAY: Duration = ms(3_000);
+/// Between repeats of a timeout vote. It grows with each.
+pub const TIMEOUT_REPEAT_MIN: Duration = ms(150);
+pub const TIMEOUT_REPEAT_MAX: Duration = ms(1_000);
+/// How long the same validators collect the repeats.
+pub const COLLECTORS_TURN: Duration = ms(2_000);
+/// How long a collector counts a timeout vote. Those of different minorities, long apart, must not add up.
+pub const TIMEOUT_LIFETIME: Duration = ms(4_000);
+/// How long own business may put off a solo ledger's vote to be joint again.
+pub const SOLO_WORK_MAX: Duration = ms(2_000);
+/// How long a leader stays before it gives way to a better placed one, and to one that is as well placed.
+pub const TENURE_MIN: Duration = ms(10_000);
+pub const TENURE: Duration = ms(60_000);
+/// How long an evicted leader gets no handoff. It doubles at each eviction.
+pub const BAN_MIN: Duration = ms(20_000);
+pub const BAN_MAX: Duration = ms(3_600_000);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timing;
+
+    #[test]
+    fn each_wait_outlasts_what_it_waits_for() {
+        let timeout = Timing::default().timeout;
+        // A vote is missed, the route is mended, and the leader gathers a polka, each over a round trip of 150 ms.
+        let repair = HEARTBEAT + MARGIN_MIN + 3 * ms(150);
+        let ascending: &[(&[Duration], &str)] = &[
+            (&[HEARTBEAT, MARGIN_MIN, MARGIN_MAX], "one lost heartbeat raises no suspicion"),
+            (&[2 * IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED], "nor does an idle leader's"),
+            (&[HEARTBEAT + MARGIN_MIN, DIRECT_FEED_MIN], "a direct feed lasts until the leader has mended the tree"),
+            (&[HOLD + MARGIN_MIN, timeout, BUSY_FOR], "a standby that missed the last block is found by heartbeats"),
+            (&[2 * PROBE_INTERVAL, STANDBY_SILENCE], "a standby's routine messages keep it present"),
+            (&[PROBE_INTERVAL, SUSPICION_LIFETIME, SAMPLE_LIFETIME], "routine probes keep suspicion and samples alive"),
+            (&[repair, progress_deadline(timeout)], "a repair across the world ends before the leader is evicted"),
+            (
+                &[TIMEOUT_REPEAT_MIN, timeout],
+                "a timeout vote is repeated, and can be joined, before a ledger goes solo",
+            ),
+            (&[TIMEOUT_REPEAT_MAX, COLLECTORS_TURN, TIMEOUT_LIFETIME], "one collector gets every repeated vote"),
+            (&[TIMEOUT_REPEAT_MAX, SUSPICION_LIFETIME], "the probes that go with the repeats keep a suspicion alive"),
+            (
+                &[SETTLE_INTERVAL + progress_deadline(timeout), TENURE_MIN, BAN_MIN, TENURE],
+                "a bad leader is evicted first",
+            ),
+        ];
+        for (durations, reason) in ascending {
+            assert!(durations.is_sorted_by(|shorter, longer| shorter < longer), "{reason}: {durations:?}");
+        }
+    }
+}

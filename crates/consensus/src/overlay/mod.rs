@@ -1,0 +1,293 @@
+//! Spreads proposals, and repairs the way when it fails, with no new block and no new view.
+//!
+//! The leader names a [`Route`]: an *aggregator* in each region, which relays blocks and adds up votes, the *standbys* who
+//! may rest, and the members who are absent. Blocks go from aggregator to aggregator, and down a tree in each region.
+//! Nobody on that way is trusted. The leader's heartbeats come directly and say what a replica should have by now. One
+//! that lacks a proposal asks its aggregator and then the leader, and takes a missing polka from the heartbeat itself.
+
+mod planner;
+mod resender;
+mod route;
+mod standbys;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Ballot, Height, Identity, LedgerId, Signers};
+
+pub(crate) use self::planner::{Outlook, Planner};
+use self::resender::Resender;
+use self::standbys::HeldBack;
+pub(crate) use self::standbys::Standbys;
+use crate::context::Context;
+use crate::durations::{DIRECT_FEED_MIN, GONE_AFTER, HOLD};
+use crate::outbox::Outbox;
+use crate::peers::FailureDetector;
+use crate::{Heartbeat, Lack, Message, Proposal, Route};
+
+/// The margins, beyond a round trip, after which a replica gives up on its aggregator and asks the leader itself.
+const MARGINS_FOR_AGGREGATOR: u32 = 2;
+
+/// What an earlier heartbeat announced.
+#[derive(Clone, Copy)]
+struct Announced {
+    at: Duration,
+    tip: Height,
+    polka: Height,
+}
+
+/// One current ballot's traffic.
+#[derive(Default)]
+struct Stream {
+    resender: Resender,
+    /// The height up to which the route is known. An older proposal's doesn't replace it.
+    routed_to: Height,
+    announced: Option<Announced>,
+    /// Since when proposals have been missing.
+    lagging_since: Option<Duration>,
+    /// When the aggregator was last asked for proposals, unless a relay has passed one on since.
+    bypassed_at: Option<Duration>,
+    /// The last polka that had to be taken from a heartbeat.
+    polka_taken: Option<Height>,
+    repeated_at: Duration,
+    /// Who was absent at the last two looks, and when the last was.
+    absent: ([Signers; 2], Duration),
+}
+
+impl Stream {
+    /// Whether a member has long been absent. Its blocks would only pile up in the transport, and it asks for them
+    /// when it is back.
+    fn is_gone(&self, route: &Route, seat: usize) -> bool {
+        self.absent.0.iter().chain([&route.absent]).all(|absent| absent.contains(seat))
+    }
+}
+
+/// What a replica has of the ballot that a heartbeat is for.
+pub(crate) struct Holdings {
+    pub executed: Height,
+    /// The highest 1b and the highest polka in this ballot, if the replica is one of its members.
+    pub voting: Option<(Height, Height)>,
+}
+
+/// What a replica must do about a heartbeat.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Repairs {
+    pub take_polka: bool,
+    pub repeat_votes: bool,
+    /// Proposals were asked for just now, so fetching their blocks can wait.
+    pub awaits_proposals: bool,
+}
+
+pub(crate) struct Overlay {
+    routes: BTreeMap<LedgerId, Route>,
+    streams: BTreeMap<Ballot, Stream>,
+    held: HeldBack,
+    /// The last proposal went on to other validators.
+    feeds_others: bool,
+}
+
+impl Overlay {
+    pub fn new(cx: &Context) -> Overlay {
+        let routes = cx.ledgers().iter().map(|&ledger| (ledger, Route::default())).collect();
+        Overlay { routes, streams: BTreeMap::new(), held: HeldBack::default(), feeds_others: false }
+    }
+
+    pub fn route(&self, ledger: LedgerId) -> &Route {
+        &self.routes[&ledger]
+    }
+
+    pub fn feeds_others(&self) -> bool {
+        self.feeds_others
+    }
+
+    pub fn is_aggregator(&self, cx: &Context) -> bool {
+        self.routes.values().any(|route| route.aggregators.contains(&cx.me))
+    }
+
+    /// Whether this replica need not vote in a current ballot.
+    pub fn rests(&self, cx: &Context, ballot: &Ballot) -> bool {
+        self.route(ballot.sets[0].ledger).lets_rest(cx.members.placement(ballot), &cx.me)
+    }
+
+    /// How late this replica may be sent a current ballot's blocks.
+    pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
+        HOLD * u32::from(self.rests(cx, ballot))
+    }
+
+    /// The aggregators stay, since timeout votes go to them and the next leader starts from them.
+    pub fn on_new_ballots(&mut self, outbox: &mut Outbox, changed: &[LedgerId], current: &[Ballot]) {
+        for (_, route) in self.routes.iter_mut().filter(|(ledger, _)| changed.contains(ledger)) {
+            *route = Route { aggregators: std::mem::take(&mut route.aggregators), ..Route::default() };
+        }
+        self.streams.retain(|ballot, _| current.contains(ballot));
+        self.held.release(outbox, |_, _| true);
+    }
+
+    /// Takes the leader's route for a current ballot's blocks up to `height`. Returns whether the aggregators changed.
+    pub fn adopt(&mut self, cx: &Context, outbox: &mut Outbox, ballot: &Ballot, route: &Route, height: Height) -> bool {
+        self.streams.entry(ballot.clone()).or_default().routed_to = height;
+        let old = self.route(ballot.sets[0].ledger);
+        let moved = old.aggregators != route.aggregators;
+        if ballot.ledgers().any(|ledger| self.route(ledger) != route) {
+            ballot.ledgers().for_each(|ledger| _ = self.routes.insert(ledger, route.clone()));
+            self.held.release(outbox, |member, _| !route.lets_rest(cx.members.placement(ballot), member));
+        }
+        moved
+    }
+
+    /// Passes a signed proposal of a current ballot on, unless one has come at its height before. Returns whether it did.
+    ///
+    /// The copies of standbys who `may_wait` are held back, and sent several at a time.
+    pub fn relay(
+        &mut self,
+        cx: &Context,
+        outbox: &mut Outbox,
+        detector: &FailureDetector,
+        proposal: &Arc<Proposal>,
+        subscribers: impl Iterator<Item = Identity>,
+        may_wait: impl Fn(&Identity) -> bool,
+    ) -> bool {
+        let (now, route, placement) = (cx.now.monotonic, &proposal.route, cx.members.placement(&proposal.ballot));
+        let stream = self.streams.entry(proposal.ballot.clone()).or_default();
+        if !stream.resender.keep(proposal, now) {
+            return false;
+        }
+        let mut to = route.audience(placement, &cx.me);
+        let mut waiting = Vec::new();
+        match route.tree(placement, &cx.config.region).and_then(|tree| Some((tree.place_of(&cx.me)?, tree))) {
+            Some((place, tree)) => {
+                to.retain(|member| tree.place_of(member).is_none());
+                to.extend(tree.fed_by(place, &|member| detector.is_down(cx, member)));
+            }
+            None => waiting.extend(to.extract_if(.., |member| route.lets_rest(placement, member) && may_wait(member))),
+        }
+        if route.aggregators.contains(&cx.me) {
+            let feeds = |other: &&Identity| route.feeder_of(&cx.config.network, placement, other) == Some(cx.me);
+            to.extend(route.aggregators.iter().filter(feeds));
+        }
+        if now >= stream.absent.1 + GONE_AFTER {
+            stream.absent = ([std::mem::take(&mut stream.absent.0[1]), route.absent.clone()], now);
+        }
+        to.retain(|member| !placement.committee.index_of(member).is_some_and(|seat| stream.is_gone(route, seat)));
+        self.feeds_others = !to.is_empty();
+        to.extend(subscribers);
+        to.extend(stream.resender.fed(proposal, &to, now));
+        waiting.iter().filter(|member| !to.contains(member)).for_each(|&member| self.held.hold(cx, member, proposal));
+        self.held.release(outbox, |member, held| held.is_due(now) || to.contains(member));
+        outbox.send(to, Message::Proposal(proposal.clone()));
+        true
+    }
+
+    /// Any copy of a proposal shows that its sender works.
+    pub fn on_copy(&mut self, from: &Identity, proposal: &Proposal) {
+        if let Some(stream) =
+            self.streams.get_mut(&proposal.ballot).filter(|_| !proposal.route.aggregators.contains(from))
+        {
+            stream.bypassed_at = None;
+        }
+    }
+
+    /// Whether a proposal's route is newer than the one in use.
+    pub fn is_newer(&self, proposal: &Proposal) -> bool {
+        self.streams.get(&proposal.ballot).is_none_or(|stream| proposal.block.header.draft.height > stream.routed_to)
+    }
+
+    /// Compares what an earlier heartbeat announced with what has come since, and tells the leader if this replica
+    /// hasn't kept up.
+    pub fn on_heartbeat(
+        &mut self,
+        cx: &Context,
+        outbox: &mut Outbox,
+        heartbeat: &Heartbeat,
+        holdings: &Holdings,
+        margin: Duration,
+    ) -> Repairs {
+        let (ballot, route, now) = (&heartbeat.ballot, &heartbeat.route, cx.now.monotonic);
+        let Some(tip) = heartbeat.tip else { return Repairs::default() };
+        let moved = self.adopt(cx, outbox, ballot, route, tip);
+        let (rests, grace) = (self.rests(cx, ballot), self.lag(cx, ballot) + margin * 2 / 5);
+        let stream = self.streams.entry(ballot.clone()).or_default();
+        let mut repairs = Repairs::default();
+        if moved || (heartbeat.stalled && now >= stream.repeated_at + 2 * margin) {
+            (repairs.repeat_votes, stream.repeated_at) = (true, now);
+        }
+        let polka = heartbeat.polka().map_or(0, |polka| polka.statement.height);
+        let voting = holdings.voting.filter(|_| !rests);
+        let announced = *stream.announced.get_or_insert(Announced { at: now, tip, polka });
+        let overdue = now >= announced.at + grace;
+        // Once the aggregator has stopped sending polkas, each heartbeat's is taken until it resumes.
+        repairs.take_polka = voting.is_some_and(|(_, held)| {
+            held < polka && (stream.polka_taken == Some(held) || (overdue && held < announced.polka))
+        });
+        stream.polka_taken = if repairs.take_polka { Some(polka) } else { stream.polka_taken };
+
+        let gap = stream.resender.first_gap(holdings.executed, announced.tip);
+        stream.lagging_since = gap.and(stream.lagging_since.or(overdue.then_some(now)));
+        if gap.is_none()
+            && (overdue || voting.is_none_or(|(voted, held)| voted >= announced.tip && held >= announced.polka))
+        {
+            stream.announced = Some(Announced { at: now, tip, polka });
+        }
+        let (placement, leader) = (cx.members.placement(ballot), route.aggregators[0]);
+        let near = route.aggregator_in(placement, &cx.config.region);
+        let near = near.filter(|near| ![cx.me, leader].contains(near) && !route.calls_absent(placement, near));
+        let asks = gap.filter(|_| stream.lagging_since.is_some());
+        // The direct feed is renewed for as long as its copies are the only ones.
+        let is_relayed = || route.tree(placement, &cx.config.region).is_some_and(|tree| !tree.is_trunk(&cx.me));
+        let renews = stream.bypassed_at.take_if(|at| now >= *at + DIRECT_FEED_MIN / 2).is_some() && is_relayed();
+        if asks.is_some() || renews {
+            let lack = Lack::Proposals { from: asks.unwrap_or(Height::MAX), resend: true };
+            let own_leader =
+                placement.region_of(&leader).is_some_and(|rank| placement.regions[rank].name == cx.config.region);
+            outbox
+                .send(near.or((renews && own_leader).then_some(leader)), Message::Ack { ballot: ballot.clone(), lack });
+            stream.bypassed_at = Some(now);
+        }
+        let lack = if let Some((from, since)) = gap.zip(stream.lagging_since) {
+            let patient = now < since + cx.round_trip_to(&leader) + MARGINS_FOR_AGGREGATOR * margin;
+            repairs.awaits_proposals = patient;
+            // What was lost for good is fetched, and then only the newest proposal is missing.
+            stream.announced = Some(Announced { tip: if patient { announced.tip } else { tip }, ..announced });
+            Some(Lack::Proposals { from, resend: near.is_none() || !patient })
+        } else if repairs.take_polka {
+            Some(Lack::Polka)
+        } else {
+            voting.filter(|&(voted, _)| overdue && voted < announced.tip).map(|_| Lack::Nothing)
+        };
+        if let Some(lack) = lack {
+            outbox.send([leader], Message::Ack { ballot: ballot.clone(), lack });
+        }
+        repairs
+    }
+
+    /// Sends a replica the proposals of a current ballot from a height on.
+    pub fn resend(&mut self, cx: &Context, outbox: &mut Outbox, ballot: &Ballot, to: Identity, from: Height) {
+        let budgeted = !self.route(ballot.sets[0].ledger).aggregators.contains(&to);
+        if let Some(stream) = self.streams.get_mut(ballot) {
+            stream.resender.resend(outbox, to, from, budgeted, cx.now.monotonic);
+        }
+    }
+
+    /// From whom a replica that isn't one of a ballot's members takes its proposals, and its decisions.
+    pub fn sources(&self, cx: &Context, detector: &FailureDetector, ballot: &Ballot) -> [Identity; 2] {
+        let (route, placement) = (self.route(ballot.sets[0].ledger), cx.members.placement(ballot));
+        let is_up = |member: &Identity| !route.calls_absent(placement, member) && !detector.is_down(cx, member);
+        let Some(near) = route.aggregator_in(placement, &cx.config.region).filter(is_up) else {
+            return [cx.members.leader(ballot); 2];
+        };
+        let leaf = route.tree(placement, &cx.config.region).and_then(|tree| tree.leaf_for(&cx.me));
+        [leaf.filter(is_up).unwrap_or(near), near]
+    }
+
+    /// Sends what was held back from a member.
+    pub fn release(&mut self, outbox: &mut Outbox, to: &Identity) {
+        self.held.release(outbox, |member, _| member == to);
+    }
+
+    pub fn on_timer(&mut self, cx: &Context, outbox: &mut Outbox, decided: impl Fn(&Ballot) -> Height) {
+        let now = cx.now.monotonic;
+        self.held.release(outbox, |_, held| held.is_due(now));
+        self.streams.iter_mut().for_each(|(ballot, stream)| stream.resender.sweep(decided(ballot), now));
+    }
+}

@@ -1,0 +1,229 @@
+//! The leader's choice of a [`Route`], from the votes and acknowledgements that reach it.
+//!
+//! A member that has the leader's blocks votes, and one that doesn't vote answers the heartbeats. So one round trip and
+//! the margin after a failure, the leader knows who is gone and who is only cut off from a block, without asking.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Height, Identity, Signers};
+
+use crate::context::Context;
+use crate::durations::{ALL_VOTE_FOR, HEAD_START, HEARTBEAT, PRESENT_AT_START, RELAPSE_WITHIN, STANDBY_SILENCE};
+use crate::peers::FailureDetector;
+use crate::placement::{AGGREGATORS_MAX, Placement, Region};
+use crate::{Lack, Route, WINDOW};
+
+/// The round trips that a new aggregator has for making its connections and opening their windows. If it were judged
+/// sooner, each of a far region's members would fail in turn.
+const TRIAL_TRIPS: u32 = 5;
+/// The trial doubles while aggregators keep failing. The region is then probably catching up, which each change upsets.
+const TRIAL_DOUBLINGS_MAX: u32 = 3;
+const SENT_MAX: usize = 2 * WINDOW as usize;
+
+#[derive(Clone, Copy, Default)]
+struct Member {
+    /// The first height that it was asked to vote on since it last rested, and the highest that it has voted on.
+    asked_from: Option<Height>,
+    voted: Height,
+    /// When it last voted or acknowledged a heartbeat.
+    answered_at: Option<Duration>,
+    /// Since when it has been present, unless it is absent.
+    present_since: Option<Duration>,
+    /// It owed a vote and said nothing. It stays absent, also while it rests, until it has been heard after this.
+    failed_at: Option<Duration>,
+    /// Its vote is overdue.
+    late: bool,
+    /// When its unbroken run of complaints began, the last of them, and the lowest proposal that it then lacked.
+    complaints: Option<(Duration, Duration, Option<Height>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Aggregator {
+    identity: Identity,
+    seat: usize,
+    trial_end: Duration,
+    /// How many before it failed in quick succession.
+    relapses: u32,
+}
+
+pub(crate) struct Planner {
+    placement: Arc<Placement>,
+    started_at: Duration,
+    /// By seat.
+    members: Vec<Member>,
+    /// By the rank of their region.
+    aggregators: BTreeMap<usize, Aggregator>,
+    /// The latest proposals, and when they went out.
+    sent: VecDeque<(Height, Duration)>,
+    all_vote_until: Duration,
+}
+
+/// What the planner needs to know of the moment.
+pub(crate) struct Outlook {
+    /// How late a vote may be.
+    pub margin: Duration,
+    /// More blocks will follow. One that nothing follows has no second chance, so everyone votes on it.
+    pub may_rest: bool,
+}
+
+impl Planner {
+    /// Starts from the aggregators of the last route, to which everyone is connected, but not from its leader.
+    pub fn new(cx: &Context, placement: Arc<Placement>, last: &Route) -> Planner {
+        let (now, own) = (cx.now.monotonic, placement.region_of(&cx.me));
+        let inherited = last.aggregators.iter().skip(1).filter_map(|&identity| {
+            let (rank, seat) = (placement.region_of(&identity)?, placement.committee.index_of(&identity)?);
+            (Some(rank) != own).then_some((rank, Aggregator { identity, seat, trial_end: now, relapses: 0 }))
+        });
+        Planner {
+            aggregators: inherited.collect(),
+            members: vec![Member::default(); placement.committee.members().len()],
+            placement,
+            started_at: now,
+            sent: VecDeque::new(),
+            all_vote_until: Duration::ZERO,
+        }
+    }
+
+    fn member(&mut self, identity: &Identity) -> Option<&mut Member> {
+        self.placement.committee.index_of(identity).map(|seat| &mut self.members[seat])
+    }
+
+    pub fn on_proposal(&mut self, height: Height, now: Duration) {
+        self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
+        self.sent.push_back((height, now));
+    }
+
+    pub fn on_vote(&mut self, voter: &Identity, height: Height, now: Duration) {
+        if let Some(member) = self.member(voter) {
+            (member.voted, member.answered_at) = (member.voted.max(height), Some(now));
+        }
+    }
+
+    pub fn on_ack(&mut self, from: &Identity, lack: Lack, margin: Duration, now: Duration) {
+        let Some(member) = self.member(from) else { return };
+        member.answered_at = Some(now);
+        let since = member.complaints.filter(|&(_, last, _)| now < last + HEARTBEAT + margin).map_or(now, |c| c.0);
+        member.complaints = match lack {
+            Lack::Nothing | Lack::Proposals { from: Height::MAX, .. } => None,
+            Lack::Polka => Some((since, now, None)),
+            Lack::Proposals { from, .. } => Some((since, now, Some(from))),
+        };
+    }
+
+    /// Whether a block above `decided` has been undecided for longer than any quorum takes. Everyone votes from then on.
+    pub fn check_for_stall(&mut self, cx: &Context, decided: Height, margin: Duration) -> bool {
+        let trips = self.placement.regions.iter().map(|region| cx.round_trip_to_region(&region.name));
+        let (allowed, now) = (2 * trips.max().unwrap_or_default() + margin, cx.now.monotonic);
+        let stalled =
+            self.sent.iter().find(|&&(height, _)| height > decided).is_some_and(|&(_, at)| now >= at + allowed);
+        if stalled {
+            self.all_vote_until = now + ALL_VOTE_FOR;
+        }
+        stalled
+    }
+
+    /// The lowest proposal that a member may lack.
+    pub fn first_lacked_by(&self, identity: &Identity) -> Height {
+        let member = self.placement.committee.index_of(identity).map(|seat| self.members[seat]).unwrap_or_default();
+        member.complaints.and_then(|(.., from)| from).unwrap_or(0).max(member.voted.saturating_add(1))
+    }
+
+    /// Whether a member is present, and votes in time if it is asked to.
+    pub fn is_fit(&self, identity: &Identity) -> bool {
+        let member = self.placement.committee.index_of(identity).map(|seat| &self.members[seat]);
+        member.is_some_and(|member| member.present_since.is_some() && !member.late)
+    }
+
+    /// Whether so few votes arrive that this leader is the one that can't hear.
+    pub fn is_deaf(&self, margin: Duration, now: Duration) -> bool {
+        let asked = || (0..self.members.len()).filter(|&seat| self.members[seat].asked_from.is_some());
+        let failed = |seat: &usize| self.members[*seat].late && self.members[*seat].present_since.is_none();
+        let committee = &self.placement.committee;
+        let answered = asked().filter(|&seat| self.members[seat].answered_at.is_some_and(|at| now < at + 2 * margin));
+        committee.vouched(asked().filter(failed)).len() == committee.sets().len()
+            && committee.vouched(answered).is_empty()
+    }
+
+    /// The seats of those whose votes aren't overdue.
+    pub fn prompt_seats(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&seat| self.members[seat].asked_from.is_some() && !self.members[seat].late)
+    }
+
+    /// The route for the proposals from `height` on.
+    pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, outlook: &Outlook) -> Route {
+        let (placement, own) = (self.placement.clone(), self.placement.region_of(&cx.me));
+        for region in &placement.regions {
+            self.judge_members(cx, detector, region, outlook.margin);
+        }
+        for rank in (0..placement.regions.len()).filter(|&rank| Some(rank) != own).take(AGGREGATORS_MAX - 1) {
+            self.choose_aggregator(cx, rank, outlook.margin);
+        }
+        let others = self.aggregators.values().take(AGGREGATORS_MAX - 1).map(|aggregator| aggregator.identity);
+        let mut route = Route { aggregators: [cx.me].into_iter().chain(others).collect(), ..Route::default() };
+        route.absent = Signers::none(self.members.len());
+        let absent = self.members.iter().enumerate().filter(|(_, member)| member.present_since.is_none());
+        absent.for_each(|(seat, _)| route.absent.insert(seat));
+        if outlook.may_rest && cx.now.monotonic >= self.all_vote_until {
+            let missing = |seat: usize| self.members[seat].late || route.absent.contains(seat);
+            route.resting = placement.standbys.choose(&placement.committee, missing);
+        }
+        for (seat, member) in self.members.iter_mut().enumerate() {
+            let rests = route.resting.contains(seat) && !route.aggregators.contains(&placement.member(seat));
+            member.asked_from = member.asked_from.or(Some(height)).filter(|_| !rests);
+        }
+        route
+    }
+
+    fn judge_members(&mut self, cx: &Context, detector: &FailureDetector, region: &Region, margin: Duration) {
+        let now = cx.now.monotonic;
+        let sent_by = now.saturating_sub(cx.round_trip_to_region(&region.name) + margin);
+        let due = self.sent.iter().rev().find(|&&(_, at)| at <= sent_by).map(|&(height, _)| height);
+        for (identity, &seat) in region.members.iter().zip(&region.seats) {
+            let (member, heard_at) = (&mut self.members[seat], detector.heard_at(identity));
+            member.late = due.zip(member.asked_from).is_some_and(|(due, asked)| due >= asked && member.voted < due);
+            let answers = member.answered_at.is_some_and(|at| now < at + HEARTBEAT + margin);
+            if member.late && !answers {
+                member.failed_at = Some(now);
+            }
+            let earliest = match member.asked_from {
+                Some(_) => Duration::ZERO,
+                None => now.saturating_sub(STANDBY_SILENCE + margin),
+            };
+            let earliest = earliest.max(self.started_at.saturating_sub(PRESENT_AT_START + margin));
+            let heard = heard_at.is_some_and(|at| at >= earliest && member.failed_at.is_none_or(|failed| at > failed));
+            let present = *identity == cx.me || heard || (answers && !detector.is_down(cx, identity));
+            member.present_since = member.present_since.or(heard_at).or(Some(now)).filter(|_| present);
+        }
+    }
+
+    /// Replaces an aggregator that is absent, or of which most of its region has complained for a round trip.
+    fn choose_aggregator(&mut self, cx: &Context, rank: usize, margin: Duration) {
+        let (region, now) = (&self.placement.regions[rank], cx.now.monotonic);
+        let (old, round_trip) = (self.aggregators.get(&rank).copied(), cx.round_trip_to_region(&region.name));
+        let complains = |member: &&Member| {
+            let lasting = |(since, last, _)| now < last + HEARTBEAT + margin && last >= since + round_trip + margin / 2;
+            member.complaints.is_some_and(lasting)
+        };
+        let voters = region.seats.iter().map(|&seat| &self.members[seat]);
+        let voters = voters.filter(|member| member.present_since.is_some() && member.asked_from.is_some());
+        let failed = 2 * voters.clone().filter(complains).count() >= voters.count().saturating_sub(1).max(1);
+        if old.is_some_and(|old| self.members[old.seat].present_since.is_some() && (!failed || now < old.trial_end)) {
+            return;
+        }
+        let next =
+            old.and_then(|old| region.seats.iter().position(|&seat| seat == old.seat)).map_or(0, |place| place + 1);
+        let turns = region.seats.iter().cycle().skip(next).take(region.seats.len() - usize::from(old.is_some()));
+        let head_start = if old.is_some() { HEAD_START } else { Duration::ZERO };
+        let present = |seat: &&usize| self.members[**seat].present_since.is_some_and(|since| now >= since + head_start);
+        // A region in which nobody answers needs an aggregator too, or the leader would send each member every block.
+        let Some(&seat) = turns.clone().find(present).or(region.seats.first().filter(|_| old.is_none())) else {
+            return;
+        };
+        let relapsed = old.filter(|old| failed && now < old.trial_end + RELAPSE_WITHIN);
+        let relapses = relapsed.map_or(0, |old| (old.relapses + 1).min(TRIAL_DOUBLINGS_MAX));
+        let trial_end = now + (TRIAL_TRIPS * round_trip + margin) * (1 << relapses);
+        self.aggregators.insert(rank, Aggregator { identity: self.placement.member(seat), seat, trial_end, relapses });
+    }
+}

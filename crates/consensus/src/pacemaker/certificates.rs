@@ -1,0 +1,55 @@
+//! Assembles a term's timeout certificate from one quorum of timeout votes for each ledger.
+//!
+//! A validator that votes for a term has voted for those before it too. So a ledger's quorum for a later term stands for
+//! the earlier ones, and only each ledger's highest is kept.
+
+use std::collections::BTreeMap;
+
+use chimera_types::{Ballot, LedgerId, Quorum};
+
+use crate::context::Context;
+
+/// How many terms and rounds beyond the latest handover an older set's quorum may lead.
+const RETIRED_VIEWS_MAX: u32 = 16;
+
+/// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either: those
+/// who followed its certificate in time would wait for the rest for ever.
+pub(super) fn is_credible(cx: &Context, ballot: &Ballot, ledger: LedgerId) -> bool {
+    let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(cx.sets().handovers(ledger).last()) else {
+        return true;
+    };
+    let last = &handover.decision.statement.ballot;
+    epoch + 1 >= handover.set.id.epoch
+        || (term <= last.term.saturating_add(RETIRED_VIEWS_MAX)
+            && round <= last.round.saturating_add(RETIRED_VIEWS_MAX))
+}
+
+#[derive(Default)]
+pub(super) struct TermQuorums(BTreeMap<LedgerId, Quorum>);
+
+impl TermQuorums {
+    fn get(&self, cx: &Context, ledger: LedgerId) -> Option<&Quorum> {
+        self.0.get(&ledger).filter(|quorum| is_credible(cx, &quorum.statement.ballot, ledger))
+    }
+
+    /// Whether a quorum for this ballot, of one ledger, would be the highest.
+    pub fn is_news(&self, cx: &Context, ballot: &Ballot) -> bool {
+        let ledger = ballot.sets[0].ledger;
+        is_credible(cx, ballot, ledger)
+            && self.get(cx, ledger).is_none_or(|kept| kept.statement.ballot.term < ballot.term)
+    }
+
+    pub fn insert(&mut self, cx: &Context, quorum: Quorum) {
+        if self.is_news(cx, &quorum.statement.ballot) {
+            self.0.insert(quorum.statement.ballot.sets[0].ledger, quorum);
+        }
+    }
+
+    /// The highest term that every ledger has voted for, with the proof. A ledger that has signed rival sets is left
+    /// out: some replicas may have entered a term on its word, and the others could never verify that.
+    pub fn certificate(&self, cx: &Context) -> Option<(u32, Vec<Quorum>)> {
+        let ledgers = cx.ledgers().iter().filter(|&&ledger| !cx.members.is_disputed(ledger));
+        let quorums: Vec<_> = ledgers.map(|&ledger| self.get(cx, ledger).cloned()).collect::<Option<_>>()?;
+        Some((quorums.iter().map(|quorum| quorum.statement.ballot.term).min()?, quorums))
+    }
+}

@@ -1,0 +1,224 @@
+//! The failure detector. A peer is *suspected* when its connection has broken, or when a heartbeat or the answer to a
+//! probe is overdue by more than the *margin*. Suspicion decides only who leads, relays and is asked, never what is safe.
+//!
+//! When validators are short of CPU or bandwidth a new leader doesn't help, and the change costs more of both. So the
+//! margin grows with the *ambient delay*, which is how late several peers answer, and with the stalls of recent leaders.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chimera_types::Identity;
+
+use crate::Message;
+use crate::context::Context;
+use crate::durations::{
+    HEARTBEAT, MARGIN_MAX, MARGIN_MIN, SAMPLE_LIFETIME, SLOW_BY, STALL_HALF_LIFE, SUSPICION_LIFETIME,
+};
+use crate::outbox::Outbox;
+
+const SAMPLES_MAX: usize = 5;
+/// The margin is this many times the ambient delay, or the longest recent stall.
+const DELAYS_PER_MARGIN: u32 = 3;
+const STALLS_PER_MARGIN: u32 = 2;
+/// The round trips to a peer's first answer, with the connection to make.
+const COLD_TRIPS: u32 = 3;
+const SLOW_ANSWERS: u32 = 3;
+
+#[derive(Default)]
+struct Peer {
+    /// When it was first heard on the connection that it has now, and last heard at all.
+    connected_at: Option<Duration>,
+    heard_at: Option<Duration>,
+    /// Its connection has broken since.
+    broken: bool,
+    /// When it should have answered the oldest probe, and when it was last probed or found broken.
+    answer_due: Option<Duration>,
+    doubted_at: Duration,
+    heartbeat_due: Option<Duration>,
+    leads: bool,
+    slow_answers: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    peers: BTreeMap<Identity, Peer>,
+    /// For a few peers: when each last answered a probe, and how much later than the round trip.
+    samples: VecDeque<(Identity, Duration, Duration)>,
+    /// Their lower median, which one slow or lying peer doesn't move.
+    ambient_delay: Duration,
+    /// The longest that a leader's heartbeat has been overdue lately, and when that was.
+    stall: (Duration, Duration),
+}
+
+impl FailureDetector {
+    pub fn on_message(&mut self, cx: &Context, from: Identity) {
+        let now = cx.now.monotonic;
+        let peer = self.peers.entry(from).or_default();
+        (peer.heard_at, peer.broken, peer.answer_due) = (Some(now), false, None);
+        peer.connected_at.get_or_insert(now);
+        // A leader that was replaced for its silence had only stalled.
+        if let Some(due) = peer.heartbeat_due.take_if(|_| !peer.leads) {
+            self.note_stall(cx, now.saturating_sub(due));
+        }
+    }
+
+    /// A leader promises its next heartbeat within this time.
+    pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, promised: Duration) {
+        let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
+        if peer.leads
+            && let Some(due) = peer.heartbeat_due.replace(now + promised)
+        {
+            self.note_stall(cx, now.saturating_sub(due));
+        }
+    }
+
+    /// One stall can at most triple the margin, and one that no margin would cover was an outage.
+    fn note_stall(&mut self, cx: &Context, overdue: Duration) {
+        let counted = overdue.min(self.margin(cx) * 3 / STALLS_PER_MARGIN);
+        if overdue < MARGIN_MAX && counted > self.recent_stall(cx) {
+            self.stall = (counted, cx.now.monotonic);
+        }
+    }
+
+    fn recent_stall(&self, cx: &Context) -> Duration {
+        let (length, at) = self.stall;
+        let (age, half_life) = (cx.now.monotonic.saturating_sub(at).as_millis(), STALL_HALF_LIFE.as_millis());
+        let halved = length / (1 << (age / half_life).min(31));
+        halved - halved / 2 * (age % half_life) as u32 / half_life as u32
+    }
+
+    /// Returns whether that is news.
+    pub fn on_broken(&mut self, cx: &Context, peer: Identity) -> bool {
+        let was_down = self.is_down(cx, &peer);
+        let peer = self.peers.entry(peer).or_default();
+        (peer.broken, peer.connected_at, peer.doubted_at) = (true, None, cx.now.monotonic);
+        !was_down
+    }
+
+    /// Expects heartbeats from these leaders, and from nobody else. Those among `fresh` have just begun a ballot.
+    pub fn watch(&mut self, cx: &Context, leaders: &[Identity], fresh: &[Identity]) {
+        let now = cx.now.monotonic;
+        for (_, peer) in self.peers.iter_mut().filter(|(id, peer)| peer.leads && !leaders.contains(id)) {
+            peer.leads = false;
+            peer.heartbeat_due.take_if(|due| now < *due || peer.broken);
+            peer.doubted_at = now;
+        }
+        for &leader in leaders.iter().filter(|&&leader| leader != cx.me) {
+            let first_due = now + self.time_to_answer(cx, &leader) + HEARTBEAT;
+            let peer = self.peers.entry(leader).or_default();
+            if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
+                peer.heartbeat_due = Some(first_due);
+            }
+        }
+    }
+
+    /// Drops what speaks against a peer that may have been cut off until now.
+    pub fn acquit(&mut self, peer: &Identity) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            (peer.answer_due, peer.doubted_at) = (None, Duration::ZERO);
+        }
+    }
+
+    pub fn forget(&mut self, peer: &Identity) {
+        self.peers.remove(peer);
+    }
+
+    fn time_to_answer(&self, cx: &Context, peer: &Identity) -> Duration {
+        let connected = self.peers.get(peer).is_some_and(|peer| peer.connected_at.is_some());
+        cx.round_trip_to(peer) * if connected { 1 } else { COLD_TRIPS }
+    }
+
+    /// Asks peers for a sign of life.
+    pub fn probe(&mut self, cx: &Context, outbox: &mut Outbox, peers: impl IntoIterator<Item = Identity>) {
+        let (peers, now): (Vec<_>, _) = (peers.into_iter().filter(|peer| *peer != cx.me).collect(), cx.now.monotonic);
+        for &id in &peers {
+            let due = now + self.time_to_answer(cx, &id);
+            let peer = self.peers.entry(id).or_default();
+            let unbroken = now < std::mem::replace(&mut peer.doubted_at, now) + SUSPICION_LIFETIME;
+            peer.answer_due = peer.answer_due.filter(|_| unbroken).or(Some(due));
+        }
+        outbox.send(peers, Message::Ping { sent_us: now.as_micros() as u64 });
+        self.revise_ambient_delay(now);
+    }
+
+    pub fn on_pong(&mut self, cx: &Context, from: Identity, sent_us: u64) {
+        let (sent, now) = (Duration::from_micros(sent_us), cx.now.monotonic);
+        let is_member = cx.members.everyone().committee.index_of(&from).is_some();
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| is_member) else { return };
+        if peer.connected_at.is_none_or(|at| at > sent) {
+            return;
+        }
+        let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
+        let slow = lateness > SLOW_BY + 2 * DELAYS_PER_MARGIN * self.ambient_delay;
+        peer.slow_answers = if slow { peer.slow_answers + 1 } else { 0 };
+        self.samples.retain(|&(other, ..)| other != from);
+        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.push_front((from, now, lateness));
+        self.revise_ambient_delay(now);
+    }
+
+    fn revise_ambient_delay(&mut self, now: Duration) {
+        self.samples.retain(|&(_, at, _)| now < at + SAMPLE_LIFETIME);
+        let mut delays: Vec<_> = self.samples.iter().map(|&(.., lateness)| lateness).collect();
+        delays.sort_unstable();
+        let median = if delays.len() < 2 { Duration::ZERO } else { delays[(delays.len() - 1) / 2] };
+        self.ambient_delay = median.min(MARGIN_MAX * 3 / 4);
+    }
+
+    pub fn ambient_delay(&self) -> Duration {
+        self.ambient_delay
+    }
+
+    /// How long anything may be overdue before its sender is suspected.
+    pub fn margin(&self, cx: &Context) -> Duration {
+        (DELAYS_PER_MARGIN * self.ambient_delay)
+            .max(STALLS_PER_MARGIN * self.recent_stall(cx))
+            .clamp(MARGIN_MIN, MARGIN_MAX)
+    }
+
+    /// How long to wait for what takes a few round trips and some work.
+    pub fn patience(&self, cx: &Context) -> Duration {
+        cx.config.timing.timeout + 2 * DELAYS_PER_MARGIN * self.ambient_delay
+    }
+
+    /// Whether the peer's connection has broken lately, and nothing has come since.
+    pub fn is_down(&self, cx: &Context, peer: &Identity) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.broken && cx.now.monotonic < peer.doubted_at + SUSPICION_LIFETIME)
+    }
+
+    pub fn is_suspected(&self, cx: &Context, peer: &Identity) -> bool {
+        self.is_down(cx, peer) || self.is_silent(cx, peer)
+    }
+
+    /// Whether a heartbeat or an answer is overdue by the margin.
+    pub fn is_silent(&self, cx: &Context, peer: &Identity) -> bool {
+        self.suspected_at(cx, peer).is_some_and(|at| cx.now.monotonic >= at)
+    }
+
+    /// When the peer will count as silent, unless it is heard first.
+    pub fn suspected_at(&self, cx: &Context, peer: &Identity) -> Option<Duration> {
+        self.overdue_at(cx, peer).map(|due| due + self.margin(cx))
+    }
+
+    /// When something that is expected of the peer begins to be overdue.
+    pub fn overdue_at(&self, cx: &Context, peer: &Identity) -> Option<Duration> {
+        let peer = self.peers.get(peer)?;
+        let remembered = cx.now.monotonic < peer.doubted_at + SUSPICION_LIFETIME;
+        let heartbeat_due = peer.heartbeat_due.filter(|_| remembered || peer.leads);
+        peer.answer_due.filter(|_| remembered).into_iter().chain(heartbeat_due).min()
+    }
+
+    /// Whether the peer has answered its last few probes much later than others.
+    pub fn is_slow(&self, peer: &Identity) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.slow_answers >= SLOW_ANSWERS)
+    }
+
+    /// When a peer was last heard, unless its connection has broken since.
+    pub fn heard_at(&self, peer: &Identity) -> Option<Duration> {
+        self.peers.get(peer).filter(|peer| !peer.broken)?.heard_at
+    }
+
+    pub fn heard_within(&self, cx: &Context, peer: &Identity, time: Duration) -> bool {
+        self.heard_at(peer).is_some_and(|at| cx.now.monotonic <= at + time)
+    }
+}
