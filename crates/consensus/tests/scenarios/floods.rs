@@ -22,5 +22,5 @@ fn a_flood_costs_another_account_under_a_fifth_of_its_wait_and_deposes_no_leader
     let mut cluster = disjoint();
     let flooded = cluster.load(5_000, flood);
     assert!(flooded * 5 < alone * 6, "{flooded} ms against {alone}");
-    assert!(cluster.notes.iter().all(|(_, note)| !matches!(note, Note::Wished(_))), "{:?}", cluster.notes);
+    assert!(cluster.notes.iter().all(|(_, note)| !matches!(note, Note::TimedOut(_))), "{:?}", cluster.notes);
 }
