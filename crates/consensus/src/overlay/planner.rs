@@ -193,7 +193,7 @@ impl Planner {
             };
             let earliest = earliest.max(self.started_at.saturating_sub(PRESENT_AT_START + margin));
             let heard = heard_at.is_some_and(|at| at >= earliest && member.failed_at.is_none_or(|failed| at > failed));
-            let present = *identity == cx.me || heard || (answers && !detector.is_down(cx, identity));
+            let present = *identity == cx.me || ((heard || answers) && !detector.is_suspected(cx, identity));
             member.present_since = member.present_since.or(heard_at).or(Some(now)).filter(|_| present);
         }
     }

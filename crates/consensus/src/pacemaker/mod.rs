@@ -181,9 +181,13 @@ impl Pacemaker {
         progress_deadline(detector.patience(cx)) * (1 << doublings)
     }
 
-    /// Takes one ledger's verified quorum for a term. Returns the highest term's certificate, if there is one. (Rule 7.)
-    pub fn on_term_quorum(&mut self, cx: &Context, quorum: Quorum) -> Option<(u32, Vec<Quorum>)> {
+    /// Takes one ledger's verified quorum for a term.
+    pub fn on_term_quorum(&mut self, cx: &Context, quorum: Quorum) {
         self.term_quorums.insert(cx, quorum);
+    }
+
+    /// The highest term that the ledgers' quorums certify, and those quorums. (Rule 7.)
+    pub fn certified_term(&self, cx: &Context) -> Option<(u32, Vec<Quorum>)> {
         self.term_quorums.certificate(cx)
     }
 

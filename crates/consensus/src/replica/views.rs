@@ -18,7 +18,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let view = (ballot.term, ballot.round);
             return self.enter_view(view, ledgers, std::slice::from_ref(quorum), payer);
         }
-        if let Some((term, certificate)) = self.pacemaker.on_term_quorum(&self.cx, quorum.clone()) {
+        self.pacemaker.on_term_quorum(&self.cx, quorum.clone());
+        self.enter_certified_term();
+    }
+
+    fn enter_certified_term(&mut self) {
+        if let Some((term, certificate)) = self.pacemaker.certified_term(&self.cx) {
             let ledgers: Vec<_> = certificate.iter().map(|quorum| quorum.statement.ballot.sets[0].ledger).collect();
             self.enter_view((term, 0), &ledgers, &certificate, Payer::Joint);
         }
@@ -135,6 +140,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn watch_views(&mut self) {
+        // The last quorum that was missing may be that of a ledger which has just turned out to have rival sets.
+        if self.cx.members.has_rivals() {
+            self.enter_certified_term();
+        }
         for ledger in self.cx.mine().to_vec() {
             let ballot = self.ballot_of(ledger);
             let situation = Situation {
