@@ -1,6 +1,7 @@
 //! The book: a partition's bookings and its accounts' keys. Only joint blocks change it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,16 +42,20 @@ pub struct BookSummary {
     pub work_since_snapshot: u64,
 }
 
+/// When a hold ends, and its ordinal.
+pub type Deadline = (u64, Ordinal);
+
 pub struct BookMark {
     pub summary: BookSummary,
     pub records: RecordsMark,
+    pub first_deadline_ms: Option<u64>,
 }
 
 pub struct Book {
     pub summary: BookSummary,
     pub records: Records,
-    /// The deadline and ordinal of each open hold. It follows from the records.
-    pub holds: BTreeSet<(u64, Ordinal)>,
+    /// Those of the open holds. They follow from the records.
+    holds: BTreeSet<Deadline>,
 }
 
 impl Book {
@@ -75,6 +80,14 @@ impl Book {
         self.records.append(probe, head, answer, self.summary.time_ms)
     }
 
+    pub fn open_holds(&self, range: impl RangeBounds<Deadline>) -> impl Iterator<Item = Deadline> {
+        self.holds.range(range).copied()
+    }
+
+    pub fn first_deadline_ms(&self) -> Option<u64> {
+        self.holds.first().map(|&(deadline_ms, _)| deadline_ms)
+    }
+
     /// The hold whose deadline is earliest, if the block's time has reached that.
     pub fn first_overdue(&self) -> Option<Ordinal> {
         self.holds.first().filter(|(deadline, _)| *deadline <= self.summary.time_ms).map(|&(_, ordinal)| ordinal)
@@ -88,7 +101,7 @@ impl Book {
 }
 
 /// Keeps the open holds in step with a record that is `added`, or else removed.
-fn follow_holds(holds: &mut BTreeSet<(u64, Ordinal)>, ordinal: Ordinal, head: &Head, added: bool) {
+fn follow_holds(holds: &mut BTreeSet<Deadline>, ordinal: Ordinal, head: &Head, added: bool) {
     let (booking, open) = match head.role {
         _ if head.hold_until.0 == 0 => return,
         Role::Status(_, booking) => (booking.0, !added),
@@ -111,7 +124,11 @@ impl Rewind for Book {
     type Stash = RecordsStash;
 
     fn mark(&self) -> BookMark {
-        BookMark { summary: self.summary.clone(), records: self.records.mark() }
+        BookMark {
+            summary: self.summary.clone(),
+            records: self.records.mark(),
+            first_deadline_ms: self.first_deadline_ms(),
+        }
     }
 
     fn rewind(&mut self, to: &BookMark) -> RecordsStash {

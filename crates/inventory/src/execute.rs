@@ -9,9 +9,10 @@ use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Footprint, Hash, He
 use crate::business::Office;
 use crate::channel::Heads;
 use crate::entries::Opened;
+use crate::lapses::LAPSE_BYTES;
 use crate::market::{Market, Standing};
 use crate::receipts::{Leaves, Receipts};
-use crate::side::Unsettled;
+use crate::side::{Side, Unsettled};
 use crate::{Executed, Inventory, validators};
 
 /// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
@@ -112,9 +113,8 @@ impl Inventory {
             parts.push(Part { slot, journal: 0, next_set: None });
         }
         let trades = joint && !draft.is_merge();
-        if trades {
-            self.open_book(draft, rules)?;
-        } else if joint {
+        let follows_merge = trades && self.open_book(draft, rules)?;
+        if joint && !trades {
             self.shared_prefix()?;
         }
         for part in &mut parts {
@@ -125,13 +125,23 @@ impl Inventory {
         if trades {
             self.sides.iter_mut().for_each(|side| side.state.sweep(draft.time_ms));
             let mut market = self.market(draft);
+            if follows_merge {
+                market.end_lapsed_holds();
+            }
             market.sweep();
             market.expire();
+        }
+        let mut footprint = Footprint::default();
+        if !joint && rules.lets_holds_lapse() {
+            let side = &mut self.sides[parts[0].slot].state;
+            let extent = |side: &Side| side.extent() + side.summary.lapses.count() * LAPSE_BYTES;
+            let before = extent(side);
+            side.let_holds_lapse(&mut self.book, draft.time_ms)?;
+            footprint.released = extent(side).saturating_sub(before);
         }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
-        let footprint = Footprint::default();
         self.scratch.meter.begin_block();
         Ok(Run { draft, rules, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
     }
@@ -149,8 +159,8 @@ impl Inventory {
         shared.filter(keeps_settled).ok_or_else(|| "a side of the merge lacks a block that another has settled".into())
     }
 
-    /// Moves the book to a joint block's start. After a merge that voids what the sides don't share.
-    fn open_book(&mut self, draft: &Draft, rules: Rules) -> Result<(), String> {
+    /// Moves the book to a joint block's start. After a merge that voids what the sides don't share, and it says so.
+    fn open_book(&mut self, draft: &Draft, rules: Rules) -> Result<bool, String> {
         let (shared, parent) = (self.shared_prefix()?, draft.links[0].parent);
         self.book.seek(shared);
         self.book.state.upgrade(rules);
@@ -161,7 +171,7 @@ impl Inventory {
             self.sides.iter_mut().for_each(|side| side.state.merge(height));
         }
         self.book.state.summary.time_ms = draft.time_ms;
-        Ok(())
+        Ok(shared != parent)
     }
 
     fn market(&mut self, draft: &Draft) -> Market<'_> {

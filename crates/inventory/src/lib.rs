@@ -11,9 +11,11 @@ mod entries;
 mod execute;
 mod feed;
 mod import;
+mod lapses;
 mod lifecycle;
 mod live;
 mod market;
+mod overdue;
 mod packed;
 mod pools;
 mod prepare;
@@ -53,9 +55,11 @@ use crate::channel::Heads;
 use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
 pub use crate::import::Export;
+pub use crate::lapses::LAPSE_WAIT_MS;
+use crate::overdue::Overdue;
 pub use crate::pools::PoolView;
 use crate::prepare::Scratch;
-pub use crate::reads::{Counts, SearchPage, View};
+pub use crate::reads::{Counts, Moment, SearchPage, View};
 pub use crate::receipts::Receipts;
 use crate::side::Side;
 use crate::signatures::Signatures;
@@ -114,6 +118,7 @@ pub struct Inventory {
     /// The batch decoded last.
     commands: Commands,
     scratch: Scratch,
+    overdue: Overdue,
 }
 
 impl Inventory {
@@ -150,6 +155,7 @@ impl Inventory {
             signatures: Signatures::default(),
             commands: Commands::default(),
             scratch: Scratch::default(),
+            overdue: Overdue::default(),
         };
         let heads = inventory.heads(0..inventory.sides.len());
         inventory.blocks.insert(root, Executed { heads, deciders: 0, receipts: None });
@@ -213,10 +219,14 @@ impl Application for Inventory {
 
     fn due_ms(&self) -> Option<u64> {
         let book = &self.book.state;
-        let expiry = book.holds.first().map(|&(deadline, _)| deadline);
+        let expiry = book.first_deadline_ms();
         let keys = self.sides.iter().map(|side| side.state.summary.sweep.due_ms(&side.state.keys));
         let sweeps = keys.chain([book.summary.sweep.due_ms(&book.records)]);
         sweeps.chain([self.after_merge.then_some(0), expiry]).flatten().min()
+    }
+
+    fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
+        self.side(ledger)?.state.summary.lapses.due_ms()
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -3,6 +3,8 @@
 //! A booking stands while its replacement is only held. The units that the two share count once, and come free when
 //! both have ended. Whatever ends the booking ends that replacement too.
 
+use std::borrow::Cow;
+
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key};
 use chimera_ops::{BookingState, Effect, Reason, Verdict};
@@ -46,16 +48,26 @@ impl Market<'_> {
 
     /// Frees the units of the `ending` bookings, except those that the `staying` one has too.
     fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState) {
-        let shared;
-        let freed = match (ending, staying) {
-            ([alone], None) => alone.holds(),
-            _ => {
-                shared = only_in(ending.iter().map(|booking| booking.holds()), staying.map(Live::holds));
-                &shared
-            }
+        let units = |counts: &dyn Fn(&&Live) -> bool| {
+            only_in(ending.iter().copied().filter(counts).map(Live::holds), staying.filter(counts).map(Live::holds))
         };
-        self.free(freed);
-        self.count(ending[0].name.account, freed, u64::saturating_sub);
+        let ended = match (ending, staying) {
+            ([alone], None) => Cow::Borrowed(alone.holds()),
+            _ => Cow::Owned(units(&|_| true)),
+        };
+        self.count(ending[0].name.account, &ended, u64::saturating_sub);
+        let has_lapsed = |hold: &Live| self.sides.iter().any(|side| side.state.summary.lapses.contains(hold.ordinal));
+        if !ending.iter().copied().chain(staying).any(has_lapsed) {
+            self.free(&ended);
+        } else {
+            // On a side where a hold has lapsed, it has no units left.
+            for slot in 0..self.sides.len() {
+                let side = &self.sides[slot].state;
+                let mut freed = units(&|booking| !side.summary.lapses.contains(booking.ordinal));
+                freed.retain(|held| held.ledger == side.ledger);
+                self.free(&freed);
+            }
+        }
         ending.iter().for_each(|booking| self.set_state(booking, state));
     }
 

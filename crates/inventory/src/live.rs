@@ -17,6 +17,8 @@ pub struct Live {
     pub answer: Answer,
     /// The last held replacement that it was a part of, which may have ended since.
     pub link: Option<Link>,
+    /// How many held replacements it has had.
+    pub links: usize,
 }
 
 /// The state of a key that holds nothing, and the ordinal of its answer if it has one.
@@ -35,8 +37,10 @@ impl Live {
             ended => return Err((ended, Some(ordinal))),
         };
         // A key that was pruned and used again may still have its earlier booking's link.
-        let link = found.link.map(|(_, link)| link).filter(|link| link.other(ordinal).is_some());
-        Ok(Live { ordinal, name, hold_until, answer, link })
+        let links = || found.links.iter().filter(|(_, link)| link.other(ordinal).is_some());
+        let link = links().max_by_key(|(at, _)| *at).map(|&(_, link)| link);
+        let links = links().filter(|(_, link)| link.original.0 == ordinal).count();
+        Ok(Live { ordinal, name, hold_until, answer, link, links })
     }
 
     pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {

@@ -18,6 +18,9 @@ use crate::taking::{named, offers};
 use crate::track::Track;
 use crate::usage::Room;
 
+/// Each leaves a record under the old booking's key, and looking a key up reads all of its records.
+const HELD_REPLACEMENTS_MAX: usize = 32;
+
 /// Why a booking is refused, and the leg at fault.
 type Refusal = (Reason, Option<u8>);
 
@@ -165,6 +168,7 @@ impl Market<'_> {
             None => self.replace_and_take(standing, bundle, numbers, answer),
         };
         if let Err((reason, leg)) = result {
+            let reason = if self.may_be_for_overdue_holds(reason) { Reason::Busy } else { reason };
             answer.verdict = Verdict { leg, ..Verdict::refused(reason) };
             answer.holds.clear();
             answer.others.clear();
@@ -173,6 +177,13 @@ impl Market<'_> {
             answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));
         }
         result.ok().flatten()
+    }
+
+    /// Holds that fall due together take several blocks to expire. Until then, units may only seem to be lacking.
+    fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
+        matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit)
+            && self.book.summary.rules.refusals_await_expiries()
+            && self.book.first_overdue().is_some()
     }
 
     fn replace_and_take(
@@ -194,6 +205,7 @@ impl Market<'_> {
                 self.take_instead(&both, standing, bundle, numbers, answer)?;
                 self.set_state(&replacement, BookingState::Replaced);
             }
+            None if stands && old.links >= HELD_REPLACEMENTS_MAX => return Err((Reason::TooComplex, None)),
             None if stands => {
                 return self.take_beside(&old, standing, bundle, numbers, answer).map(|()| Some(Box::new(old)));
             }

@@ -30,6 +30,9 @@ pub enum Change {
     Revoke,
     Retire,
     Reopen,
+    /// A solo ledger frees the units of an overdue hold. That is its own business, and never voided.
+    Lapse,
+    Unlapse,
 }
 
 impl Change {
@@ -43,6 +46,8 @@ impl Change {
             Change::Revoke => Change::Issue,
             Change::Retire => Change::Reopen,
             Change::Reopen => Change::Retire,
+            Change::Lapse => Change::Unlapse,
+            Change::Unlapse => Change::Lapse,
         }
     }
 
@@ -52,8 +57,8 @@ impl Change {
 
     pub fn apply_to_free(self, free: &mut Units, run: Run) {
         match self {
-            Change::Take | Change::Leave => free.remove(run),
-            Change::Free | Change::Arrive => free.insert(run),
+            Change::Take | Change::Leave | Change::Unlapse => free.remove(run),
+            Change::Free | Change::Arrive | Change::Lapse => free.insert(run),
             _ => {}
         }
     }

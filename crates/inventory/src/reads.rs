@@ -30,6 +30,26 @@ pub enum View {
     Committed,
 }
 
+/// A view, and the reader's clock. A hold that is overdue by that clock reads as pending until a block has ended it.
+#[derive(Debug, Clone, Copy)]
+pub struct Moment {
+    view: View,
+    now_ms: u64,
+}
+
+impl View {
+    pub fn at(self, now_ms: u64) -> Moment {
+        Moment { view: self, now_ms }
+    }
+}
+
+/// With no clock, a read shows just what the blocks say.
+impl From<View> for Moment {
+    fn from(view: View) -> Moment {
+        view.at(0)
+    }
+}
+
 /// One end of a channel, in transfers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
@@ -116,15 +136,25 @@ impl Inventory {
     }
 
     /// An unknown pool has no units. The name must be in NFC.
-    pub fn read_pool(&self, view: View, ledger: LedgerId, name: &str) -> PoolView {
-        self.read_pool_by_digest(view, ledger, &PoolDigest::of(name))
+    pub fn read_pool(&self, at: impl Into<Moment>, ledger: LedgerId, name: &str) -> PoolView {
+        self.read_pool_by_digest(at, ledger, &PoolDigest::of(name))
     }
 
-    pub fn read_pool_by_digest(&self, view: View, ledger: LedgerId, digest: &PoolDigest) -> PoolView {
+    pub fn read_pool_by_digest(&self, at: impl Into<Moment>, ledger: LedgerId, digest: &PoolDigest) -> PoolView {
         let Some(side) = self.side(ledger) else { return PoolView::default() };
+        let Moment { view, now_ms } = at.into();
         let mark = self.mark(view, side);
         let number = side.state.pools.find(digest).filter(|&number| number < mark.pools.count);
-        number.map_or_else(PoolView::default, |number| side.state.pools.view(number, self.pending(mark)))
+        number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, now_ms))
+    }
+
+    fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, now_ms: u64) -> PoolView {
+        let mut view = side.pools.view(pool, self.pending(mark));
+        if let Some(overdue) = self.overdue.units(&self.book, side.ledger, pool, now_ms) {
+            view.booked.intersection(&overdue).runs().iter().for_each(|&run| view.pending.insert(run));
+            view.booked = view.booked.without(&overdue);
+        }
+        view
     }
 
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.
@@ -133,33 +163,45 @@ impl Inventory {
     }
 
     /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.
-    pub fn search(&self, view: View, ledger: LedgerId, search: &Search) -> SearchPage {
+    pub fn search(&self, at: impl Into<Moment>, ledger: LedgerId, search: &Search) -> SearchPage {
+        let at = at.into();
         let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
         let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
         let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
         let Some(prefix) = &search.prefix else {
             let names: BTreeSet<&String> = search.pools.iter().filter(|name| name.as_str() > cursor).collect();
-            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(view, ledger, name)))), limit);
+            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(at, ledger, name)))), limit);
         };
-        let (pools, mark) = (&side.state.pools, self.mark(view, side));
+        let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
         let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
         let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
         let found = |number| {
-            let units = (number < mark.pools.count).then(|| pools.view(number, self.pending(mark)));
+            let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at.now_ms));
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
         page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
     }
 
+    /// A booking as the blocks have it.
     pub fn read_booking(&self, account: &str, key: &str) -> Booking {
+        self.read_booking_at(account, key, 0)
+    }
+
+    /// A hold that is overdue at `now_ms` is pending, until it has expired or has lapsed on some side.
+    pub fn read_booking_at(&self, account: &str, key: &str, now_ms: u64) -> Booking {
         let only = |state| Booking { state, holds: Vec::new(), expires_ms: None };
         let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
-        if self.sides.iter().any(|side| self.awaits_verdict(side.decided().summary.book, account, &key)) {
-            return only(BookingState::Pending);
-        }
+        let sides = || self.sides.iter().map(|side| &side.decided().summary);
+        let is_pending = sides().any(|side| self.awaits_verdict(side.book, account, &key));
         let (committed, records) = (self.book.decided(), &self.book.state.records);
-        let Some(&number) = committed.summary.accounts.get(account) else { return only(BookingState::Unknown) };
-        match records.find(&Name { account: Var(number.into()), key }, committed.records.end).booking(records) {
+        let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
+        let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
+        match found.booking(records) {
+            Some((hold, .., BookingState::Held)) if sides().any(|side| side.lapses.contains(hold)) => {
+                only(BookingState::Expired)
+            }
+            Some((_, head, _, BookingState::Held)) if head.hold_until.0 <= now_ms => only(BookingState::Pending),
+            _ if is_pending => only(BookingState::Pending),
             Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),

@@ -52,6 +52,12 @@ pub enum Role {
     Link(Link),
 }
 
+impl Role {
+    fn has_answer(self) -> bool {
+        matches!(self, Role::Booking | Role::Amendment(_) | Role::Business | Role::Release(_))
+    }
+}
+
 /// The ordinals of a booking and of its held replacement.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Link {
@@ -139,8 +145,8 @@ pub struct Found {
     /// The record that has its answer.
     pub first: Option<(Ordinal, Head)>,
     status: Option<(Ordinal, BookingState, Ordinal)>,
-    /// The newest link, and its own ordinal.
-    pub link: Option<(Ordinal, Link)>,
+    /// Each with its own ordinal, in no order.
+    pub links: Vec<(Ordinal, Link)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -166,8 +172,12 @@ pub fn first_state(booking: &Answer) -> BookingState {
     }
 }
 
+/// Taking such a record for a pruned one would tell a client that its booking never was.
+const UNDECODABLE: &str = "a stored record can't be decoded; was it written by a newer release?";
+
+/// Nothing for a record that was pruned.
 pub fn head_of(mut record: &[u8]) -> Option<Head> {
-    if record.is_empty() { None } else { Head::deserialize(&mut record).ok() }
+    (!record.is_empty()).then(|| Head::deserialize(&mut record).expect(UNDECODABLE))
 }
 
 #[derive(Clone, Copy)]
@@ -229,8 +239,9 @@ impl Records {
     pub fn answer(&self, ordinal: Ordinal) -> Option<Answer> {
         let record = self.chunks.get(ordinal);
         self.work.store(self.work() + self.read_work(ordinal, || record.len()), Relaxed);
-        let mut rest = &*record;
-        Head::deserialize(&mut rest).and_then(|_| Answer::read(rest)).ok()
+        let mut rest = Some(&*record).filter(|record| !record.is_empty())?;
+        let has_answer = Head::deserialize(&mut rest).expect(UNDECODABLE).role.has_answer();
+        has_answer.then(|| Answer::read(rest).expect(UNDECODABLE))
     }
 
     /// Grows by the work of reading answers that are large or old. It is no part of the state, but it grows by the same
@@ -291,8 +302,7 @@ impl Records {
             match head.role {
                 Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
                 Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
-                Role::Link(_) if found.link.is_some_and(|(newer, _)| newer > ordinal) => {}
-                Role::Link(link) => found.link = Some((ordinal, link)),
+                Role::Link(link) => found.links.push((ordinal, link)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }
@@ -393,13 +403,14 @@ impl Records {
         let study = |chunk: &Chunk, first| {
             let (mut probes, mut holds) = (Vec::with_capacity(chunk.count()), Vec::new());
             for (slot, ordinal) in (0..chunk.count()).zip(first..) {
-                let Some(head) = head_of(chunk.get(slot)) else { continue };
+                let Some(mut record) = Some(chunk.get(slot)).filter(|record| !record.is_empty()) else { continue };
+                let head = Head::deserialize(&mut record).map_err(|_| format!("{UNDECODABLE} (number {ordinal})"))?;
                 probes.push((probe(&self.index, head.name.account, &head.name.key), ordinal));
                 if head.hold_until.0 != 0 {
                     holds.push((ordinal, head));
                 }
             }
-            (probes, holds)
+            Ok((probes, holds))
         };
         let mut entries = Entries::default();
         self.chunks.restore(reader, study, |(probes, holds)| {

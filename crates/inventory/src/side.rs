@@ -9,6 +9,7 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rule
 
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
+use crate::lapses::Lapses;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::sweep::{Pruned, Sweep};
@@ -63,6 +64,7 @@ pub struct SideSummary {
     pub sweep: Sweep,
     /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
     pub solo_work: u64,
+    pub lapses: Lapses,
 }
 
 pub struct SideMark {
@@ -122,6 +124,7 @@ impl Side {
             channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
             sweep: Sweep::default(),
             solo_work: 0,
+            lapses: Lapses::default(),
         };
         let pools = Pools::new(&config.seed, network.base_chain(ledger) == partition);
         Side { ledger, summary, pools, keys: Records::new(config), sending: BTreeMap::new() }
@@ -143,6 +146,7 @@ impl Side {
         if let Ok(last) = self.summary.unsettled.binary_search_by_key(&height, |block| block.height) {
             self.summary.unsettled.drain(..=last);
             self.summary.settled = height;
+            self.summary.lapses.settle(height);
         }
     }
 

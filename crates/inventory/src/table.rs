@@ -125,8 +125,15 @@ impl Table {
 
     #[inline]
     pub fn apply(&mut self, pool: u32, change: Change, run: Run, time_ms: u64) {
-        if matches!(change, Change::Take | Change::Free | Change::Arrive | Change::Leave) {
-            self.pools[pool].free.set(&mut self.free, run, matches!(change, Change::Free | Change::Arrive));
+        if matches!(
+            change,
+            Change::Take | Change::Free | Change::Arrive | Change::Leave | Change::Lapse | Change::Unlapse
+        ) {
+            self.pools[pool].free.set(
+                &mut self.free,
+                run,
+                matches!(change, Change::Free | Change::Arrive | Change::Lapse),
+            );
         }
         match (change, &mut self.issued) {
             (Change::Arrive | Change::Leave, _) => self.present.set(pool, run, change == Change::Arrive),

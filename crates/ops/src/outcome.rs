@@ -65,7 +65,8 @@ words! {
         Retired,
         /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
         ReplacementOpen,
-        /// Legs compete for a pool, and the limit on work ended the search among their choices.
+        /// Legs compete for a pool, and the limit on work ended the search among their choices. Or the booking to
+        /// replace has had 32 held replacements.
         TooComplex,
         /// An option lists a pool twice. A gateway answers with the error of the same name instead.
         Invalid,

@@ -6,7 +6,7 @@ use chimera_inventory::View;
 use chimera_ops::{Author, BookingState, Operation, Units};
 use chimera_types::{Height, LedgerId};
 
-use crate::books::units_of;
+use crate::books::{Booking, Unit, units_of};
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -26,12 +26,14 @@ impl World {
         if order.partition != seat.partition || inventory.height(None) != height || self.may_seem_pruned(&key, seat) {
             return Ok(());
         }
-        let (state, live) = (inventory.read_booking(account, &key).state, self.books.bookings.get(&key));
+        let now_ms = self.processes[seat.process].now(self.now).wall_ms;
+        let (state, live) = (inventory.read_booking_at(account, &key, now_ms).state, self.books.bookings.get(&key));
         let agrees = match state {
             BookingState::Pending => true,
             BookingState::Unknown => self.books.outcomes(&key).is_empty(),
             BookingState::Booked => live.is_some_and(|booking| booking.expires_ms.is_none()),
-            BookingState::Held => live.is_some_and(|booking| booking.expires_ms.is_some()),
+            BookingState::Held => live.is_some_and(|booking| booking.expires_ms > Some(now_ms)),
+            BookingState::Expired if live.is_some_and(|booking| !booking.lapsed.is_empty()) => true,
             _ => live.is_none() && !self.books.outcomes(&key).is_empty(),
         };
         ensure!(agrees, "P4: at height {height}, {seat:?} shows {key} as {state:?}, and the books have {live:?}");
@@ -58,6 +60,8 @@ impl World {
                     [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
                 let [settled, latest] =
                     [View::Committed, View::Decided].map(|view| inventory.read_pool(view, ledger, name));
+                let freed = self.books.lapsed_above(seat.partition, height, ledger, pool).without(&latest.booked);
+                let booked = booked.without(&freed);
                 let agrees = settled.booked == committed
                     && settled.pending.is_empty()
                     && latest.booked == booked.without(&latest.pending)
@@ -89,6 +93,34 @@ impl World {
         let open = |pool| self.rules.retired_ms(ledger, pool).is_none();
         let left = away.find(|&(&unit, &place)| open(unit.1) && !booked.contains(&(unit, place)));
         left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
+    }
+
+    /// P6: after the moves home, a ledger has the units of the holds that ran out by `since_ms`. Only a booking that
+    /// shares a unit, or a block that awaits its verdict, can keep it away.
+    pub fn check_holds_came_home(&self, ledger: LedgerId, since_ms: u64) -> Verdict {
+        let has_run_out = |booking: &Booking| booking.expires_ms.is_some_and(|at| at <= since_ms);
+        for (key, hold) in self.books.bookings.iter().filter(|(_, booking)| has_run_out(booking)) {
+            if !self.network.ledgers_of(hold.partition).contains(&ledger) {
+                continue;
+            }
+            let tip = self.chains.blocks.get(&self.chains.tip(hold.partition, ledger));
+            let settled = tip.map_or(0, |tip| tip.block.header.draft.settled);
+            let awaits_verdict = self.chains.blocks.values().any(|known| {
+                let draft = &known.block.header.draft;
+                let acts = !known.leaves.is_empty() || hold.expires_ms <= Some(draft.time_ms);
+                (draft.partition == hold.partition && draft.links.len() > 1 && draft.height > settled)
+                    && (acts && known.deciders.contains(&ledger))
+            });
+            let is_kept = |unit: &Unit| {
+                self.rules.retired_ms(ledger, unit.1).is_some()
+                    || self.books.bookings.values().any(|other| other.units.contains(unit) && !has_run_out(other))
+            };
+            let home = self.network.base_chain(ledger);
+            let is_away = |unit: &&Unit| unit.0 == ledger && self.books.places.get(unit).is_some_and(|at| *at != home);
+            let left = hold.units.iter().filter(is_away).find(|unit| !awaits_verdict && !is_kept(unit));
+            ensure!(left.is_none(), "P6: {key} ran out, and {left:?} was left in partition {}", hold.partition);
+        }
+        Ok(())
     }
 
     /// Once nothing is on its way: a replica's side has exactly the units that belong there, and its policy.

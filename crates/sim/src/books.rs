@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_inventory::RETENTION_MS;
+use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, Operation, Reason, Retire, Units, Withdraw};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
@@ -20,12 +20,16 @@ type Entered = Result<Option<Path>, String>;
 
 #[derive(Debug)]
 pub struct Booking {
-    partition: PartitionId,
+    pub partition: PartitionId,
     author: Author,
-    units: Vec<Unit>,
+    pub units: Vec<Unit>,
     pub expires_ms: Option<u64>,
     /// The booking that stands until this hold is confirmed.
     original: Option<String>,
+    /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
+    pub lapsed: BTreeSet<LedgerId>,
+    /// Those of its units that such a ledger has moved or withdrawn.
+    resold: Vec<Unit>,
 }
 
 #[derive(Default)]
@@ -39,6 +43,8 @@ pub struct Books {
     /// The units booked in a partition after each committed block that changed them.
     history: BTreeMap<(PartitionId, Height), BTreeSet<Unit>>,
     latest: BTreeMap<PartitionId, Height>,
+    /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
+    lapsed: BTreeMap<(PartitionId, Unit), Height>,
 }
 
 impl Books {
@@ -72,10 +78,39 @@ impl Books {
         units.map(|unit| unit.2).collect()
     }
 
+    /// The units of a pool that solo blocks above this height may have freed.
+    pub fn lapsed_above(&self, partition: PartitionId, height: Height, ledger: LedgerId, pool: usize) -> Units {
+        let units = self.lapsed.range((partition, (ledger, pool, 0))..=(partition, (ledger, pool, u16::MAX)));
+        units.filter(|(_, last)| **last > height).map(|((_, unit), _)| unit.2).collect()
+    }
+
+    fn let_holds_lapse(&mut self, ledger: LedgerId, solo: &Draft) {
+        for booking in self.bookings.values_mut().filter(|booking| booking.partition == solo.partition) {
+            if booking.expires_ms.is_some_and(|at| at + LAPSE_WAIT_MS <= solo.time_ms) {
+                booking.lapsed.insert(ledger);
+                let own = booking.units.iter().filter(|unit| unit.0 == ledger);
+                self.lapsed.extend(own.map(|&unit| ((solo.partition, unit), solo.height)));
+            }
+        }
+    }
+
+    /// An operator takes units out of a partition. Returns whether some were those of a hold that had lapsed.
+    fn take_out(&mut self, key: &str, units: &[Unit], partition: PartitionId) -> Result<bool, String> {
+        let mut resold = false;
+        for booking in self.bookings.values_mut().filter(|booking| booking.partition == partition) {
+            for unit in units.iter().filter(|unit| booking.units.contains(unit) && booking.lapsed.contains(&unit.0)) {
+                booking.resold.push(*unit);
+                resold = true;
+            }
+        }
+        self.take(key, units, partition, None).map(|()| resold)
+    }
+
     /// P3: whoever takes a unit finds it in that partition, and held by nobody but its `original`.
     fn take(&self, key: &str, units: &[Unit], partition: PartitionId, original: Option<&String>) -> Verdict {
         for unit in units {
-            let holder = self.bookings.iter().find(|(key, b)| b.units.contains(unit) && Some(*key) != original);
+            let holds = |booking: &Booking| booking.units.contains(unit) && !booking.resold.contains(unit);
+            let holder = self.bookings.iter().find(|(key, booking)| holds(booking) && Some(*key) != original);
             ensure!(holder.is_none(), "P3: {key} took {unit:?}, which {holder:?} holds");
             let place = self.places.get(unit);
             ensure!(
@@ -108,6 +143,9 @@ impl World {
             let due: Vec<_> =
                 self.books.bookings.iter().filter(|(_, b)| is_due(b)).map(|(key, _)| key.clone()).collect();
             due.iter().for_each(|key| self.books.end(key));
+        }
+        if draft.links.len() < self.network.ledgers_of(draft.partition).len() {
+            self.books.let_holds_lapse(ledger, draft);
         }
         let expired = self.books.bookings.len() < held_before;
         if expired {
@@ -221,12 +259,12 @@ impl World {
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
-                self.books.take(key, &units, draft.partition, None)?;
+                let resold = self.books.take_out(key, &units, draft.partition)?;
                 self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
-                Some(Path::Moved)
+                Some(if resold { Path::HoldLapsed } else { Path::Moved })
             }
             Operation::Withdraw(_) => {
-                self.books.take(key, &units, draft.partition, None)?;
+                self.books.take_out(key, &units, draft.partition)?;
                 self.books.places.retain(|unit, _| !units.contains(unit));
                 Some(Path::Withdrawn)
             }
@@ -280,7 +318,10 @@ impl World {
             _ => Path::ReplacementHeld,
         };
         let author = leaf.author.clone();
-        self.books.bookings.insert(key.clone(), Booking { partition, author, units, expires_ms, original });
+        self.books.bookings.insert(
+            key.clone(),
+            Booking { partition, author, units, expires_ms, original, lapsed: BTreeSet::new(), resold: Vec::new() },
+        );
         Ok(Some(path))
     }
 
@@ -304,6 +345,7 @@ impl World {
         }
         let live = self.books.bookings.get_mut(booking).filter(|booking| booking.author == leaf.author);
         let live = live.ok_or_else(|| format!("{key} confirmed {booking}, which held nothing"))?;
+        ensure!(live.resold.is_empty(), "P3: {key} confirmed {booking}, whose units a solo ledger has used");
         let (held, original) = (live.expires_ms.take(), live.original.take());
         original.iter().for_each(|original| self.books.end(original));
         let effect = if held.is_some() { Effect::Confirmed } else { Effect::AlreadyConfirmed };

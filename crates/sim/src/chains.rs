@@ -73,6 +73,10 @@ impl Chains {
         self.chains[&(partition, ledger)].tip.0
     }
 
+    pub fn tip(&self, partition: PartitionId, ledger: LedgerId) -> Hash {
+        self.chains[&(partition, ledger)].tip.1
+    }
+
     pub fn weights_from(&self, ledger: LedgerId, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Weights> {
         self.weights.range(SetId { ledger, epoch }..=SetId { ledger, epoch: Epoch::MAX }).map(|(_, weights)| weights)
     }

@@ -24,6 +24,8 @@ paths! {
     ReplacementHeld,
     Confirmed,
     HoldExpired,
+    /// A solo ledger moved or withdrew a unit of a hold that no committed block had ended.
+    HoldLapsed,
     ConfirmedTooLate,
     KeyRepeated,
     Moved,

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use chimera_inventory::View;
+use chimera_inventory::{LAPSE_WAIT_MS, View};
 use chimera_ops::{Book, Leg, Operation};
-use chimera_types::{Height, LedgerId, PartitionId};
+use chimera_types::{CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
 use crate::clients::Order;
 use crate::theme::Theme;
@@ -130,10 +130,39 @@ impl World {
     fn survive_an_outage(&mut self) -> Verdict {
         let ledger = self.any_sound_ledger();
         self.trace(|| format!("ledger {ledger} is on its own"));
+        if self.cast.rogue.is_none() && self.dice.percent(40) {
+            return self.outlast_holds(ledger);
+        }
         if self.cast.rogue.is_none() || self.dice.percent(30) {
             self.darken_all_but(ledger);
         }
         self.bring_home(ledger)?;
+        self.reconnect();
+        Ok(())
+    }
+
+    /// P6: the partners go dark amid holds, changes and confirmations, and stay so until the holds have lapsed.
+    fn outlast_holds(&mut self, ledger: LedgerId) -> Verdict {
+        self.demand("every operation is answered", |world| world.all_answered(|_| true))?;
+        for partition in self.partitions_of(ledger) {
+            for _ in 0..3 {
+                let hold_ms = Some(self.dice.within(2_000..4_000));
+                let hold = Book { hold_ms, ..self.bundle(partition) };
+                self.order(Operation::Book(hold));
+            }
+        }
+        for _ in 0..self.dice.within(5..20) {
+            let partition = self.dice.pick(&self.partitions_of(ledger));
+            self.order_for_an_account(partition);
+            self.send_orders()?;
+            self.run_for(POLL_INTERVAL)?;
+        }
+        self.darken_all_but(ledger);
+        self.run_for(10 * SECOND)?;
+        let since_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms;
+        self.run_for((LAPSE_WAIT_MS + CLOCK_TOLERANCE_MS) * MS)?;
+        self.bring_home(ledger)?;
+        self.check_holds_came_home(ledger, since_ms)?;
         self.reconnect();
         Ok(())
     }

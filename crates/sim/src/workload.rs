@@ -73,7 +73,7 @@ impl World {
         Ok(())
     }
 
-    fn order_for_an_account(&mut self, partition: PartitionId) {
+    pub fn order_for_an_account(&mut self, partition: PartitionId) {
         let draw = self.dice.below(100);
         let wanted = |book: &Book| !(30..42).contains(&draw) || book.hold_ms.is_some();
         let bookings = self.clients.orders.iter().filter(|(_, order)| {

@@ -135,6 +135,11 @@ pub trait Application {
     /// The earliest block time at which a joint block with no entries would change the state.
     fn due_ms(&self) -> Option<u64>;
 
+    /// When a ledger that is solo should make a block even if it has no entries.
+    fn solo_due_ms(&self, _ledger: LedgerId) -> Option<u64> {
+        None
+    }
+
     /// The admitted account or the operator that has this key, and so may follow the partition.
     fn party_of(&self, key: &Identity) -> Option<Party>;
 

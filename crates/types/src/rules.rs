@@ -106,6 +106,16 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// A solo ledger frees its units of overdue holds. They used to wait for the merge.
+    pub fn lets_holds_lapse(self) -> bool {
+        self >= Rules::V2
+    }
+
+    /// A booking that lacks units is put off while overdue holds have yet to expire. It used to be refused.
+    pub fn refusals_await_expiries(self) -> bool {
+        self >= Rules::V2
+    }
+
     /// A hold on a retired pool can't be confirmed. It used to be possible.
     pub fn retiring_bars_confirmation(self) -> bool {
         self >= Rules::V2

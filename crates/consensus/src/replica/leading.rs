@@ -265,7 +265,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return Some(paced);
         }
-        let expiry = self.app.due_ms().filter(|_| ballot.is_joint());
+        let expiry = match ballot.sets[0].ledger {
+            _ if ballot.is_joint() => self.app.due_ms(),
+            ledger => self.app.solo_due_ms(ledger).filter(|_| !self.is_thrifty(ledger) && !self.is_frugal(ballot)),
+        };
         let expiry =
             expiry.map(|due| self.cx.now.monotonic + Duration::from_millis(due.saturating_sub(self.cx.now.wall_ms)));
         let tail = last.more.then_some(lead.proposed_at + TAIL_DELAY);

@@ -1,5 +1,7 @@
 //! A read that has passed its barrier: it waits for its tokens, then for the verdicts that touch its answer.
 
+use std::time::SystemTime;
+
 use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
@@ -20,6 +22,8 @@ pub struct Read {
     /// How often a search has started over; see [`Survey`].
     pub restarts: u8,
     after: Places,
+    /// By the clock. Holds that were overdue then don't read as live.
+    begun_ms: u64,
     undecided: Option<Undecided>,
 }
 
@@ -68,7 +72,8 @@ impl Read {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
             op => Subject::Other(Box::new(op)),
         };
-        Read { subject, side, consistency, restarts: 0, after, undecided: None }
+        let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Read { subject, side, consistency, restarts: 0, after, begun_ms, undecided: None }
     }
 
     pub fn needs_barrier(&self) -> bool {
@@ -111,20 +116,19 @@ impl Read {
 
     /// The answer, and whether some of it awaits a verdict.
     fn look(&self, view: View, source: Source, vantage: Vantage) -> (Answer, bool) {
-        let blank = || source.outcome(&vantage.office.network);
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
                 let PoolView { free, booked, pending, .. } =
-                    vantage.replica.app().read_pool_by_digest(view, ledger, digest);
+                    vantage.replica.app().read_pool_by_digest(view.at(self.begun_ms), ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 if *counts {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
                 let [free, booked, pending] = units.map(|units: Units| Some(Tally::Units(units.iter().collect())));
-                (Outcome { free, booked, pending, ..blank() }.into(), awaits_verdict)
+                (Outcome { free, booked, pending, ..source.outcome(&vantage.office.network) }.into(), awaits_verdict)
             }
             (Subject::Other(op), _) => {
-                let outcome = self.fill(blank(), op, view, vantage);
+                let outcome = self.fill(source, op, view, vantage);
                 let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
                     || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending);
                 (outcome.into(), awaits_verdict)
@@ -133,15 +137,16 @@ impl Read {
         }
     }
 
-    fn fill(&self, mut outcome: Outcome, op: &Operation, view: View, vantage: Vantage) -> Outcome {
+    fn fill(&self, source: Source, op: &Operation, view: View, vantage: Vantage) -> Outcome {
+        let mut outcome = source.outcome(&vantage.office.network);
         let (app, account) = (vantage.replica.app(), vantage.office.authority.account.as_deref().unwrap_or_default());
         match (op, self.side) {
             (Operation::Search(search), Some(ledger)) => {
-                let page = app.search(view, ledger, search);
+                let page = app.search(view.at(self.begun_ms), ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
             }
             (Operation::ReadBooking(read), _) => {
-                let state = outcome.booking.insert(app.read_booking(account, &read.booking)).state;
+                let state = outcome.booking.insert(app.read_booking_at(account, &read.booking, self.begun_ms)).state;
                 outcome.pruned_ms =
                     app.pruned_ms().filter(|_| matches!(state, BookingState::Unknown | BookingState::Refused));
             }
@@ -150,6 +155,10 @@ impl Read {
                 let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
+                // A solo ledger's moves are in blocks above the committed one.
+                if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
+                    outcome = Source { ledger, height: last.height, ..source }.outcome(&vantage.office.network);
+                }
                 if page.is_cursor_pruned {
                     let message =
                         "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`";

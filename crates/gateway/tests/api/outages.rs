@@ -1,5 +1,5 @@
 use chimera_gateway::status::{Mode, Status};
-use chimera_ops::{Assurance, Outcome};
+use chimera_ops::{Assurance, Outcome, Reason};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -98,6 +98,33 @@ fn the_hotel_goes_on_while_rail_is_dark() {
     cluster.commit(ACCOUNT, &bundle("late"));
     let doomed = json!({"op": "read_booking", "partition": SHARED, "booking": "doomed"});
     assert_eq!(at(&cluster.send(&doomed), "/booking/state"), "unknown", "an error means that nothing changed");
+}
+
+#[test]
+fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-0");
+    cluster.commit(ACCOUNT, &with(bundle("held"), json!({"hold_ms": 3_000})));
+    cluster.stop("r");
+    let local = |op: Value| with(op, json!({"consistency": "local"}));
+    let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "held"});
+    let state = |cluster: &Cluster| at(&cluster.send(&local(booking.clone())), "/booking/state");
+    eventually("the hold is overdue", || at(&cluster.send(&local(read_rooms(SHARED))), "/pending") == json!([0]));
+    assert_eq!(state(&cluster), "pending");
+    eventually("the hold has lapsed", || at(&cluster.send(&local(read_rooms(SHARED))), "/free") == json!([0]));
+    assert_eq!(state(&cluster), "expired");
+
+    let home = json!({"op": "move", "key": "home", "ledger": "hotel", "all": true, "from": SHARED, "to": "hotel"});
+    let moved = cluster.commit(HOTEL, &home);
+    let feed = json!({"op": "feed", "partition": SHARED, "ledger": "hotel"});
+    let feed = cluster.post("gateway", HOTEL, &local(feed));
+    assert_eq!((at(&feed, "/moves/0/height"), feed.height), (json!(moved.height), moved.height));
+    let room = json!({"op": "book", "key": "room", "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]});
+    cluster.commit(ACCOUNT, &room);
+
+    cluster.start_validator("r");
+    let confirm = json!({"op": "confirm", "key": "late", "partition": SHARED, "booking": "held"});
+    eventually("the confirmation is refused", || cluster.send(&confirm).reason == Some(Reason::Expired));
 }
 
 /// Books until an answer comes that has only the hotel's quorum, which takes a slow rail.

@@ -201,13 +201,13 @@ impl Chunks {
     pub fn restore<R: Send>(
         &mut self,
         reader: &mut BlobReader,
-        study: impl Fn(&Chunk, u64) -> R + Sync,
+        study: impl Fn(&Chunk, u64) -> Result<R, String> + Sync,
         mut learn: impl FnMut(R),
     ) -> Result<(), String> {
         let count: u64 = reader.value()?;
         let open = |number: u64, blob| {
             let chunk = Chunk(blob);
-            let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS), Full::from(chunk));
+            let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS)?, Full::from(chunk));
             // A piece that was just downloaded may still wait to be written.
             if let Some(ColdReader { storage, .. }) = &self.cold
                 && count - number > storage.hot_chunks as u64
@@ -222,7 +222,7 @@ impl Chunks {
             learn(findings);
         })?;
         let open = Chunk(reader.blob()?);
-        learn(study(&open, self.len()));
+        learn(study(&open, self.len())?);
         self.reopen(&open);
         Ok(())
     }

@@ -1,7 +1,8 @@
 use chimera_ops::*;
-use chimera_types::Application;
+use chimera_types::{Application, Rules};
 
 use crate::harness::*;
+use crate::replacing::stay;
 
 #[test]
 fn a_hold_expires_in_the_first_joint_block_at_or_after_its_deadline() {
@@ -58,4 +59,23 @@ fn a_backlog_of_expiries_is_spread_over_blocks_and_lets_no_late_confirmation_thr
     assert!(chain.app.due_ms().unwrap() < chain.time_ms);
     chain.commit(vec![]);
     assert_eq!(chain.pool(HOTEL, "room"), ["0-19999", "", ""]);
+}
+
+#[test]
+fn no_booking_is_refused_for_a_unit_that_only_a_backlog_of_expiries_keeps() {
+    for (rules, first) in [(Rules::V1, Reason::UnitUnavailable), (Rules::V2, Reason::Busy)] {
+        let mut world = World::stocked_under(rules);
+        world.stock("hotel", "room", "10-10000", "hotel+rail");
+        world.stock("rail", "seat", "10-10000", "hotel+rail");
+        let chain = world.main();
+        for keys in Vec::from_iter(0..=10_000).chunks(1_000) {
+            let holds: Vec<_> = keys.iter().map(|n| with(trip(&n.to_string(), 1), "hold_ms", 500)).collect();
+            chain.commit(vec![chain.batch(&holds)]);
+        }
+        chain.time_ms += 1_000;
+        let block = chain.commit(vec![chain.batch(&[stay("last", &[10_000]), trip("any", 1)])]);
+        let reason = |index| chain.app.receipts(&block).unwrap().receipt(0, index).unwrap().leaf.verdict.reason;
+        assert_eq!([reason(0), reason(1)], [Some(first), None]);
+        assert_eq!(world.send(stay("last", &[10_000])).status == Status::Committed, rules == Rules::V2);
+    }
 }

@@ -8,6 +8,7 @@ mod congestion;
 mod harness;
 mod holds;
 mod keys;
+mod lapsing;
 mod merging;
 mod moving;
 mod properties;

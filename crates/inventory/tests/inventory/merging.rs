@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::harness::*;
 
 /// A joint block that only `ledger` decides and keeps.
-fn split(chain: &mut Chain, ledger: LedgerId, ops: &[Value]) -> Hash {
+pub fn split(chain: &mut Chain, ledger: LedgerId, ops: &[Value]) -> Hash {
     let mut tips = chain.tips.clone();
     let block = chain.joint(ops.iter().map(|op| chain.batch(std::slice::from_ref(op))).collect());
     chain.decide(&[ledger], block);

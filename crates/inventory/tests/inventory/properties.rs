@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_inventory::{Audience, Inventory, View};
+use chimera_inventory::{Audience, Inventory, LAPSE_WAIT_MS, View};
 use chimera_ops::*;
 use chimera_types::{Application, Entry, Hash, LedgerId};
 use proptest::prelude::*;
@@ -28,6 +28,8 @@ enum Step {
     Return(LedgerId, u32),
     Settle,
     Restore,
+    /// A solo block in which the ledger moves units home. It is dated far ahead, and later ones aren't.
+    Outlast(LedgerId),
 }
 
 fn key() -> impl Strategy<Value = String> {
@@ -74,6 +76,26 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// Few keys and small bundles, so that holds, their replacements and their confirmations keep meeting in outages.
+fn step_among_holds() -> impl Strategy<Value = Step> {
+    let key = || (0..8).prop_map(|n| format!("k{n}"));
+    let extras = (prop::option::weighted(0.8, 5..60u64), prop::option::weighted(0.6, key()));
+    let book = (key(), 1..4, extras).prop_map(|(key, count, (hold_ms, replaces))| {
+        let legs = LEDGERS.map(|ledger| json!({"ledger": ledger, "pools": ["p"], "count": count}));
+        json!({"op": "book", "key": key, "legs": legs, "hold_ms": hold_ms, "replaces": replaces.filter(|old| *old != key)})
+    });
+    let amend = (prop::sample::select(&["cancel", "confirm", "confirm"][..]), any::<u16>(), key()).prop_map(
+        |(op, n, booking)| json!({"op": op, "key": format!("a{n}"), "partition": PARTITION, "booking": booking}),
+    );
+    let ops = prop::collection::vec(prop_oneof![3 => book, 2 => amend], 0..4);
+    prop_oneof![
+        8 => (prop_oneof![3 => Just(7), 1 => 1..7u8], ops).prop_map(|(deciders, ops)| Step::Joint(deciders, ops)),
+        2 => (0..3u8).prop_map(Step::Outlast),
+        3 => Just(Step::Settle),
+        1 => Just(Step::Restore),
+    ]
+}
+
 /// The world's replica sees every fork. The witness sees only decided blocks, and is restored from snapshots.
 struct Trial {
     world: World,
@@ -81,6 +103,8 @@ struct Trial {
     committed: Hash,
     /// Each booking's first outcome in a committed block.
     promised: BTreeMap<String, Outcome>,
+    /// The booking that each of those named in `replaces`.
+    originals: BTreeMap<String, String>,
 }
 
 fn reads(app: &Inventory) -> impl PartialEq + std::fmt::Debug + use<> {
@@ -98,7 +122,7 @@ impl Trial {
         }
         let chain = world.chain(PARTITION);
         let (committed, witness) = (chain.commit(vec![]), inventory(chain.id, 2, 1));
-        let mut trial = Trial { world, witness, committed, promised: BTreeMap::new() };
+        let mut trial = Trial { world, witness, committed, promised: BTreeMap::new(), originals: BTreeMap::new() };
         trial.step(Step::Restore);
         trial
     }
@@ -145,6 +169,8 @@ impl Trial {
                 let outcome = chain.outcome(block, (entry, 0), op, &ALL);
                 let known = self.promised.contains_key(op["key"].as_str().unwrap());
                 assert!(known || outcome.is_final(), "a void block's key was kept");
+                let original = op["replaces"].as_str().filter(|_| !known);
+                self.originals.extend(original.map(|original| (outcome.key.clone().unwrap(), original.into())));
                 self.promised.entry(outcome.key.clone().unwrap()).or_insert(outcome);
             }
         }
@@ -186,6 +212,13 @@ impl Trial {
                 let entries = self.batches(&ops);
                 self.extend(&[ledger], &[ledger], entries);
             }
+            Step::Outlast(ledger) => {
+                let (name, key) = (LEDGERS[usize::from(ledger)], self.chain().time_ms.to_string());
+                let home = json!({"op": "move", "key": key, "ledger": name, "pools": ["p"], "count": 3, "from": PARTITION, "to": name});
+                self.chain().time_ms += 2 * LAPSE_WAIT_MS;
+                self.step(Step::Solo(ledger, vec![home]));
+                self.chain().time_ms -= 2 * LAPSE_WAIT_MS;
+            }
             Step::Fork(blocks, keep) => self.fork(&blocks, keep),
             Step::Return(ledger, count) => self.bring_in(ledger, count),
             Step::Settle => {
@@ -205,18 +238,28 @@ impl Trial {
     }
 
     /// Every unit is free in exactly one partition, or held by exactly one booking that its client was told of.
+    /// Only a held replacement may share units, and only with its original.
     fn audit(&mut self) {
         (0..2).for_each(|_| self.step(Step::Joint(7, vec![])));
         self.world.carry();
         let mut held: BTreeMap<(String, String), Vec<u16>> = BTreeMap::new();
         for key in (0..KEYS).map(|n| format!("k{n}")) {
-            let booking = self.chain().app.read_booking(ACCOUNT, &key);
+            let mut booking = self.chain().app.read_booking(ACCOUNT, &key);
             let promised = self.promised.get(&key);
             match booking.state {
                 BookingState::Unknown | BookingState::Pending => assert_eq!(promised, None),
                 BookingState::Refused => assert_eq!(promised.unwrap().status, Status::Refused),
                 BookingState::Booked | BookingState::Held => assert_eq!(promised.unwrap().holds, booking.holds),
                 _ => assert_eq!(promised.unwrap().status, Status::Committed),
+            }
+            if let Some(original) = self.originals.get(&key).filter(|_| booking.state == BookingState::Held) {
+                let standing = self.world.chain(PARTITION).app.read_booking(ACCOUNT, original).holds;
+                assert!(!standing.is_empty(), "{key} has outlived {original}");
+                for (hold, old) in (0..booking.holds.len()).flat_map(|hold| standing.iter().map(move |old| (hold, old)))
+                {
+                    let Hold { ledger, pool, units, .. } = &mut booking.holds[hold];
+                    units.retain(|unit| (&*ledger, &*pool) != (&old.ledger, &old.pool) || !old.units.contains(unit));
+                }
             }
             booking
                 .holds
@@ -241,6 +284,13 @@ proptest! {
 
     #[test]
     fn replicas_agree_and_units_are_conserved_through_forks_merges_and_restores(steps in prop::collection::vec(step(), 1..60)) {
+        let mut trial = Trial::new();
+        steps.into_iter().for_each(|step| trial.step(step));
+        trial.audit();
+    }
+
+    #[test]
+    fn units_are_conserved_when_holds_lapse_on_some_sides(steps in prop::collection::vec(step_among_holds(), 1..40)) {
         let mut trial = Trial::new();
         steps.into_iter().for_each(|step| trial.step(step));
         trial.audit();

@@ -121,3 +121,12 @@ fn a_hold_on_a_retired_pool_is_confirmed_only_under_the_old_rules() {
         assert_eq!(world.send(amend("confirm", "y", "a")).reason, reason);
     }
 }
+
+#[test]
+fn a_booking_has_at_most_32_held_replacements() {
+    let mut world = World::stocked();
+    world.send(stay("a", &[0]));
+    let reasons: Vec<_> = (0..33).map(|n| world.order(change(&format!("b{n}"), &[1], "a", 1)).reason).collect();
+    assert_eq!(reasons, [vec![None; 32], vec![Some(Reason::TooComplex)]].concat());
+    assert_eq!(world.send(with(stay("c", &[1]), "replaces", "a")).status, Status::Committed);
+}

@@ -1,3 +1,4 @@
+use chimera_inventory::Inventory;
 use chimera_ops::*;
 use chimera_types::{Application, Rules};
 
@@ -42,4 +43,35 @@ fn a_move_that_left_under_the_old_rules_arrives_under_the_new_ones() {
     world.set_rules(Rules::V2);
     world.carry();
     assert_eq!(world.chain("hotel").pool(HOTEL, "room")[0], "0-1");
+}
+
+/// Restores a snapshot with one booking, in whose record one byte is changed. It counts from the end of the key.
+fn restore_with_byte(offset: usize) -> Result<Inventory, String> {
+    let mut world = World::stocked_under(Rules::V1);
+    world.send(trip("the-key", 2));
+    let chain = world.main();
+    chain.rules = Rules::V2;
+    let block = chain.commit(vec![]);
+    let mut pieces = chain.snapshots[&block].iter().map(|piece| {
+        let mut bytes = piece.to_vec();
+        if let Some(key) = bytes.windows(7).position(|text| text == b"the-key") {
+            bytes[key + 7 + offset] = 99;
+        }
+        bytes.into()
+    });
+    let mut restored = inventory(chain.id, 2, u64::MAX);
+    restored.restore(&chain.blocks[&block].header, &mut pieces).map(|()| restored)
+}
+
+#[test]
+fn a_snapshot_with_a_record_of_an_unknown_kind_is_refused() {
+    const ROLE: usize = 2;
+    assert!(restore_with_byte(ROLE).err().unwrap().contains("can't be decoded"));
+}
+
+#[test]
+#[should_panic(expected = "can't be decoded")]
+fn a_booking_that_cannot_be_decoded_is_never_taken_for_a_pruned_one() {
+    const VERDICT: usize = 20;
+    restore_with_byte(VERDICT).unwrap().read_booking(ACCOUNT, "the-key");
 }
