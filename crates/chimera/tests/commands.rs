@@ -5,6 +5,7 @@ mod common;
 use std::process::Stdio;
 
 use chimera_node::read_key;
+use chimera_ops::Units;
 use chimera_types::{Quorum, Scheme, Sets, Signers};
 use common::*;
 use serde_json::{Value, json};
@@ -214,4 +215,25 @@ fn withdrawn_rooms_are_not_called_already_there() {
         assert!(net.run("stock import rooms.csv --restock", &[]).ok().out.contains("1 loaded, 1 already there"));
         assert_eq!(net.free_rooms("A", "hotel"), 10);
     }
+}
+
+#[test]
+fn a_move_or_a_withdrawal_of_any_size_takes_every_free_unit() {
+    let net = Net::up(&[]);
+    let pools: Vec<_> = (0..700).map(|n| format!("aisle-{n:03}")).collect();
+    let (names, units) = (pools.iter().map(String::as_str).collect::<Vec<_>>(), Units::from_iter((0..200).step_by(2)));
+    let stock =
+        json!({"op": "stock", "key": "s", "ledger": "air", "pools": pools, "units": units, "partition": "air+hotel"});
+    net.write("stock.json", &stock);
+    net.run("send stock.json", &[]).ok();
+    let units = |command: &str, pools: &[&str]| {
+        net.run(&format!("{command} --ledger air --json"), pools).ok().json()["units"].clone()
+    };
+    // One operation takes 65,536 separate ranges, and every unit of at most 64 pools.
+    assert_eq!(units("move --from air+hotel --to air --count 60", &names[..]), Value::Null);
+    assert_eq!(units("move --from air+hotel --to air", &names[..]), 28_000);
+    assert_eq!(units("move --from air --to air+hotel --count 100", &names[..]), 70_000);
+    assert!(units("move --from air+hotel --all", &[]).as_u64() >= Some(70_000));
+    assert_eq!(units("withdraw --partition air --units 0-199", &names[..]), 70_000);
+    net.run("withdraw --ledger air --partition air", &names[..]).exits(3);
 }

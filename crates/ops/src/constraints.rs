@@ -15,7 +15,7 @@ pub fn constrain(schemas: &mut Value) {
     for (name, rules) in [("Leg", &leg_rules[..]), ("LegOption", &unit_rules), ("ValidatorChange", &[])] {
         constrain_object(name, &mut schemas[name], rules);
     }
-    schemas["UnitList"]["oneOf"] = json!([units(UNITS_PER_POOL_MAX), ranges()]);
+    schemas["UnitList"]["oneOf"] = json!([units(POOL_UNITS), ranges()]);
     for request in schemas["Request"]["oneOf"].as_array_mut().into_iter().flatten() {
         let op = request["properties"]["op"]["enum"][0].as_str().unwrap_or_default().to_owned();
         constrain_object(&op, request, &alternatives(&op));
@@ -74,46 +74,52 @@ fn given(present: &[&str], absent: &[&str]) -> Value {
 
 fn limits(parent: &str, field: &str) -> Value {
     let in_leg = matches!(parent, "Leg" | "LegOption");
-    let pools = |most: usize, distinct: bool| json!({"maxItems": most, "uniqueItems": distinct, "items": with_type("string", text(POOL_NAME_BYTES_MAX))});
+    // An empty list counts as absent, so only the alternatives say where one must have items.
+    let pools = |limit: Limit, distinct: bool| json!({"maxItems": limit.most, "uniqueItems": distinct, "items": with_type("string", text(POOL_NAME))});
     match (parent, field) {
-        (_, "key" | "traveler" | "replaces" | "booking" | "account") => text(KEY_BYTES_MAX),
-        (_, "pool") | ("search", "cursor") => text(POOL_NAME_BYTES_MAX),
-        (_, "prefix") => json!({"maxLength": POOL_NAME_BYTES_MAX}),
+        (_, "key" | "traveler" | "replaces" | "booking" | "account") => text(KEY),
+        (_, "pool") | ("search", "cursor") => text(POOL_NAME),
+        (_, "prefix") => text(PREFIX),
         (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
-        (_, "legs") => json!({"minItems": 1, "maxItems": LEGS_MAX}),
-        (_, "any_of") => json!({"maxItems": OPTIONS_PER_LEG_MAX}),
-        (_, "pools") if in_leg => pools(POOLS_PER_OPTION_MAX, false),
-        (_, "pools") => pools(POOLS_PER_OPERATION_MAX, parent != "search"),
-        (_, "count") => between(1, if in_leg { UNITS_PER_LEG_MAX } else { UNITS_PER_POOL_MAX } as u64),
-        (_, "units") if in_leg => with_type(["array", "null"], units(UNITS_PER_LEG_MAX)),
+        (_, "legs") => items(LEGS),
+        (_, "any_of") => json!({"maxItems": OPTIONS.most}),
+        (_, "pools") => pools(if in_leg { OPTION_POOLS } else { POOLS }, parent != "search"),
+        (_, "count") => between(if in_leg { OPTION_UNITS } else { POOL_UNITS }),
+        (_, "units") if in_leg => with_type(["array", "null"], units(OPTION_UNITS)),
         ("stock", "units") => ranges(),
-        (_, "identities") => json!({
-            "minItems": usize::from(parent == "rotate_operator"),
-            "maxItems": IDENTITIES_MAX,
-            "items": {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"},
-        }),
-        (_, "validators") => json!({"maxItems": VALIDATOR_CHANGES_MAX}),
-        (_, "after") => json!({"maxItems": AFTER_MAX}),
-        (_, "hold_ms") => between(1, HOLD_MS_MAX),
-        (_, "wait_ms") => between(0, WAIT_MS_MAX),
-        (_, "limit") => between(1, PAGE_MAX.into()),
-        (_, "min_margin") => between(1, MARGIN_MAX.into()),
-        (_, "page" | "max_units" | "weight") => between(0, u32::MAX.into()),
+        (_, "identities") => {
+            let mut keys = items(if parent == "rotate_operator" { OPERATOR_KEYS } else { ACCOUNT_KEYS });
+            keys["items"] = json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}$"});
+            keys
+        }
+        (_, "validators") => items(VALIDATOR_CHANGES),
+        (_, "after") => items(AFTER),
+        (_, "hold_ms") => between(HOLD),
+        (_, "wait_ms") => between(WAIT),
+        (_, "limit") => between(PAGE),
+        (_, "min_margin") => between(MARGIN),
+        (_, "page" | "max_units" | "weight") => json!({"minimum": 0, "maximum": u32::MAX}),
         _ => Value::Null,
     }
 }
 
-fn text(bytes_max: usize) -> Value {
-    json!({"minLength": 1, "maxLength": bytes_max, "$comment": "The limit counts bytes of UTF-8."})
+fn text(limit: Limit) -> Value {
+    json!({"minLength": limit.least, "maxLength": limit.most, "$comment": "The limit counts bytes of UTF-8."})
 }
 
-fn between(least: u64, most: u64) -> Value {
-    json!({"minimum": least, "maximum": most})
+fn between(limit: Limit) -> Value {
+    json!({"minimum": limit.least, "maximum": limit.most})
 }
 
-fn units(most: usize) -> Value {
-    let unit = with_type("integer", between(0, u16::MAX.into()));
-    json!({"type": "array", "minItems": 1, "maxItems": most, "uniqueItems": true, "items": unit})
+fn items(limit: Limit) -> Value {
+    json!({"minItems": limit.least, "maxItems": limit.most})
+}
+
+fn units(limit: Limit) -> Value {
+    let mut list = with_type("array", items(limit));
+    list["uniqueItems"] = true.into();
+    list["items"] = json!({"type": "integer", "minimum": 0, "maximum": u16::MAX});
+    list
 }
 
 fn ranges() -> Value {

@@ -36,3 +36,53 @@ pub const BATCH_BYTES_MAX: usize = 1 << 20;
 pub const BATCH_WORK_MAX: u64 = 100_000;
 /// The work of one pairing; see [`chimera_types::Admission::work`].
 pub const PAIRING_WORK: u64 = 5_000;
+
+/// The range of a number or of a length.
+#[derive(Debug, Clone, Copy)]
+pub struct Limit {
+    pub least: usize,
+    pub most: usize,
+    /// What it counts, for messages.
+    pub of: &'static str,
+}
+
+impl Limit {
+    #[inline]
+    pub fn allows(self, value: usize) -> bool {
+        (self.least..=self.most).contains(&value)
+    }
+}
+
+macro_rules! table {
+    ($($name:ident: $least:literal ..= $most:expr, $of:literal;)*) => {
+        $(pub const $name: Limit = Limit { least: $least, most: $most as usize, of: $of };)*
+    };
+}
+
+// A gateway's messages, the validators' check of a batch and the OpenAPI document all come from this table.
+table! {
+    KEY: 1..=KEY_BYTES_MAX, "bytes";
+    POOL_NAME: 1..=POOL_NAME_BYTES_MAX, "bytes";
+    PREFIX: 0..=POOL_NAME_BYTES_MAX, "bytes";
+    LEGS: 1..=LEGS_MAX, "legs";
+    OPTIONS: 1..=OPTIONS_PER_LEG_MAX, "options";
+    OPTION_POOLS: 1..=POOLS_PER_OPTION_MAX, "pools";
+    OPTION_UNITS: 1..=UNITS_PER_LEG_MAX, "units";
+    HOLD: 1..=HOLD_MS_MAX, "ms";
+    POOLS: 1..=POOLS_PER_OPERATION_MAX, "pools";
+    POOL_UNITS: 1..=UNITS_PER_POOL_MAX, "units a pool";
+    RANGES: 1..=RANGES_MAX, "separate ranges";
+    ACCOUNT_KEYS: 0..=IDENTITIES_MAX, "keys";
+    OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";
+    VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";
+    CARDS: 0..=CARDS_MAX, "cards";
+    MARGIN: 1..=MARGIN_MAX, "hundredths of a percent";
+    PAGE: 1..=PAGE_MAX, "items";
+    WAIT: 0..=WAIT_MS_MAX, "ms";
+    AFTER: 0..=AFTER_MAX, "tokens or certificates";
+}
+
+/// What a move or a withdrawal may take from each of this many pools.
+pub fn moved_units(pools: usize) -> Limit {
+    Limit { most: POOL_UNITS.most.min(UNITS_PER_MOVE_MAX / pools.max(1)), ..POOL_UNITS }
+}

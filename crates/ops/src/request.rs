@@ -10,6 +10,7 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::limits::*;
 use crate::scan::{operation, scan};
+use crate::validate::within;
 use crate::{Certificate, ErrorCode, OpError, Operation, Places, Token};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,13 +125,9 @@ impl Request {
         if !op.is_read() && (consistency.is_some() || after.is_some()) {
             return Err(OpError::invalid(if after.is_some() { "after" } else { "consistency" }, "is for reads only"));
         }
-        if wait_ms.is_some_and(|wait_ms| wait_ms > WAIT_MS_MAX) {
-            return Err(OpError::invalid("wait_ms", format_args!("must be at most {WAIT_MS_MAX}")));
-        }
+        within("wait_ms", wait_ms.unwrap_or(0) as usize, WAIT)?;
         let after = after.unwrap_or_default();
-        if after.len() > AFTER_MAX {
-            return Err(OpError::invalid("after", format_args!("takes at most {AFTER_MAX} tokens or certificates")));
-        }
+        within("after", after.len(), AFTER)?;
         Ok(Request { op, wait_ms, assurance, consistency, after })
     }
 

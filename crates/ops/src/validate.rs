@@ -1,10 +1,9 @@
 //! Checks an operation against the limits, as far as that needs no genesis.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::ops::RangeInclusive;
 
 use chimera_types::Identity;
+use smallvec::SmallVec;
 
 use crate::limits::*;
 use crate::wire::Amount;
@@ -23,22 +22,22 @@ impl Operation {
                     Some(_) if !stock.pools.is_empty() => Err(OpError::invalid("pools", "can't go with pool")),
                     Some(pool) => pool_name("pool", pool),
                     None if stock.pools.is_empty() => Err(OpError::invalid("pool", "is missing")),
-                    None => distinct_pools(&stock.pools),
+                    None => distinct_pools(&stock.pools, POOLS),
                 }?;
                 parse_ranges(&stock.units).map(drop)
             }
             Operation::Move(op) => check_move(op),
             Operation::Withdraw(op) => amount(&op.pools, op.count, op.units.as_ref()).map(drop),
-            Operation::Retire(op) => distinct_pools(&op.pools),
+            Operation::Retire(op) => distinct_pools(&op.pools, POOLS),
             Operation::AdmitAccount(op) => {
                 short_text("account", &op.account)?;
-                within("identities", op.identities.len(), 0..=IDENTITIES_MAX, "keys")?;
+                within("identities", op.identities.len(), ACCOUNT_KEYS)?;
                 strong_keys(&op.identities)
             }
             Operation::LimitAccount(LimitAccount { account, .. })
             | Operation::SuspendAccount(SuspendAccount { account, .. }) => short_text("account", account),
             Operation::RotateOperator(op) => {
-                within("identities", op.identities.len(), 1..=IDENTITIES_MAX, "keys")?;
+                within("identities", op.identities.len(), OPERATOR_KEYS)?;
                 strong_keys(&op.identities)
             }
             Operation::SetValidators(op) => check_validators(op),
@@ -47,8 +46,8 @@ impl Operation {
             Operation::Search(search) => {
                 match &search.prefix {
                     Some(_) if !search.pools.is_empty() => Err(OpError::invalid("prefix", "can't go with pools")),
-                    Some(prefix) => within("prefix", prefix.len(), 0..=POOL_NAME_BYTES_MAX, "bytes"),
-                    None => pool_names(&search.pools, POOLS_PER_OPERATION_MAX),
+                    Some(prefix) => within("prefix", prefix.len(), PREFIX),
+                    None => pool_names(&search.pools, POOLS),
                 }?;
                 search.cursor.as_ref().map_or(Ok(()), |cursor| pool_name("cursor", cursor))?;
                 page_size(search.limit)
@@ -58,15 +57,16 @@ impl Operation {
     }
 }
 
-fn within(field: impl Display, value: usize, range: RangeInclusive<usize>, of: &str) -> Checked {
-    if range.contains(&value) {
+pub(crate) fn within(field: impl Display, value: usize, limit: Limit) -> Checked {
+    if limit.allows(value) {
         return Ok(());
     }
-    Err(OpError::invalid(field, format_args!("takes {} to {} {of}, not {value}", range.start(), range.end())))
+    let Limit { least, most, of } = limit;
+    Err(OpError::invalid(field, format_args!("takes {least} to {most} {of}, not {value}")))
 }
 
 fn short_text(field: &str, text: &str) -> Checked {
-    within(field, text.len(), 1..=KEY_BYTES_MAX, "bytes")
+    within(field, text.len(), KEY)
 }
 
 fn other_key(field: &str, key: &str, own: &str) -> Checked {
@@ -85,22 +85,23 @@ fn strong_keys(identities: &[Identity]) -> Checked {
 }
 
 fn page_size(limit: Option<u32>) -> Checked {
-    within("limit", limit.unwrap_or(PAGE_DEFAULT) as usize, 1..=PAGE_MAX as usize, "items")
+    within("limit", limit.unwrap_or(PAGE_DEFAULT) as usize, PAGE)
 }
 
 fn pool_name(field: impl Display, name: &str) -> Checked {
-    within(field, nfc(name).len(), 1..=POOL_NAME_BYTES_MAX, "bytes")
+    within(field, nfc(name).len(), POOL_NAME)
 }
 
-fn pool_names(names: &[String], most: usize) -> Checked {
-    within("pools", names.len(), 1..=most, "pools")?;
+fn pool_names(names: &[String], limit: Limit) -> Checked {
+    within("pools", names.len(), limit)?;
     names.iter().enumerate().try_for_each(|(index, name)| pool_name(format_args!("pools[{index}]"), name))
 }
 
-fn distinct_pools(names: &[String]) -> Checked {
-    pool_names(names, POOLS_PER_OPERATION_MAX)?;
-    let mut seen = BTreeSet::new();
-    match names.iter().position(|name| !seen.insert(nfc(name))) {
+fn distinct_pools(names: &[String], limit: Limit) -> Checked {
+    pool_names(names, limit)?;
+    let mut sorted: SmallVec<[_; 8]> = names.iter().map(|name| nfc(name)).zip(0usize..).collect();
+    sorted.sort_unstable();
+    match sorted.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1].1).min() {
         Some(index) => Err(OpError::invalid(format_args!("pools[{index}]"), "is listed twice")),
         None => Ok(()),
     }
@@ -109,8 +110,8 @@ fn distinct_pools(names: &[String]) -> Checked {
 fn check_book(book: &Book) -> Checked {
     book.traveler.as_ref().map_or(Ok(()), |traveler| short_text("traveler", traveler))?;
     book.replaces.as_ref().map_or(Ok(()), |old| other_key("replaces", old, &book.key))?;
-    book.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, 1..=HOLD_MS_MAX as usize, "ms"))?;
-    within("legs", book.legs.len(), 1..=LEGS_MAX, "legs")?;
+    book.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, HOLD))?;
+    within("legs", book.legs.len(), LEGS)?;
     let check = |(index, leg)| check_leg(leg).map_err(|error| error.within(format_args!("legs[{index}]")));
     book.legs.iter().enumerate().try_for_each(check)
 }
@@ -122,18 +123,16 @@ fn check_leg(leg: &Leg) -> Checked {
     if !leg.pools.is_empty() || leg.count.is_some() || leg.units.is_some() {
         return Err(OpError::invalid("any_of", "can't go with pools, count or units"));
     }
-    within("any_of", leg.any_of.len(), 1..=OPTIONS_PER_LEG_MAX, "options")?;
+    within("any_of", leg.any_of.len(), OPTIONS)?;
     let check = |(index, option)| check_option(option).map_err(|error| error.within(format_args!("any_of[{index}]")));
     leg.options().enumerate().try_for_each(check)
 }
 
 fn check_option(option: OptionView) -> Checked {
-    pool_names(option.pools, POOLS_PER_OPTION_MAX)?;
+    distinct_pools(option.pools, OPTION_POOLS)?;
     match (option.count, option.units) {
-        (Some(count), None) => within("count", count as usize, 1..=UNITS_PER_LEG_MAX, "units"),
-        (None, Some(units)) => {
-            within("units", units.len(), 1..=UNITS_PER_LEG_MAX, "units").and(listed(units).map(drop))
-        }
+        (Some(count), None) => within("count", count as usize, OPTION_UNITS),
+        (None, Some(units)) => within("units", units.len(), OPTION_UNITS).and(listed(units).map(drop)),
         _ => Err(count_or_units()),
     }
 }
@@ -158,11 +157,9 @@ fn check_validators(op: &SetValidators) -> Checked {
     if op.validators.is_empty() && op.min_margin.is_none() && op.require_overlap.is_none() {
         return Err(OpError::invalid("validators", "give validators, min_margin or require_overlap"));
     }
-    within("validators", op.validators.len(), 0..=VALIDATOR_CHANGES_MAX, "changes")?;
-    within("validators", op.validators.iter().filter(|v| v.card.is_some()).count(), 0..=CARDS_MAX, "cards")?;
-    op.min_margin.map_or(Ok(()), |margin| {
-        within("min_margin", margin as usize, 1..=MARGIN_MAX as usize, "hundredths of a percent")
-    })?;
+    within("validators", op.validators.len(), VALIDATOR_CHANGES)?;
+    within("validators", op.validators.iter().filter(|v| v.card.is_some()).count(), CARDS)?;
+    op.min_margin.map_or(Ok(()), |margin| within("min_margin", margin as usize, MARGIN))?;
     if let Some(index) = op.validators.iter().position(|v| v.card.as_ref().is_some_and(|card| card.identity.is_weak()))
     {
         return Err(OpError::invalid(format_args!("validators[{index}].card.identity"), WEAK_KEY));
@@ -179,7 +176,7 @@ fn listed(numbers: &[u16]) -> Result<Units, OpError> {
 }
 
 fn few_ranges(units: Units) -> Result<Units, OpError> {
-    within("units", units.runs().len(), 1..=RANGES_MAX, "separate ranges").map(|()| units)
+    within("units", units.runs().len(), RANGES).map(|()| units)
 }
 
 pub(crate) fn parse_ranges(text: &str) -> Result<Units, OpError> {
@@ -188,13 +185,13 @@ pub(crate) fn parse_ranges(text: &str) -> Result<Units, OpError> {
 
 /// How much a move or a withdrawal takes from each of its pools.
 pub(crate) fn amount(pools: &[String], count: Option<u32>, units: Option<&UnitList>) -> Result<Amount, OpError> {
-    distinct_pools(pools)?;
+    distinct_pools(pools, POOLS)?;
     let (field, amount) = match (count, units) {
         (Some(count), None) => ("count", Amount::UpTo(count)),
         (None, Some(UnitList::Numbers(numbers))) => ("units", Amount::Units(few_ranges(listed(numbers)?)?)),
         (None, Some(UnitList::Ranges(text))) => ("units", Amount::Units(parse_ranges(text)?)),
         _ => return Err(count_or_units()),
     };
-    within(field, amount.most(), 1..=UNITS_PER_POOL_MAX.min(UNITS_PER_MOVE_MAX / pools.len()), "units a pool")?;
+    within(field, amount.most(), moved_units(pools.len()))?;
     Ok(amount)
 }

@@ -295,15 +295,15 @@ impl Bundle {
 
     fn is_valid(&self, ledgers: &[LedgerId]) -> bool {
         let option = |choice: &Choice| {
-            (1..=POOLS_PER_OPTION_MAX).contains(&choice.pools.into())
-                && (1..=UNITS_PER_LEG_MAX).contains(&choice.want.count())
+            OPTION_POOLS.allows(choice.pools.into())
+                && OPTION_UNITS.allows(choice.want.count())
                 && ledgers.contains(&choice.ledger)
         };
         let leg = |(index, options): (usize, &[Choice])| {
-            (index < LEGS_MAX && usize::from(options[0].leg) == index && options.len() <= OPTIONS_PER_LEG_MAX)
+            (LEGS.allows(index + 1) && usize::from(options[0].leg) == index && OPTIONS.allows(options.len()))
                 && options.iter().all(|choice| choice.ledger == options[0].ledger && option(choice))
         };
-        self.hold_ms.0 <= HOLD_MS_MAX
+        (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.legs().enumerate().all(leg)
             && self.choices.iter().map(|choice| usize::from(choice.pools)).sum::<usize>() == self.pools.len()
             && ledgers.iter().all(|&ledger| self.choices.iter().any(|choice| choice.ledger == ledger))
@@ -392,12 +392,11 @@ impl Body {
         };
         let on_base = ledgers == [ledger];
         let reaches = |to: &PartitionId| network.partitions().contains(to) && network.ledgers_of(*to).contains(&ledger);
-        let few = |pools: usize| (1..=POOLS_PER_OPERATION_MAX).contains(&pools);
-        let ranges = |units: &Units| (1..=RANGES_MAX).contains(&units.runs().len());
         let picks = |pools: &[PoolDigest], amount: &Amount| {
-            few(pools.len()) && (1..=UNITS_PER_MOVE_MAX / pools.len()).contains(&amount.most())
+            // A count beyond the size of a pool does no harm.
+            POOLS.allows(pools.len())
+                && Limit { most: UNITS_PER_MOVE_MAX / pools.len(), ..POOL_UNITS }.allows(amount.most())
         };
-        let named = |name: &String, most: usize| (1..=most).contains(&name.len());
         match self {
             Body::Book(_) | Body::Cancel(_) | Body::Confirm(_) => false,
             Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
@@ -405,15 +404,18 @@ impl Body {
             Body::Withdraw { pools, amount } => picks(pools, amount),
             _ if !on_base => false,
             Body::Stock { pools, units, to } => {
-                few(pools.len()) && pools.iter().all(|p| named(p, POOL_NAME_BYTES_MAX)) && ranges(units) && reaches(to)
+                POOLS.allows(pools.len())
+                    && pools.iter().all(|name| POOL_NAME.allows(name.len()))
+                    && RANGES.allows(units.runs().len())
+                    && reaches(to)
             }
-            Body::Retire { pools } => few(pools.len()),
+            Body::Retire { pools } => POOLS.allows(pools.len()),
             Body::AdmitAccount { account, identities } => {
-                named(account, KEY_BYTES_MAX) && identities.len() <= IDENTITIES_MAX
+                KEY.allows(account.len()) && ACCOUNT_KEYS.allows(identities.len())
             }
-            Body::LimitAccount { account, .. } | Body::SuspendAccount { account, .. } => named(account, KEY_BYTES_MAX),
-            Body::RotateOperator { identities } => (1..=IDENTITIES_MAX).contains(&identities.len()),
-            Body::SetValidators { changes, .. } => changes.len() <= VALIDATOR_CHANGES_MAX,
+            Body::LimitAccount { account, .. } | Body::SuspendAccount { account, .. } => KEY.allows(account.len()),
+            Body::RotateOperator { identities } => OPERATOR_KEYS.allows(identities.len()),
+            Body::SetValidators { changes, .. } => VALIDATOR_CHANGES.allows(changes.len()),
         }
     }
 }

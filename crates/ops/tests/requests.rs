@@ -63,6 +63,8 @@ fn an_error_names_its_field() {
         (json!({"op": "book", "legs": []}), "key"),
         (json!({"op": "book", "key": "k", "legs": []}), "legs"),
         (book(json!({"pools": ["a"], "count": 1})), "legs[1].ledger"),
+        (hotel(r#""pools": ["\u00e9", "b", "e\u0301"], "count": 1"#), "legs[1].pools[2]"),
+        (hotel(r#""any_of": [{"pools": ["a", "a"], "count": 1}]"#), "legs[1].any_of[0].pools[1]"),
         (hotel(r#""pools": ["a"], "count": 17"#), "legs[1].count"),
         (hotel(r#""pools": ["a"], "count": -1"#), "legs[1].count"),
         (hotel(r#""pools": ["a"], "count": 1, "units": [1]"#), "legs[1].count"),

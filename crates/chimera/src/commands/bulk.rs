@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use chimera_client::{Client, Error};
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
-use chimera_ops::{Move, Operation, Outcome, Retire, Stock};
+use chimera_ops::{Move, Operation, Outcome, Retire, Stock, Withdraw};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use super::output::headline;
@@ -21,6 +21,7 @@ fn size(operation: &Operation) -> usize {
         Operation::Move(Move { all: true, .. }) => POOLS_PER_OPERATION_MAX,
         Operation::Stock(Stock { pools, .. })
         | Operation::Move(Move { pools, .. })
+        | Operation::Withdraw(Withdraw { pools, .. })
         | Operation::Retire(Retire { pools, .. }) => pools.len(),
         _ => 1,
     }

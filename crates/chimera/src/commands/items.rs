@@ -8,10 +8,9 @@ use anyhow::{Context, Result, ensure};
 use chimera_ops::limits::UNITS_PER_POOL_MAX;
 use chimera_ops::*;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
-use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{counted, print_json, show};
+use super::bulk::POOLS_PER_CHUNK_MAX;
+use super::release::{Total, release, send_all};
 use super::target::{Connection, Key, Operator, Target};
 use crate::files::{self, PUBLIC};
 
@@ -110,7 +109,7 @@ pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
         return move_all(&connection, route, record.as_deref(), target.json).await;
     }
     let (count, units) = amount.split();
-    show(&connection.send(Operation::Move(Move { pools, count, units, ..route })).await?, target.json)
+    release(&connection, Operation::Move(Move { pools, count, units, ..route }), target.json).await
 }
 
 async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, json: bool) -> Result<ExitCode> {
@@ -119,20 +118,26 @@ async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, jso
         Record { format: RECORD_FORMAT, unfinished_key: Some(key.clone()), ledger, from, to, moved: vec![] };
     let key = path.map(|path| record.begin(path)).transpose()?.unwrap_or(key);
     let page = |page: u32| Move { key: format!("{key}/{page}"), all: true, page: Some(page), ..route.clone() };
-    let mut pages = 0;
+    let (mut pages, mut unsettled) = (0, false);
     let mut result = send_moves(connection, vec![page(0)], |outcome| {
-        pages = outcome.pages.unwrap_or(0);
-        record.moved = outcome.moved;
+        pages = pages.max(outcome.pages.unwrap_or(0));
+        unsettled |= outcome.unsettled;
+        record.moved.extend(outcome.moved);
     })
     .await;
     if result.is_ok() {
-        result = send_moves(connection, (1..pages).map(page).collect(), |rest| record.moved.extend(rest.moved)).await;
+        result = send_moves(connection, (1..pages).map(page).collect(), |outcome| {
+            unsettled |= outcome.unsettled;
+            record.moved.extend(outcome.moved);
+        })
+        .await;
     }
     result.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
     record.unfinished_key = None;
     path.map(|path| files::replace(path, &files::json_text(&record)?, PUBLIC)).transpose()?;
-    let units = record.moved.iter().map(|lot| lot.units.len()).sum();
-    report_moved(&route, record.moved.len(), units, json)
+    let mut total = Total { unsettled, ..Total::default() };
+    record.moved.iter().for_each(|lot| total.add_lot(&lot.pool, lot.units.len()));
+    total.report(&Operation::Move(route), json)
 }
 
 async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) -> Result<ExitCode> {
@@ -153,26 +158,15 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
             moves.push(Move { key, pools: pools.to_vec(), units, ..route.clone() });
         }
     }
-    let (mut pools, mut units) = (0, 0);
-    let sent = send_moves(connection, moves, |outcome| {
-        pools += outcome.holds.len();
-        units += outcome.holds.iter().map(|hold| hold.units.len()).sum::<usize>();
-    });
+    let mut total = Total::default();
+    let sent = send_moves(connection, moves, |outcome| total.add(&outcome));
     sent.await.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
-    report_moved(&route, pools, units, json)
+    total.report(&Operation::Move(route), json)
 }
 
 /// A refusal only says that nothing was free, and is no failure.
 pub async fn send_moves(connection: &Connection, moves: Vec<Move>, done: impl FnMut(Outcome)) -> Result<()> {
-    bulk::write(connection, "Moving", moves.into_iter().map(Operation::Move).collect(), done).await
-}
-
-fn report_moved(Move { ledger, from, to, .. }: &Move, pools: usize, units: usize, json: bool) -> Result<ExitCode> {
-    match json {
-        true => print_json(&json!({ "ledger": ledger, "from": from, "to": to, "pools": pools, "units": units }))?,
-        false => println!("Moved {} of {} from {from} to {to}.", counted(units, "unit"), counted(pools, "pool")),
-    }
-    Ok(ExitCode::SUCCESS)
+    send_all(connection, moves.into_iter().map(Operation::Move).collect(), done).await
 }
 
 #[derive(clap::Args)]
@@ -190,5 +184,5 @@ pub struct WithdrawArgs {
 pub async fn withdraw(WithdrawArgs { pools, partition, amount, by }: WithdrawArgs) -> Result<ExitCode> {
     let ((connection, ledger, key), (count, units)) = (by.connect()?, amount.split());
     let withdraw = Withdraw { key, ledger, pools, count, units, partition: connection.partition(&partition)? };
-    show(&connection.send(Operation::Withdraw(withdraw)).await?, by.target.json)
+    release(&connection, Operation::Withdraw(withdraw), by.target.json).await
 }

@@ -8,6 +8,7 @@ pub mod items;
 pub mod output;
 pub mod pools;
 pub mod rebalance;
+mod release;
 pub mod retire;
 pub mod status;
 pub mod stock;

@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use chimera_ops::{Hold, Outcome, Status, Units};
+use chimera_ops::{Hold, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
 pub const EXIT_REFUSED: u8 = 3;
 pub const EXIT_PENDING: u8 = 4;
+pub const UNSETTLED: &str = "some free units can't leave until every ledger has decided the block that released them";
 
 pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     match (json, outcome.status) {
@@ -59,6 +60,9 @@ pub fn headline(outcome: &Outcome) -> String {
         Status::Refused => {
             let leg = outcome.leg.map(|leg| format!(" in leg {leg}")).unwrap_or_default();
             format!("Refused, {}{leg}: {place}", words(outcome.reason))
+        }
+        Status::Pending if outcome.reason == Some(Reason::Unsettled) => {
+            format!("Pending: {UNSETTLED}; repeat the command with the key {key} when the ledgers work together again")
         }
         Status::Pending => format!("Pending: to learn the outcome, repeat the command with the key {key}"),
         Status::Error => match &outcome.error {

@@ -194,3 +194,21 @@ fn a_validator_that_left_one_ledger_is_ready_for_its_other_after_a_restart() {
     let seats = json!({"op": "read_pool", "partition": SHARED, "ledger": "rail", "pool": "seat", "counts": true});
     assert_eq!(at(&cluster.post("s0", ACCOUNT, &seats), "/free"), 10);
 }
+
+#[test]
+fn a_unit_can_be_withdrawn_as_soon_as_its_cancellation_is_certified() {
+    let cluster = Cluster::start();
+    cluster.stock("0-4");
+    for left in (2..=5).rev() {
+        let key = format!("order-{left}");
+        cluster.commit(ACCOUNT, &bundle(&key));
+        cluster.commit(
+            ACCOUNT,
+            &json!({"op": "cancel", "key": format!("undo-{left}"), "partition": SHARED, "booking": key}),
+        );
+        // The last time it asks for more than the cancelled unit, and must not settle for less.
+        let units = if left == 2 { json!([3, 4]) } else { json!([5 - left]) };
+        let withdraw = json!({"op": "withdraw", "key": key, "ledger": "hotel", "pools": ["room"], "units": units, "partition": SHARED});
+        assert_eq!(at(&cluster.commit(HOTEL, &withdraw), "/holds/0/units"), units);
+    }
+}

@@ -1,0 +1,151 @@
+//! Moves and withdrawals of any size: split into operations within the limits, and followed until none has more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use chimera_ops::limits::{OPERATION_BYTES_MAX, UNITS_PER_MOVE_MAX};
+use chimera_ops::{Move, Operation, Outcome, Status, UnitList, Units, Withdraw, nfc};
+use serde_json::json;
+
+use super::bulk::{self, POOLS_PER_CHUNK_MAX};
+use super::output::{UNSETTLED, counted, print_json, show};
+use super::target::Connection;
+
+/// What several operations took together.
+#[derive(Default)]
+pub struct Total {
+    pub pools: BTreeSet<String>,
+    pub units: usize,
+    pub unsettled: bool,
+}
+
+impl Total {
+    pub fn add(&mut self, outcome: &Outcome) {
+        outcome.holds.iter().for_each(|hold| self.add_lot(&hold.pool, hold.units.len()));
+        self.unsettled |= outcome.unsettled;
+    }
+
+    pub fn add_lot(&mut self, pool: &str, units: usize) {
+        self.pools.insert(pool.into());
+        self.units += units;
+    }
+
+    pub fn report(&self, op: &Operation, as_json: bool) -> Result<ExitCode> {
+        let amount = format!("{} of {}", counted(self.units, "unit"), counted(self.pools.len(), "pool"));
+        let (text, mut json) = match op {
+            Operation::Move(Move { from, to, .. }) => {
+                (format!("Moved {amount} from {from} to {to}."), json!({ "from": from, "to": to }))
+            }
+            Operation::Withdraw(Withdraw { partition, .. }) => {
+                (format!("Withdrew {amount} from {partition}."), json!({ "partition": partition }))
+            }
+            _ => unreachable!("only moves and withdrawals release units"),
+        };
+        (json["ledger"], json["pools"], json["units"]) =
+            (json!(op.operator()), json!(self.pools.len()), json!(self.units));
+        if self.unsettled {
+            json["unsettled"] = true.into();
+        }
+        if as_json {
+            print_json(&json)?
+        } else {
+            println!("{text}")
+        }
+        note_unsettled(self.unsettled);
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn note_unsettled(unsettled: bool) {
+    if unsettled {
+        eprintln!("Note: {UNSETTLED}. Run the command again later, with a new key, to take those.");
+    }
+}
+
+/// The key and the pools of a move or a withdrawal, and the most units that it takes from each.
+fn parts_of(op: &mut Operation) -> (&mut String, &mut Vec<String>, usize) {
+    let (Operation::Move(Move { key, pools, count, units, .. })
+    | Operation::Withdraw(Withdraw { key, pools, count, units, .. })) = op
+    else {
+        unreachable!("only moves and withdrawals release units")
+    };
+    let most = match units {
+        Some(UnitList::Ranges(text)) => text.parse().map_or(0, |units: Units| units.len()),
+        Some(UnitList::Numbers(numbers)) => numbers.len(),
+        None => count.unwrap_or(0) as usize,
+    };
+    (key, pools, most)
+}
+
+/// Operations within the limits that together do what `whole` asks.
+fn split(whole: &Operation) -> Result<Vec<Operation>> {
+    if whole.validate().is_ok() && serde_json::to_vec(whole)?.len() < OPERATION_BYTES_MAX / 2 {
+        return Ok(vec![whole.clone()]);
+    }
+    let mut template = whole.clone();
+    let (key, pools, most) = parts_of(&mut template);
+    let (key, pools, mut seen) = (key.clone(), std::mem::take(pools), BTreeSet::new());
+    if let Some(pool) = pools.iter().find(|pool| !seen.insert(nfc(pool))) {
+        bail!("the pool {pool:?} is listed twice");
+    }
+    let part = |(number, chunk): (usize, &[String])| {
+        let mut part = template.clone();
+        let (own_key, own_pools, _) = parts_of(&mut part);
+        (*own_key, *own_pools) = (format!("{key}/{number}"), chunk.to_vec());
+        part.validate().with_context(|| format!("in the pools from {:?} on", chunk[0]))?;
+        Ok(part)
+    };
+    pools.chunks((UNITS_PER_MOVE_MAX / most.max(1)).clamp(1, POOLS_PER_CHUNK_MAX)).enumerate().map(part).collect()
+}
+
+/// What is left of an operation whose outcome has `more`, under a key of its own for each `round`.
+fn remainder(mut op: Operation, outcome: &Outcome, round: u32) -> Operation {
+    let (key, pools, _) = parts_of(&mut op);
+    let first_key = if round > 1 { key.rsplit_once('+').map_or(&key[..], |(first, _)| first) } else { &key[..] };
+    *key = format!("{first_key}+{round}");
+    let last = outcome.holds.last().and_then(|hold| pools.iter().position(|pool| nfc(pool) == hold.pool));
+    pools.drain(..last.map_or(0, |last| last + 1));
+    op
+}
+
+/// Sends moves or withdrawals, and then whatever they leave at their limit. Each outcome goes to `done`.
+pub async fn send_all(connection: &Connection, mut ops: Vec<Operation>, mut done: impl FnMut(Outcome)) -> Result<()> {
+    for round in 1.. {
+        let Some(first) = ops.first() else { break };
+        let title = if matches!(first, Operation::Move(_)) { "Moving" } else { "Withdrawing" };
+        let mut by_key: BTreeMap<_, _> = ops.iter().map(|op| (op.key().map(str::to_owned), op.clone())).collect();
+        let sending = std::mem::take(&mut ops);
+        let follow = |outcome: Outcome| {
+            let unfinished = by_key.remove(&outcome.key).filter(|_| outcome.more == Some(true));
+            ops.extend(unfinished.map(|op| remainder(op, &outcome, round)));
+            done(outcome);
+        };
+        bulk::write(connection, title, sending, follow).await?;
+    }
+    Ok(())
+}
+
+/// Carries out a move or a withdrawal that lists its pools. Prints the outcome if there is only one, and else the total.
+pub async fn release(connection: &Connection, whole: Operation, json: bool) -> Result<ExitCode> {
+    let parts = split(&whole)?;
+    if let [only] = &parts[..] {
+        let outcome = connection.send(only.clone()).await?;
+        if outcome.more != Some(true) {
+            note_unsettled(outcome.unsettled);
+            return show(&outcome, json);
+        }
+    }
+    // A part that was sent above is answered again with the same outcome.
+    let (mut total, mut refusal) = (Total::default(), None);
+    let sent = send_all(connection, parts, |outcome| {
+        total.add(&outcome);
+        refusal = refusal.take().or((outcome.status == Status::Refused).then_some(outcome));
+    });
+    let key = whole.key().unwrap_or_default();
+    sent.await.with_context(|| format!("it is unfinished; repeat the command with --key {key}"))?;
+    match refusal.filter(|_| total.units == 0) {
+        Some(refusal) => show(&refusal, json),
+        None => total.report(&whole, json),
+    }
+}

@@ -1,0 +1,162 @@
+//! Legs that name the same pool.
+
+use std::collections::BTreeSet;
+
+use chimera_ops::wire::{Body, PoolRef};
+use chimera_ops::*;
+use chimera_types::Rules;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const POOLS: [&str; 3] = ["a", "b", "c"];
+const UNITS: u16 = 4;
+
+fn booking(key: &str, legs: &[Value]) -> Value {
+    let legs: Vec<_> = legs.iter().map(|options| json!({"ledger": "hotel", "any_of": options})).collect();
+    json!({"op": "book", "key": key, "legs": legs})
+}
+
+fn world_with(stock: &[(&str, &str)], rules: Rules) -> World {
+    let mut world = World::new(u64::MAX);
+    world.set_rules(rules);
+    stock.iter().for_each(|(pool, units)| drop(world.stock("hotel", pool, units, "hotel")));
+    world
+}
+
+fn one(pool: &str) -> Value {
+    json!({"pools": [pool], "count": 1})
+}
+
+#[test]
+fn an_earlier_leg_gives_way_to_a_later_one_except_in_a_block_of_0_1_0() {
+    let legs = [json!([one("a"), one("b")]), json!([one("a")])];
+    let [old, new] =
+        [Rules::V1, Rules::V2].map(|rules| world_with(&[("a", "0"), ("b", "0")], rules).send(booking("k", &legs)));
+    assert_eq!((old.reason, old.leg), (Some(Reason::SoldOut), Some(1)));
+    assert_eq!(new.holds.iter().map(|hold| (hold.leg, &*hold.pool)).collect::<Vec<_>>(), [(0, "b"), (1, "a")]);
+}
+
+#[test]
+fn a_search_that_runs_out_of_work_says_so_and_takes_nothing() {
+    let pools: Vec<_> = (0..7).map(|n| format!("p{n}")).collect();
+    let mut world = world_with(&pools.iter().map(|pool| (&pool[..], "0")).collect::<Vec<_>>(), Rules::V2);
+    let any = Value::from_iter(pools.iter().map(|pool| one(pool)));
+    assert_eq!(world.send(booking("eight of seven", &vec![any.clone(); 8])).reason, Some(Reason::TooComplex));
+    assert_eq!(world.send(booking("seven", &vec![any; 7])).holds.len(), 7);
+}
+
+#[test]
+fn two_large_parties_for_too_few_rooms_are_sold_out_without_trying_every_split() {
+    let mut world = world_with(&[("a", "0-30"), ("b", "0-30")], Rules::V2);
+    let party = json!([{"pools": ["a", "b"], "count": 16, "same_units": true}]);
+    let outcome = world.send(booking("k", &[party.clone(), party]));
+    assert_eq!((outcome.reason, outcome.leg), (Some(Reason::SoldOut), Some(1)));
+}
+
+/// A gateway refuses this, but an account can sign any batch, and name a pool once by number and once by digest.
+#[test]
+fn validators_refuse_an_option_that_lists_a_pool_twice() {
+    for (rules, reason, taken) in [(Rules::V1, None, "0-31"), (Rules::V2, Some(Reason::Invalid), "")] {
+        let mut world = world_with(&[("a", "0-99")], rules);
+        let chain = world.chain("hotel");
+        let op = operation(booking("k", &[json!([{"pools": ["a", "b"], "count": 16}])]));
+        let mut command = op.compile(&NETWORK, None).unwrap();
+        let Body::Book(bundle) = &mut command.body else { panic!() };
+        bundle.pools[1] = PoolRef::Number(0);
+        let author = Author::Account(ACCOUNT.into());
+        let batch =
+            BatchSigner::new(NETWORK.clone(), chain.id, author, secret(ACCOUNT_SEED).clone()).seal(0, [&command]);
+        let block = chain.commit(vec![batch.0]);
+        assert_eq!(chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf.verdict.reason, reason);
+        assert_eq!(chain.pool(HOTEL, "a")[1], taken);
+    }
+}
+
+#[derive(Debug, Clone)]
+enum Wish {
+    Count(usize),
+    Same(usize),
+    Units(u8),
+}
+
+/// Each pool's units, as bits.
+type Stock = [u8; POOLS.len()];
+/// The positions of its pools, and what it wants of each.
+type Choice = (Vec<usize>, Wish);
+
+/// Every way to serve an option, as the units that it takes from each pool.
+fn ways((pools, wish): &Choice) -> Vec<Stock> {
+    let sets = |count: usize| (0..1u8 << UNITS).filter(move |set| set.count_ones() as usize == count);
+    let in_all = |set: u8| std::array::from_fn(|pool| if pools.contains(&pool) { set } else { 0 });
+    match *wish {
+        Wish::Units(set) => vec![in_all(set)],
+        Wish::Same(count) => sets(count).map(in_all).collect(),
+        Wish::Count(count) => pools.iter().fold(vec![Stock::default()], |ways, &pool| {
+            let with = |way: Stock| {
+                sets(count).map(move |set| std::array::from_fn(|at| if at == pool { set } else { way[at] }))
+            };
+            ways.into_iter().flat_map(with).collect()
+        }),
+    }
+}
+
+fn less(free: Stock, way: Stock) -> Option<Stock> {
+    free.iter()
+        .zip(way)
+        .all(|(free, taken)| free & taken == taken)
+        .then(|| std::array::from_fn(|at| free[at] ^ way[at]))
+}
+
+fn listed(set: u8) -> Vec<u16> {
+    (0..UNITS).filter(|unit| set >> unit & 1 == 1).collect()
+}
+
+fn any_choice() -> impl Strategy<Value = Choice> {
+    let wish = prop_oneof![
+        (1..3usize).prop_map(Wish::Count),
+        (1..3usize).prop_map(Wish::Same),
+        (1..5u8).prop_map(Wish::Units)
+    ];
+    (prop::sample::subsequence(vec![0, 1, 2], 1..3), wish)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1_500))]
+
+    #[test]
+    fn a_bundle_is_refused_only_if_no_choice_of_options_and_units_serves_it(
+        stock in prop::array::uniform3(prop_oneof![1..16u8, Just(15)]),
+        legs in prop::collection::vec(prop::collection::vec(any_choice(), 1..3), 2..5),
+    ) {
+        let units = stock.map(|set| Units::from_iter(listed(set)).to_string());
+        let mut world = world_with(&std::array::from_fn::<_, 3, _>(|at| (POOLS[at], &units[at][..])), Rules::V2);
+        let option = |(pools, wish): &Choice| {
+            let pools: Vec<_> = pools.iter().map(|&pool| POOLS[pool]).collect();
+            match *wish {
+                Wish::Count(count) => json!({"pools": pools, "count": count}),
+                Wish::Same(count) => json!({"pools": pools, "count": count, "same_units": true}),
+                Wish::Units(set) => json!({"pools": pools, "units": listed(set)}),
+            }
+        };
+        let outcome = world.send(booking("k", &legs.iter().map(|leg| leg.iter().map(option).collect()).collect::<Vec<_>>()));
+
+        let after = |states: BTreeSet<Stock>, leg: &Vec<Choice>| {
+            let ways: Vec<_> = leg.iter().flat_map(ways).collect();
+            states.iter().flat_map(|&free| ways.iter().filter_map(move |&way| less(free, way))).collect()
+        };
+        let is_possible = !legs.iter().fold(BTreeSet::from([stock]), after).is_empty();
+        prop_assert_ne!(outcome.reason, Some(Reason::TooComplex));
+        prop_assert_eq!(outcome.status == Status::Committed, is_possible);
+        let mut free = stock;
+        for (number, leg) in legs.iter().enumerate().filter(|_| is_possible) {
+            let held = |pool| outcome.holds.iter().filter(move |hold| usize::from(hold.leg) == number && hold.pool == pool);
+            let taken = POOLS.map(|pool| held(pool).flat_map(|hold| &hold.units).map(|unit| 1 << unit).sum());
+            prop_assert!(leg.iter().flat_map(ways).any(|way| way == taken));
+            free = less(free, taken).expect("a unit is held twice, or was never there");
+        }
+        let left = POOLS.map(|pool| world.chain("hotel").pool(HOTEL, pool)[0].clone());
+        prop_assert_eq!(left, free.map(|set| Units::from_iter(listed(set)).to_string()));
+    }
+}

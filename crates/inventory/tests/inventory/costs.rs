@@ -1,0 +1,160 @@
+//! What an account can make validators compute and store.
+
+use chimera_inventory::{Config, Inventory, RETENTION_MS};
+use chimera_ops::*;
+use chimera_types::{Application, BLOCK_WORK_MAX, Entry, Hash};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::retention::{retire, wait};
+
+fn nights() -> Vec<String> {
+    (0..31).map(|night| format!("n{night}")).collect()
+}
+
+fn at_hotel(key: &str, legs: Vec<Value>) -> Value {
+    json!({"op": "book", "key": key, "legs": legs.into_iter().map(|leg| with(leg, "ledger", "hotel")).collect::<Vec<_>>()})
+}
+
+fn stock(world: &mut World, pools: &[String], units: impl Iterator<Item = u16>) {
+    for runs in Units::from_iter(units).runs().chunks(limits::RANGES_MAX) {
+        let (key, units) = (world.chain("hotel").time_ms.to_string(), Units::of_runs(runs).to_string());
+        let op =
+            json!({"op": "stock", "key": key, "ledger": "hotel", "pools": pools, "units": units, "partition": "hotel"});
+        assert_eq!(world.order(op).status, Status::Committed);
+    }
+}
+
+fn put_off(chain: &Chain, block: Hash, entry: usize, commands: usize) -> usize {
+    let receipts = chain.app.receipts(&block).unwrap();
+    (0..commands).filter(|&command| receipts.put_off(entry, command).is_some()).count()
+}
+
+/// With lists of runs this took 39 s.
+#[test]
+fn the_worst_search_for_common_units_is_charged_for_its_pools_and_finds_the_last_unit() {
+    let (mut world, nights) = (World::new(u64::MAX), nights());
+    stock(&mut world, &nights[..30], (0..=u16::MAX).step_by(2).chain([u16::MAX]));
+    stock(&mut world, &nights[30..], (1..=u16::MAX).step_by(2));
+    let option = |count| json!({"pools": nights, "count": count, "same_units": true});
+    let options = [vec![option(2); 31], vec![option(1)]].concat();
+    let op = at_hotel("k", vec![json!({"any_of": options})]);
+    let chain = world.chain("hotel");
+    assert!(chain.app.admit(&chain.batch(std::slice::from_ref(&op))).unwrap().work > 5 * 31 * 32);
+    assert_eq!(units(&world.send(op)), vec![[u16::MAX]; 31]);
+}
+
+/// A key that is used again for a tiny cancellation still makes every validator read its large record.
+#[test]
+fn a_block_beyond_its_budget_puts_off_only_the_author_that_overran() {
+    let (mut world, nights) = (World::new(u64::MAX), nights());
+    stock(&mut world, &nights, 0..1);
+    world.send(json!({"op": "admit_account", "key": "a", "ledger": "hotel", "account": "rival", "identities": [secret(9).identity()]}));
+    world.send(at_hotel("large", vec![json!({"any_of": vec![json!({"pools": nights, "count": 2}); 32]}); 8]));
+    let chain = world.chain("hotel");
+    let reuse = chain.batch(&vec![with(amend("cancel", "large", "x"), "partition", "hotel"); 1_000]);
+    assert_eq!(chain.app.admit(&reuse).unwrap().work, BLOCK_WORK_MAX);
+
+    let modest = at_hotel("modest", vec![json!({"pools": ["n0"], "count": 1})]);
+    let rival = chain.batch_by(Author::Account("rival".into()), 9, std::slice::from_ref(&modest));
+    let block = chain.commit(vec![reuse.clone(), reuse, rival]);
+    assert!((850..1_000).contains(&put_off(chain, block, 0, 1_000)) && put_off(chain, block, 1, 1_000) == 1_000);
+    assert_eq!(chain.outcome(block, (2, 0), &modest, &[HOTEL]).status, Status::Committed);
+}
+
+#[test]
+fn legs_that_compete_are_charged_for_their_search_and_others_are_not() {
+    let mut world = World::new(u64::MAX);
+    stock(&mut world, &nights(), 0..9);
+    let chain = world.chain("hotel");
+    let [apart, competing] = ["n2", "n0"].map(|pool| {
+        let first = json!({"any_of": [{"pools": ["n0"], "count": 1}, {"pools": ["n1"], "count": 1}]});
+        chain.app.admit(&chain.batch(&[at_hotel("k", vec![first, json!({"pools": [pool], "count": 1})])])).unwrap().work
+    });
+    assert!(competing > apart + 100);
+}
+
+/// `hotel+rail` with ten rooms and seats, where an account has this much basic room.
+fn cramped(basic_room: u64) -> World {
+    let mut world = World::new(u64::MAX);
+    let config =
+        Config { seed: [1; 16], keep_receipts: true, snapshot_work: u64::MAX, side_bytes_max: basic_room, cold: None };
+    world.main().app = Inventory::new(NETWORK.clone(), world.main().id, config);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    world
+}
+
+/// Sends a thousand operations at a time until some are put off, and returns how many were stored.
+fn flood(chain: &mut Chain, op: impl Fn(&str) -> Value) -> usize {
+    for round in 0..40 {
+        let batch: Entry = chain.batch(&(0..1_000).map(|n| op(&format!("{}-{n}", chain.time_ms))).collect::<Vec<_>>());
+        let block = chain.commit(vec![batch]);
+        if let left @ 1.. = put_off(chain, block, 0, 1_000) {
+            return 1_000 * (round + 1) - left;
+        }
+    }
+    panic!("there is no bound");
+}
+
+fn suspend(world: &mut World, suspended: bool) {
+    let key = suspended.to_string();
+    world.send(
+        json!({"op": "suspend_account", "key": key, "ledger": "hotel", "account": ACCOUNT, "suspended": suspended}),
+    );
+}
+
+#[test]
+fn a_suspended_account_stores_little_and_can_still_cancel() {
+    let mut world = cramped(64 << 20);
+    world.send(trip("a", 1));
+    suspend(&mut world, true);
+    let refusal = world.send(trip("b", 1));
+    assert!((400..800).contains(&flood(world.main(), |key| trip(key, 1))));
+    assert!(world.main().app.is_account_full(ACCOUNT));
+    let turned_away = world.send(trip("c", 1));
+    assert_eq!((turned_away.status, turned_away.reason), (Status::Pending, Some(Reason::AccountFull)));
+    assert!((400..800).contains(&flood(world.main(), |key| amend("cancel", key, &format!("x{key}")))));
+
+    assert_eq!(world.send(trip("b", 1)).height, refusal.height);
+    assert_eq!(world.send(amend("cancel", "undo", "a")).effect, Some(Effect::Released));
+    assert_eq!(world.send(amend("cancel", "again", "a")).status, Status::Pending);
+    suspend(&mut world, false);
+    assert_eq!(world.send(trip("c", 1)).status, Status::Committed);
+}
+
+#[test]
+fn an_accounts_room_grows_with_its_sales_and_comes_back_with_pruning() {
+    let [idle, mut selling] = [0, 10].map(|count| {
+        let mut world = cramped(1 << 20);
+        (count > 0).then(|| world.send(trip("sale", count)));
+        let stored = flood(world.main(), |key| trip(key, 11));
+        (world, stored)
+    });
+    assert!((8_192..11_000).contains(&idle.1) && (idle.1 + 150..idle.1 + 250).contains(&selling.1));
+    let world = &mut selling.0;
+    retire(world, "hotel", "room");
+    retire(world, "rail", "seat");
+    wait(world.main(), 2 * RETENTION_MS);
+    assert!(!world.main().app.is_account_full(ACCOUNT));
+    assert_eq!(world.send(trip("later", 1)).reason, Some(Reason::UnknownPool));
+}
+
+/// Only full chunks are pruned, one in a block, so this shows that a chunk of large records ends early.
+#[test]
+fn large_records_fill_a_chunk_sooner() {
+    let (mut world, nights) = (World::new(u64::MAX), nights());
+    stock(&mut world, &nights, 0..1);
+    let large = at_hotel("", vec![json!({"any_of": vec![json!({"pools": nights, "count": 2}); 32]}); 8]);
+    let chain = world.chain("hotel");
+    let (template, author) =
+        (operation(with(large, "key", "k")).compile(&NETWORK, None).unwrap(), Author::Account(ACCOUNT.into()));
+    let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, author, secret(ACCOUNT_SEED).clone());
+    for n in 0..280 {
+        let command = wire::Command { key: wire::Key::new(&n.to_string()).unwrap(), ..template.clone() };
+        chain.commit(vec![signer.seal(0, [&command]).0]);
+    }
+    world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": nights}));
+    wait(world.chain("hotel"), 2 * RETENTION_MS);
+    assert_eq!(["0", "279"].map(|key| world.chain("hotel").state(key)), [BookingState::Unknown, BookingState::Refused]);
+}
