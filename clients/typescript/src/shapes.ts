@@ -70,6 +70,8 @@ export interface Certificate {
   block: string;
   proof: Proof;
   author: { account?: string; operator?: number };
+  scope?: "all" | "own";
+  op?: string;
   operation: string;
   salt?: string;
   sent?: { to: number; count: number }[];
@@ -89,6 +91,10 @@ export interface FinalOutcome {
   effect?: string;
   height: number;
   index: number;
+  time_ms?: number;
+  pruned_ms?: number;
+  unsettled?: boolean;
+  more?: boolean;
   assurance?: Assurance;
   holds?: Hold[];
   expires_ms?: number;
@@ -102,6 +108,7 @@ export interface FinalOutcome {
 export interface ReadOutcome {
   status: "ok";
   height?: number;
+  pruned_ms?: number;
   token?: string;
   free?: number[] | number;
   booked?: number[] | number;
@@ -118,5 +125,5 @@ export interface ReadOutcome {
 export type Outcome =
   | FinalOutcome
   | ReadOutcome
-  | { status: "pending"; key?: string; partition?: string }
+  | { status: "pending"; key?: string; partition?: string; reason?: string }
   | { status: "error"; key?: string; error: { code: string; message: string; field?: string } };

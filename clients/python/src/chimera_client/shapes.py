@@ -236,6 +236,9 @@ class Outcome(TypedDict, total=False):
     effect: str
     height: int
     index: int
+    time_ms: int
+    pruned_ms: int
+    unsettled: bool
     assurance: Assurance
     holds: list[Hold]
     expires_ms: int

@@ -103,7 +103,7 @@ export class Bookings {
       ? "Only bookings that change from now on are listed."
       : rows.length > 0
         ? ""
-        : "No bookings yet.";
+        : "This partition has no bookings yet.";
     const list = rows.length > 0 ? [table(["Latest bookings", "State", "Pools"], rows)] : [];
     return note ? [...list, element("p", "muted", note)] : list;
   }
