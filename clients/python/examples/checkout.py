@@ -43,6 +43,8 @@ ERROR_STATUS = {"invalid": 400, "too_large": 400, "key_reused": 422}
 # An order's key takes this prefix, so that it can't be the key of another order's payment.
 ORDER = "order/"
 
+log = logging.getLogger("checkout")
+
 
 class Checkout:
     def __init__(self, client: AsyncClient, database: sqlite3.Connection, hold_ms: int) -> None:
@@ -71,7 +73,12 @@ class Checkout:
                 "hold_ms": self.hold_ms,
                 "legs": [
                     {"ledger": "rail", "pools": [trip["train"]], "count": trip["guests"]},
-                    {"ledger": "hotel", "pools": trip["nights"], "count": (trip["guests"] + 1) // 2, "same_units": True},
+                    {
+                        "ledger": "hotel",
+                        "pools": trip["nights"],
+                        "count": (trip["guests"] + 1) // 2,
+                        "same_units": True,
+                    },
                 ],
             }
             if "replaces" in trip:
@@ -83,7 +90,9 @@ class Checkout:
     async def pay(self, request: web.Request) -> web.Response:
         key = request.match_info["key"]
         # A refusal is final for its key, so a payment must not overtake its order.
-        if not self.database.execute("SELECT 1 FROM writes WHERE key = ? AND outcome NOTNULL", [ORDER + key]).fetchone():
+        if not self.database.execute(
+            "SELECT 1 FROM writes WHERE key = ? AND outcome NOTNULL", [ORDER + key]
+        ).fetchone():
             return web.json_response({"error": "there is no such order yet"}, status=404)
         return await self.write({"op": "confirm", "key": f"pay/{key}", "partition": PARTITION, "booking": ORDER + key})
 
@@ -102,7 +111,7 @@ class Checkout:
         try:
             return await self.client.send(op)
         except ChimeraError as error:
-            logging.warning("no believable answer: %s", error)
+            log.warning("no believable answer: %s", error)
             return {"status": "pending"}
 
     async def write(self, op: Json) -> web.Response:
@@ -156,7 +165,7 @@ class Checkout:
                     self.database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
                     self.database.execute("REPLACE INTO feeds VALUES (?, ?)", [PARTITION, page["next"]])
             else:
-                logging.warning("cannot read the feed: %s", page.get("error"))
+                log.warning("cannot read the feed: %s", page.get("error"))
             if not page.get("more"):
                 await asyncio.sleep(POLL_S)
 

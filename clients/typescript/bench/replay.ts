@@ -7,7 +7,12 @@ import { Client, type Operation } from "chimera-client";
 
 const [directory, url = "", trace = ""] = process.argv.slice(2);
 const { genesis, token } = JSON.parse(readFileSync(`${directory}/localnet.json`, "utf8"));
-const client = new Client({ genesis: JSON.parse(readFileSync(genesis, "utf8")), gateways: [url], token, account: "marketplace" });
+const client = new Client({
+  genesis: JSON.parse(readFileSync(genesis, "utf8")),
+  gateways: [url],
+  token,
+  account: "marketplace",
+});
 
 async function hold(op: Operation, due: number): Promise<number> {
   assert.equal((await client.send(op)).status, "committed");
