@@ -10,7 +10,7 @@ from chimera_client import AsyncClient
 from chimera_client.shapes import Json
 
 
-async def replay(directory: str, url: str, trace: str) -> None:
+async def replay(directory: str, url: str, trace: str, start_at: str) -> None:
     net = json.loads(Path(directory, "localnet.json").read_bytes())
     client = AsyncClient(json.loads(Path(net["genesis"]).read_bytes()), [url], net["token"], account="marketplace")
     waits: list[float] = []
@@ -21,7 +21,7 @@ async def replay(directory: str, url: str, trace: str) -> None:
         assert outcome["status"] == "committed", outcome
 
     lines = Path(trace).read_text().splitlines()
-    start, used = time.monotonic(), time.process_time()
+    start, used = time.monotonic() + int(start_at) - time.time(), time.process_time()
     async with asyncio.TaskGroup() as calls:
         for op in map(json.loads, lines):
             due = start + op.pop("at_ms") / 1e3

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Operation } from "chimera-client";
 
-const [directory, url = "", trace = ""] = process.argv.slice(2);
+const [directory, url = "", trace = "", startAt] = process.argv.slice(2);
 const { genesis, token } = JSON.parse(readFileSync(`${directory}/localnet.json`, "utf8"));
 const client = new Client({
   genesis: JSON.parse(readFileSync(genesis, "utf8")),
@@ -20,7 +20,8 @@ async function hold(op: Operation, due: number): Promise<number> {
 }
 
 const lines = readFileSync(trace, "utf8").trim().split("\n");
-const [start, used, calls] = [performance.now(), process.cpuUsage(), [] as Promise<number>[]];
+const start = 1e3 * Number(startAt) - performance.timeOrigin;
+const [used, calls] = [process.cpuUsage(), [] as Promise<number>[]];
 for (const line of lines) {
   const { at_ms, ...op } = JSON.parse(line);
   while (start + at_ms > performance.now()) await sleep(start + at_ms - performance.now());
