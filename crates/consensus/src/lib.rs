@@ -35,6 +35,7 @@ mod tally;
 mod testing;
 mod timeliness;
 mod tree;
+mod verdicts;
 mod wal;
 
 pub use bills::Payer;

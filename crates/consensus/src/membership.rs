@@ -5,14 +5,22 @@
 //! one holds a *rival*: a second handover by the same old set. From then on no joint ballot gets a vote, and each joint
 //! quorum travels with the sets that make it readable.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Network, PartitionId, Quorum, SetId, Sets};
+use chimera_types::{
+    Ballot, Handover, Hash, Identity, LedgerId, Network, PartitionId, Quorum, SetId, Sets, ValidatorSet,
+};
 
 use crate::outbox::Outbox;
 use crate::placement::Placement;
 use crate::{Message, SideStatus};
+
+/// How many cards one message can have checked. A larger set takes several, which the sender's repeats bring.
+const CARDS_PER_MESSAGE_MAX: usize = 100;
+/// Decoding this many keys of an enclosed set costs as much as checking one card.
+const KEYS_PER_CARD: usize = 8;
 
 pub(crate) struct Membership {
     me: Identity,
@@ -25,6 +33,8 @@ pub(crate) struct Membership {
     /// For each ledger's latest set alone, and for all of them together.
     placements: BTreeMap<Vec<SetId>, Arc<Placement>>,
     everyone: Arc<Placement>,
+    /// How many more cards the message in hand can have checked.
+    cards_left: Cell<usize>,
 }
 
 fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
@@ -46,7 +56,16 @@ impl Membership {
         let everyone = place(&sets, &ids);
         let alone = ids.iter().filter(|_| ids.len() > 1).map(|&id| (vec![id], place(&sets, &[id])));
         let placements = alone.chain([(ids.clone(), everyone.clone())]).collect();
-        Membership { me, sets, rivals, mine, validators, placements, everyone }
+        Membership {
+            me,
+            sets,
+            rivals,
+            mine,
+            validators,
+            placements,
+            everyone,
+            cards_left: CARDS_PER_MESSAGE_MAX.into(),
+        }
     }
 
     /// Takes what a log has recorded. A handover that doesn't follow comes again from a peer.
@@ -60,7 +79,8 @@ impl Membership {
     pub fn adopt(&mut self, handover: &Arc<Handover>) -> bool {
         let adopted = self.sets.adopt(handover) == Ok(true);
         if adopted {
-            *self = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
+            let next = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
+            *self = Membership { cards_left: self.cards_left.clone(), ..next };
         }
         adopted
     }
@@ -157,7 +177,7 @@ impl Membership {
     pub fn on_line(&self, from: Identity, handover: &Handover, line: Hash, outbox: &mut Outbox) -> bool {
         let id = handover.set.id;
         let Some(own) = self.sets.handover(id).filter(|_| self.sets.line(id) != Some(line)) else { return false };
-        let is_rival = self.sets.is_rival(handover);
+        let is_rival = self.can_afford(&handover.decision) && self.sets.is_rival(handover);
         let earlier = SetId { epoch: id.epoch - 1, ..id };
         outbox.send([from], if is_rival { Message::Handovers(vec![own.clone()]) } else { Message::FetchLine(earlier) });
         is_rival
@@ -170,9 +190,89 @@ impl Membership {
         quorum.enclosed.iter().all(|set| self.is_disputed(set.id.ledger))
     }
 
+    pub fn begin_message(&self) {
+        self.cards_left.set(CARDS_PER_MESSAGE_MAX);
+    }
+
+    /// Must hold before a peer's quorum is verified. Each card of a foreign set that it encloses costs a pairing, so that
+    /// set must be of a ledger with rivals, and its cards are checked here, a message's share at a time.
+    pub fn can_afford(&self, quorum: &Quorum) -> bool {
+        let mut foreign = quorum.enclosed.iter().filter(|set| self.sets.get(set.id) != Some(set));
+        foreign
+            .all(|set| self.is_disputed(set.id.ledger) && self.check_cards(set, set.validators.len() / KEYS_PER_CARD))
+    }
+
+    /// The same for a handover, whose new cards are checked only if the old set has signed for them.
+    pub fn can_afford_handover(&self, handover: &Handover) -> bool {
+        let is_sound = || self.sets.check_decision(handover).is_ok() && self.check_cards(&handover.set, 0);
+        self.can_afford(&handover.decision) && (self.sets.get(handover.set.id).is_some() || is_sound())
+    }
+
+    fn check_cards(&self, set: &ValidatorSet, surcharge: usize) -> bool {
+        let mut left = self.cards_left.get();
+        let is_sound = left > 0 && self.sets.check_cards(set, &mut left);
+        self.cards_left.set(left.saturating_sub(surcharge));
+        is_sound
+    }
+
     pub fn enclose_disputed_sets(&self, message: &mut Message) {
         if self.has_rivals() {
             message.for_each_quorum(|quorum| self.sets.enclose(quorum, |ledger| self.is_disputed(ledger)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Card, Kind, Secret, Statement, Validator};
+
+    use super::*;
+    use crate::testing::{A, B, Forest, context, joint_ballot, quorum, set};
+
+    fn crowd(ledger: LedgerId) -> Arc<ValidatorSet> {
+        let card =
+            |n: u64| Card::new(n.to_string(), "r".into(), "a".into(), &Secret::from_seed(Hash::of("crowd", &n).0));
+        let validators = (0..250).map(|number| Validator { card: card(number), weight: 1 }).collect();
+        Arc::new(ValidatorSet { validators, ..ValidatorSet::clone(&set(ledger, 1, 0..1)) })
+    }
+
+    fn handover_to(set: Arc<ValidatorSet>) -> Arc<Handover> {
+        let mut forest = Forest::new();
+        let block = forest.joint(forest.root(), 0);
+        let mut header = forest.node(block).block.header.clone();
+        header.results.handovers.push(set.hash());
+        let statement = Statement { kind: Kind::TwoA, ballot: joint_ballot(0), height: 1, block: header.hash() };
+        Arc::new(Handover { set, header, decision: quorum(statement, 0..8) })
+    }
+
+    /// How many messages it takes until something is affordable.
+    fn messages(members: &Membership, is_affordable: impl Fn() -> bool) -> Option<usize> {
+        (1..10).find(|_| {
+            members.begin_message();
+            is_affordable()
+        })
+    }
+
+    #[test]
+    fn a_large_handover_is_checked_over_several_messages_and_only_if_it_is_signed() {
+        let (mut members, real) = (context(4).members, handover_to(crowd(B)));
+        let forged = Handover { decision: quorum(real.decision.statement.clone(), 0..6), ..Handover::clone(&real) };
+        assert_eq!(messages(&members, || members.can_afford_handover(&forged)), None);
+        assert_eq!(messages(&members, || members.can_afford_handover(&real)), Some(3));
+        assert!(members.adopt(&real) && !members.adopt(&real));
+        assert!(members.mine().is_empty() && members.is_validator(&members.me));
+        assert_eq!(members.everyone().members().count(), 4 + 250);
+    }
+
+    #[test]
+    fn a_foreign_set_is_looked_at_only_once_its_ledger_is_known_to_have_rivals() {
+        let (mut members, rival) = (context(0).members, handover_to(crowd(B)));
+        assert!(members.adopt(&handover_to(set(B, 1, 4..7))));
+        let enclosing = |set| Quorum { enclosed: vec![set], ..rival.decision.clone() };
+        let (partners, own) = (enclosing(crowd(B)), enclosing(crowd(A)));
+        assert_eq!(messages(&members, || members.can_afford(&partners)), None);
+        assert!(members.on_line(members.me, &rival, Hash::ZERO, &mut Outbox::default()) && members.add_rival(&rival));
+        assert_eq!(messages(&members, || members.can_afford(&partners)), Some(3));
+        assert_eq!(messages(&members, || members.can_afford(&own)), None);
     }
 }

@@ -103,6 +103,11 @@ pub enum Message {
         ballot: Ballot,
         lack: Lack,
     },
+    /// Asks for a ledger's decision above a height, now or within the next second.
+    AskVerdict {
+        ledger: LedgerId,
+        above: Height,
+    },
 }
 
 impl Message {

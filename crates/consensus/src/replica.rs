@@ -48,8 +48,9 @@ use crate::sync::{Ancestry, Archive, Snapshots, WantedPieces};
 use crate::tally::Tallies;
 use crate::timeliness::Timeliness;
 use crate::tree::Tree;
+use crate::verdicts::{Known, Verdicts};
 use crate::wal::{Stranded, Wal};
-use crate::{Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
+use crate::{Lack, Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
 
 /// How often timeouts are looked at while anything is outstanding, and otherwise.
 const BUSY_STEP: Duration = Duration::from_millis(25);
@@ -161,6 +162,7 @@ pub struct Replica<A, D> {
     pacemaker: Pacemaker,
     pulse: heartbeats::Pulse,
     learning: deciding::Learning,
+    verdicts: Verdicts,
     leads: BTreeMap<Ballot, leading::Lead>,
     mempool: Mempool,
     gossip: gossip::Gossip,
@@ -181,6 +183,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
         self.cx.now = now;
         self.finish_proposal();
+        self.cx.members.begin_message();
         if !self.knows(&from) {
             return self.on_stranger(from, message);
         }
@@ -212,6 +215,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.outbox.send([from], Message::Headers(ledger, headers));
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
+            Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Ask { round } => self.on_ask(from, round),
             Message::Answer { round, heights } => self.on_answer(from, round, &heights),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
@@ -220,6 +224,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
         }
+    }
+
+    /// Whether a message is part of a validator's ordinary work on blocks, and can cost little unless it is real. A
+    /// driver should ration all others by the time that they take.
+    pub fn is_routine(&self, from: &Identity, message: &Message) -> bool {
+        // Other sets than the latest take a while to look up, and enclosed ones far longer.
+        let is_latest = |ballot: &Ballot| self.cx.members.placement_of(&ballot.sets).is_some();
+        let is_plain = |quorum: &Quorum| quorum.enclosed.is_empty() && is_latest(&quorum.statement.ballot);
+        let is_routine = match message {
+            Message::Proposal(proposal) => is_latest(&proposal.ballot) && proposal.quorums.iter().all(is_plain),
+            Message::Heartbeat(heartbeat) => heartbeat.quorums.iter().all(is_plain),
+            Message::Vote(vote, _) => is_latest(&vote.statement.ballot),
+            Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. } => is_plain(quorum),
+            Message::Ack { lack, .. } => !matches!(lack, Lack::Proposals { resend: true, .. }),
+            Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } | Message::Pong { .. } => true,
+            Message::Blocks { .. } => self.fetching.was_asked(from),
+            Message::Piece(_) => !self.wanted_pieces.is_empty(),
+            _ => false,
+        };
+        is_routine && self.cx.members.everyone().committee.index_of(from).is_some()
     }
 
     /// The connection to `peer` broke, or could not be made.
@@ -253,6 +277,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.fetch_wanted();
         self.ancestry.on_timer(&self.cx, &self.tree, &mut self.outbox);
         self.advance_reads();
+        let known = self.sides.iter().map(|(&ledger, side)| Known {
+            ledger,
+            view: self.pacemaker.view(ledger),
+            decided: side.decided.0,
+            decision: side.decision.as_ref(),
+        });
+        self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
         if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
             self.advance_start();
             self.with_mempool(Mempool::on_timer);
@@ -286,6 +317,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.look_at,
             self.next_ask_at(),
             self.ancestry.deadline(),
+            self.verdicts.deadline(),
         ];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
         let flowing = self.sides.values().all(|side| side.proposed.is_some());
@@ -376,6 +408,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.
     pub fn rejected_entries(&self) -> u64 {
         self.mempool.rejections()
+    }
+
+    /// The time of the last input.
+    pub fn now(&self) -> Now {
+        self.cx.now
     }
 
     pub fn app(&self) -> &A {

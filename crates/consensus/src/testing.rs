@@ -94,6 +94,17 @@ pub fn solo_ballot(ledger: LedgerId, round: u32) -> Ballot {
     Ballot { term: 0, round, sets: vec![SetId { ledger, epoch: 0 }] }
 }
 
+/// These validators' votes on a statement.
+pub fn quorum(statement: Statement, voters: impl IntoIterator<Item = u8>) -> Quorum {
+    let committee = Sets::new(NETWORK.clone(), JOINT).voters(&statement.ballot).unwrap();
+    let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
+    for voter in voters.into_iter().map(secret) {
+        signers.insert(committee.index_of(&voter.identity()).unwrap());
+        shares.push(voter.share(Scheme::Simulated, &statement.digest(&NETWORK, JOINT)));
+    }
+    Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+}
+
 pub fn party(number: u8) -> Party {
     Party::Account(Hash([number; 32]))
 }

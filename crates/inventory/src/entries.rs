@@ -183,7 +183,7 @@ impl Inventory {
             return Err(Rejection::Stale);
         }
         let latest = &side.state.summary;
-        if !(opened.is_news(latest) && opened.is_ready(latest)) {
+        if !(opened.is_news(latest) && opened.is_ready(latest) && self.disputes.explain(opened)) {
             return Err(Rejection::Early);
         }
         let hash = entry.hash();

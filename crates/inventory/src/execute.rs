@@ -181,6 +181,7 @@ impl Inventory {
 
     fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
         run.spend(entry.work())?;
+        self.disputes.believe(&entry);
         let Some(owner) = entry.owner() else {
             return match entry {
                 Opened::Batch(batch) if run.trades => self.run_batch(run, &batch, 0),

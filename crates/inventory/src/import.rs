@@ -86,6 +86,10 @@ impl Import {
         self.proof.header.draft.partition
     }
 
+    pub fn quorums(&self) -> &[Quorum] {
+        &self.proof.quorums
+    }
+
     pub fn work(&self) -> u64 {
         let items: usize = self.transfers.iter().map(Vec::len).sum();
         let work = PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64;
@@ -260,6 +264,12 @@ impl Inventory {
 
     /// The entries, in order, that bring this partition up to date with an export. Often there are none.
     pub fn imports(&self, export: &Export) -> Vec<Entry> {
+        let entries = self.entries_for(export);
+        entries.iter().filter_map(|entry| self.open_carried(entry)).for_each(|entry| self.disputes.believe(&entry));
+        entries
+    }
+
+    fn entries_for(&self, export: &Export) -> Vec<Entry> {
         let Export { ledger, proof, heads, outbox, sets, .. } = export;
         let channel = self.channel_for(export);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };

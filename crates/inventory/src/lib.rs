@@ -7,6 +7,7 @@ mod book;
 mod business;
 mod catalog;
 mod channel;
+mod disputes;
 mod entries;
 mod execute;
 mod feed;
@@ -52,6 +53,7 @@ use chimera_types::{
 use crate::book::Book;
 use crate::catalog::Catalog;
 use crate::channel::Heads;
+use crate::disputes::Disputes;
 use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
 pub use crate::import::Export;
@@ -114,6 +116,7 @@ pub struct Inventory {
     after_merge: bool,
     /// Carried entries whose proofs `admit` has checked.
     screened: BTreeSet<Hash>,
+    disputes: Disputes,
     signatures: Signatures,
     /// The batch decoded last.
     commands: Commands,
@@ -152,6 +155,7 @@ impl Inventory {
             blocks: BTreeMap::new(),
             after_merge: false,
             screened: BTreeSet::new(),
+            disputes: Disputes::default(),
             signatures: Signatures::default(),
             commands: Commands::default(),
             scratch: Scratch::default(),
@@ -178,6 +182,10 @@ impl Application for Inventory {
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
         self.execute_block(draft, entries, Checks::All)
+    }
+
+    fn is_affordable(&self, entries: &[Entry]) -> bool {
+        entries.iter().filter_map(|entry| self.open_carried(entry)).all(|entry| self.disputes.explain(&entry))
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
@@ -242,7 +250,8 @@ impl Application for Inventory {
     }
 
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
-        *self = self.thaw(root, pieces)?;
+        let thawed = self.thaw(root, pieces)?;
+        *self = Inventory { disputes: std::mem::take(&mut self.disputes), ..thawed };
         Ok(())
     }
 }

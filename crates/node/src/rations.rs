@@ -1,8 +1,9 @@
 //! Limits how much of a partition's thread each peer can use.
 //!
 //! The transport shares out frames and bytes, but a frame of ten bytes can ask for megabytes from the disk, and one of
-//! a few kilobytes for dozens of pairings. So peers are charged the CPU time that their messages take, and the messages
-//! of a peer that is too far in debt are dropped. Every sender repeats what goes unanswered.
+//! a few kilobytes for dozens of pairings. The replica bounds what any one message costs. Here peers are charged the CPU
+//! time that their messages take, and the messages of a peer that is too far in debt are dropped. Every sender repeats
+//! what goes unanswered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,63 +16,100 @@ use crate::Replica;
 
 /// The CPU time that a payer can use at once, beyond its share.
 const BURST: Duration = Duration::from_millis(100);
+/// An entry that is rejected costs this many times as much. Bursts are for backlogs, and others wait while one lasts.
+const WASTE_FACTOR: u32 = 8;
+/// The debt of all payers together that no single one reaches, and how much more of it raises the price by one part.
+const TOTAL_CREDIT: Duration = Duration::from_millis(400);
+const DEBT_PER_PART: Duration = Duration::from_millis(5);
+const PARTS_MAX: u32 = 1_000;
 /// Answers of up to 2 MiB each pile up until the turn ends. No replica has more than this many requests out.
 const FETCHES_PER_TURN_MAX: usize = 9;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Payer {
+    Validator(Identity),
+    /// A follower or a stranger.
     Peer(Identity),
-    /// New identities cost nothing, so the followers of one account also pay together, and so do all strangers.
-    Account(Party),
+    /// New identities cost nothing, so the followers of one party also pay together, and so do all strangers.
+    Party(Party),
     Strangers,
 }
 
 impl Payer {
-    /// Its share of the thread is one part in this many.
+    /// Its share of the thread is at most one part in this many.
     fn parts(self) -> u32 {
-        match self {
-            Payer::Account(_) => 2,
-            Payer::Peer(_) | Payer::Strangers => 4,
-        }
+        if matches!(self, Payer::Party(_)) { 2 } else { 4 }
+    }
+
+    fn credit(self) -> Duration {
+        BURST * self.parts()
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Rations {
-    /// When each debt will have been worked off.
-    debts: BTreeMap<Payer, Duration>,
+    debts: Debts,
     /// When the current turn began, and how often each peer has fetched in it.
     turn: Duration,
     fetches: BTreeMap<Identity, usize>,
 }
 
+#[derive(Default)]
+struct Debts {
+    /// When each will have been worked off.
+    until: BTreeMap<Payer, Duration>,
+    /// The same for all of them together, whose share is half of the thread.
+    total_until: Duration,
+}
+
+impl Debts {
+    fn review(&mut self, now: Duration) {
+        self.until.retain(|_, until| *until > now);
+    }
+
+    fn is_overdrawn(&self, payer: Payer, now: Duration) -> bool {
+        self.until.get(&payer).is_some_and(|until| *until > now + payer.credit())
+    }
+
+    /// A third of a ledger may be faulty. So while all payers together are beyond their share, the price rises until
+    /// they aren't. That holds back heavy users, and a light one still stays within its credit.
+    fn charge(&mut self, payers: impl Iterator<Item = Payer>, spent: Duration, now: Duration) {
+        self.total_until = self.total_until.max(now) + 2 * spent;
+        let crowding = (self.total_until - now).saturating_sub(TOTAL_CREDIT).div_duration_f32(DEBT_PER_PART) as u32;
+        for payer in payers {
+            *self.until.entry(payer).or_insert(now) += spent * payer.parts().max(crowding.min(PARTS_MAX));
+        }
+    }
+}
+
 impl Rations {
     /// Gives the replica a message, unless its sender has had its share. Returns whether it did.
     pub fn deliver(&mut self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
-        let payers = payers(replica, from, &message);
-        if payers == [None, None] {
+        // Blocks and votes are the partition's own work, and may take the whole thread.
+        if replica.is_routine(&from, &message) {
             replica.receive(from, message, now);
             return true;
         }
-        self.debts.retain(|_, until| *until > now.monotonic);
-        let overdrawn = |payer: &Payer| self.debts.get(payer) > Some(&(now.monotonic + BURST * payer.parts()));
-        if payers.iter().flatten().any(overdrawn) || (is_fetch(&message) && !self.count_fetch(from, now)) {
+        if std::mem::replace(&mut self.turn, now.monotonic) != now.monotonic {
+            self.fetches.clear();
+            self.debts.review(now.monotonic);
+        }
+        replica.finish_proposal();
+        let (before, rejected) = (cpu_time(), replica.rejected_entries());
+        let payers = payers(replica, from, &message);
+        let overdrawn = payers.iter().flatten().any(|&payer| self.debts.is_overdrawn(payer, now.monotonic));
+        if overdrawn || (is_fetch(&message) && !self.count_fetch(from)) {
             return false;
         }
-        let before = cpu_time();
         replica.receive(from, message, now);
-        let spent = cpu_time().saturating_sub(before);
-        for payer in payers.into_iter().flatten() {
-            *self.debts.entry(payer).or_insert(now.monotonic) += spent * payer.parts();
-        }
+        let factor = if replica.rejected_entries() > rejected { WASTE_FACTOR } else { 1 };
+        let spent = cpu_time().saturating_sub(before) * factor;
+        self.debts.charge(payers.into_iter().flatten(), spent, now.monotonic);
         true
     }
 
     /// Returns whether the fetch is within the limit.
-    fn count_fetch(&mut self, from: Identity, now: Now) -> bool {
-        if std::mem::replace(&mut self.turn, now.monotonic) != now.monotonic {
-            self.fetches.clear();
-        }
+    fn count_fetch(&mut self, from: Identity) -> bool {
         let count = self.fetches.entry(from).or_default();
         *count += 1;
         *count <= FETCHES_PER_TURN_MAX
@@ -86,29 +124,54 @@ fn is_fetch(message: &Message) -> bool {
 }
 
 fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer>; 2] {
-    let peer = Some(Payer::Peer(from));
     if replica.is_validator(&from) {
-        // Blocks and votes are the partition's own work, and may take the whole thread.
-        let asks = is_fetch(message)
-            || matches!(
-                message,
-                Message::Complain(_)
-                    | Message::Spoiled(_)
-                    | Message::Status(_)
-                    | Message::Handovers(_)
-                    | Message::Line { .. }
-            );
-        return [peer.filter(|_| asks), None];
+        return [Some(Payer::Validator(from)), None];
     }
-    match (replica.account_of(&from), message) {
-        (Some(account), _) => [peer, Some(Payer::Account(account))],
+    let group = match (replica.account_of(&from), message) {
+        (Some(party), _) => Some(Payer::Party(party)),
         // Other strangers must not keep a new follower out.
-        (None, Message::Introduce { .. }) => [peer, None],
-        (None, _) => [peer, Some(Payer::Strangers)],
-    }
+        (None, Message::Introduce { .. }) => None,
+        (None, _) => Some(Payer::Strangers),
+    };
+    [Some(Payer::Peer(from)), group]
 }
 
 /// Unlike the clock's time, this doesn't charge a peer for a busy machine.
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The part of a minute that so many validators take with endless messages of 10 ms, and how many of one more
+    /// validator's light messages are dropped meanwhile.
+    fn taken_by(flooders: u8) -> (f64, usize) {
+        let (mut debts, mut now, mut taken, mut dropped) = (Debts::default(), Duration::ZERO, Duration::ZERO, 0);
+        let (heavy, light, minute) = (Duration::from_millis(10), Duration::from_micros(100), Duration::from_secs(60));
+        while now < minute {
+            debts.review(now);
+            let mut spent = Duration::ZERO;
+            for payer in (0..flooders).map(|number| Payer::Validator(Identity([number; 32]))) {
+                if !debts.is_overdrawn(payer, now) {
+                    debts.charge([payer].into_iter(), heavy, now);
+                    spent += heavy;
+                }
+            }
+            let correct = Payer::Validator(Identity([255; 32]));
+            dropped += usize::from(debts.is_overdrawn(correct, now));
+            debts.charge([correct].into_iter(), light, now);
+            (taken, now) = (taken + spent, now + spent.max(2 * heavy));
+        }
+        (taken.as_secs_f64() / minute.as_secs_f64(), dropped)
+    }
+
+    #[test]
+    fn one_validator_gets_a_quarter_of_the_thread_and_any_number_about_half() {
+        for (flooders, most) in [(1, 0.26), (4, 0.52), (48, 0.53)] {
+            let (taken, dropped) = taken_by(flooders);
+            assert!(taken < most && dropped == 0, "{flooders} took {taken}, and {dropped} were dropped");
+        }
+    }
 }

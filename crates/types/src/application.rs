@@ -116,6 +116,12 @@ pub trait Application {
     /// has no effect. An error means that no correct leader would have built this block.
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String>;
 
+    /// Whether these entries can cost no more than a block may, so that a leader's word is enough to execute them.
+    /// Otherwise that takes a quorum's. Replicas needn't agree on this.
+    fn is_affordable(&self, _entries: &[Entry]) -> bool {
+        true
+    }
+
     /// Like [`Application::execute`], for a block that is known to be valid: it was logged, or every ledger has decided it.
     fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
         self.execute(&header.draft, entries)

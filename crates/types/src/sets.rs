@@ -1,15 +1,16 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Committee, Hash, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId,
+    Ballot, Card, Committee, Hash, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId,
     Statement, ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
+const CARDS_REMEMBERED_MAX: usize = 16_384;
 
 /// Proof that a partition passed one ledger's chain from a set to the next.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,12 +41,22 @@ pub struct Sets {
     /// For each adopted set, a digest of its ledger's handovers up to it.
     lines: BTreeMap<SetId, Hash>,
     committees: Arc<Mutex<BTreeMap<Vec<SetId>, Arc<Committee>>>>,
+    /// The digests of cards that have passed their checks.
+    sound_cards: Arc<Mutex<BTreeSet<Hash>>>,
 }
 
 impl Sets {
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
         let handovers = network.ledgers_of(partition).iter().map(|&ledger| (ledger, Vec::new())).collect();
-        Sets { network, partition, handovers, history: Vec::new(), lines: BTreeMap::new(), committees: Arc::default() }
+        Sets {
+            network,
+            partition,
+            handovers,
+            history: Vec::new(),
+            lines: BTreeMap::new(),
+            committees: Arc::default(),
+            sound_cards: Arc::default(),
+        }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -134,12 +145,36 @@ impl Sets {
 
     /// A ledger beyond its bound could otherwise name a key that cancels its partners' keys in a sum.
     fn has_sound_cards(&self, set: &ValidatorSet) -> bool {
-        let known: Vec<_> = self.latest(set.id.ledger).validators.iter().map(|validator| &validator.card).collect();
-        let mut new_cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !known.contains(card));
-        set.check_shape().is_ok() && new_cards.all(|card| card.check(self.network.scheme()).is_ok())
+        self.check_cards(set, &mut { usize::MAX })
     }
 
-    fn check_decision(&self, Handover { set, header, decision }: &Handover) -> Result<(), ProofError> {
+    /// Whether a set of one of the partition's ledgers is well formed, and its new cards are all sound. Each takes one of
+    /// `pairings`. If those run out the answer is no, and the next call goes on from there.
+    pub fn check_cards(&self, set: &ValidatorSet, pairings: &mut usize) -> bool {
+        let known: BTreeMap<_, _> =
+            self.latest(set.id.ledger).validators.iter().map(|v| (v.card.identity, &v.card)).collect();
+        let cards = set.validators.iter().map(|validator| &validator.card);
+        let sound = || self.sound_cards.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        let is_sound = |card: &Card| {
+            let digest = Hash::of("chimera/1/sound-card", card);
+            if sound().contains(&digest) {
+                return true;
+            }
+            let Some(left) = pairings.checked_sub(1) else { return false };
+            *pairings = left;
+            if sound().len() >= CARDS_REMEMBERED_MAX {
+                sound().clear();
+            }
+            card.check(self.network.scheme()).is_ok_and(|()| {
+                sound().insert(digest);
+                true
+            })
+        };
+        set.check_shape().is_ok() && cards.filter(|card| known.get(&card.identity) != Some(card)).all(is_sound)
+    }
+
+    /// Whether the set before has decided a handover. This says nothing of the new set's cards.
+    pub fn check_decision(&self, Handover { set, header, decision }: &Handover) -> Result<(), ProofError> {
         let SetId { ledger, epoch } = set.id;
         let old = Some(SetId { ledger, epoch: epoch.wrapping_sub(1) });
         let voters = decision.statement.ballot.sets.iter().copied().find(|id| id.ledger == ledger);

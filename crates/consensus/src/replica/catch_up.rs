@@ -248,7 +248,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let cursor = if forks_lower { 0 } else { reached.max(self.fetching.cursor) };
         // The last decision of each ledger decides all before it.
         let mut covered = Vec::new();
-        for quorum in quorums.into_iter().rev().filter(|quorum| quorum.statement.kind == Kind::TwoA) {
+        for quorum in
+            quorums.into_iter().rev().take(FETCH_BLOCKS_MAX).filter(|quorum| quorum.statement.kind == Kind::TwoA)
+        {
             let ledgers = self.cx.sets().weigh(&quorum).unwrap_or_default();
             if !covered.contains(&ledgers) {
                 covered.push(ledgers);
@@ -264,6 +266,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             (self.fetching.asked, self.fetching.helper, self.fetching.cursor) = (None, Some(from), cursor);
             self.fetching.unhelpful.remove(&from);
         }
-        self.fetching.next_at = Some(if helped { now } else { now + RETRY_DELAY });
+        // Further answers that don't help must not put off asking another peer.
+        let retry_at = self.fetching.next_at.map_or(now, |at| at.min(now + RETRY_DELAY));
+        self.fetching.next_at = Some(if helped { now } else { retry_at });
     }
 }

@@ -81,7 +81,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let trusted = self.trusted(&quorum.statement, &ledgers);
         let shows_view = trusted.len() < ledgers.len() && self.shows_newer_view(&quorum.statement);
         let is_news = shows_view || (!trusted.is_empty() && self.is_news(&quorum.statement, &trusted));
-        if !is_news || self.payer_of_quorum(&quorum, &ledgers).is_none() {
+        if !is_news || self.payer_of_quorum(&quorum, &ledgers).is_none() || !self.cx.members.can_afford(&quorum) {
             return;
         }
         if self.check_signatures(from, |replica| replica.cx.sets().verify(&quorum).ok()).is_none() {
@@ -314,6 +314,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             node.committed = node.decided_through.len() == self.cx.ledgers().len();
             let (block, committed) = (node.block.clone(), node.committed);
             self.mempool.on_decided(node, ledger);
+            self.verdicts.on_decided(&block.header.draft);
             self.refund_releases(&hash);
             self.app.decide(ledger, &hash);
             self.side_mut(ledger).decided = (block.header.draft.height, hash);

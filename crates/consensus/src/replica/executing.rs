@@ -8,7 +8,7 @@ use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Hei
 use super::Replica;
 use crate::orphans::{Lineage, Whole};
 use crate::tree::Node;
-use crate::{Note, Output, Record};
+use crate::{Note, Output, Record, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The blocks that are vouched for and not executed, lowest first.
@@ -50,6 +50,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (vouchers, checked) = (self.vouchers(wanted), self.is_decided_by_all(wanted));
         line.iter().enumerate().all(|(index, &hash)| {
             let Some(whole) = self.orphans.take(&hash) else { return false };
+            if vouchers.is_empty() && !self.app.is_affordable(&whole.block.entries) {
+                self.outbox.note(Note::RefusedVote(whole.block.header.draft.height, VoteRefusal::TooCostly));
+                return false;
+            }
             let payer = self.payer_of_block(&whole, Some(index) < last_joint, wanted, &vouchers);
             let (Some(payer), height) = (payer, whole.block.header.draft.height) else { return false };
             let valid = self.execute(whole, checked);

@@ -152,7 +152,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
         let before = self.cx.sets().latest_ids();
         for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
-            if self.adopt_handover(handover) {
+            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(handover) {
                 self.on_quorum(from, handover.decision.clone());
             }
         }

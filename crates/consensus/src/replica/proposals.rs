@@ -53,7 +53,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// The costly part. A relay does it at its next input or tick, so that the block can leave first.
-    pub(super) fn finish_proposal(&mut self) {
+    pub fn finish_proposal(&mut self) {
         let Some((from, proposal, whole)) = self.unfinished.take() else { return };
         self.on_quorums(from, &proposal.quorums);
         self.fetching.hint(from);

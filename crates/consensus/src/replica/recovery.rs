@@ -47,6 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             acceptor: survey.acceptor.clone(),
             timeliness: Default::default(),
             refused: BTreeMap::new(),
+            verdicts: Default::default(),
             tree: Tree::at_origin(&network, partition),
             orphans: Default::default(),
             archive: Default::default(),

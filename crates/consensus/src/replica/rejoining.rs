@@ -46,6 +46,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         for quorum in &status.quorums {
             if self.claims_unlogged_vote(quorum)
+                && self.cx.members.can_afford(quorum)
                 && self.check_signatures(from, |replica| replica.cx.sets().verify(quorum).ok()).is_some()
             {
                 self.on_unlogged_vote(&quorum.statement);

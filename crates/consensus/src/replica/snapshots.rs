@@ -130,6 +130,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         } else if self.ancestry.trusts_snapshot(&self.cx, &self.tree, &manifest.header)
             && self.cx.members.unwrap_enclosed(&mut quorum)
             && self.is_of_every_ledger(&quorum)
+            && self.cx.members.can_afford(&quorum)
             && self.cx.sets().verify(&quorum).is_ok()
         {
             self.download(Certified { manifest, quorum });

@@ -25,6 +25,8 @@ pub struct Cluster {
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
     pub now: Duration,
     pub cut: BTreeSet<usize>,
+    /// Which of a sender's messages are lost.
+    pub losing: Option<fn(usize, &Message) -> bool>,
     /// How far wall clocks are ahead.
     pub clock_errors_ms: BTreeMap<usize, i64>,
     pub notes: Vec<(usize, Note)>,
@@ -105,6 +107,7 @@ impl Cluster {
             wire: VecDeque::new(),
             now: Duration::from_secs(100),
             cut: BTreeSet::new(),
+            losing: None,
             clock_errors_ms: BTreeMap::new(),
             notes: Vec::new(),
             restored: Vec::new(),
@@ -177,6 +180,17 @@ impl Cluster {
         self.replica(GATEWAY).submit(command.entry()).unwrap()
     }
 
+    /// These validators' votes on a statement.
+    pub fn quorum(&mut self, statement: Statement, voters: impl IntoIterator<Item = usize>) -> Quorum {
+        let committee = self.replica(GATEWAY).sets().voters(&statement.ballot).unwrap();
+        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
+        for voter in voters.into_iter().map(|index| &self.secrets[index]) {
+            signers.insert(committee.index_of(&voter.identity()).unwrap());
+            shares.push(voter.share(Scheme::Simulated, &statement.digest(&self.network, self.partition)));
+        }
+        Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+    }
+
     pub fn proven(&self, entry: &Hash) -> Option<&Proven> {
         self.proven.get(entry).map(|(_, proven)| proven)
     }
@@ -226,6 +240,7 @@ impl Cluster {
         self.replica(index).tick(clock);
         for output in self.replica(index).outputs() {
             match output {
+                Output::Send { message, .. } if self.losing.is_some_and(|loses| loses(index, &message)) => {}
                 Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}
                 Output::Send { message: Message::Vote(vote, _), .. }
                     if vote.statement.kind == Kind::Snapshot && self.shy_of_snapshots.contains(&index) => {}

@@ -11,6 +11,7 @@ mod partner;
 mod relays;
 mod reserves;
 mod retired;
+mod verdicts;
 mod waste;
 
 use chimera_consensus::{Note, Record, Standing, Timing, WINDOW};
