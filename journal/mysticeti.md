@@ -1,5 +1,37 @@
 # Beside Mysticeti
 
+## What went wrong in the first comparison
+
+The first comparison, below, concluded that Chimera had twice Mysticeti's rate, and the docs said so. That was wrong. It gave
+Mysticeti transactions of 512 bytes, which is its benchmark's default, while a bundle takes about 70 bytes in a block. Mysticeti
+sends every block to every validator, so its cost on one machine is mostly bytes copied and hashed: it was doing seven times the
+work for each operation. The size was stated beside the figures, but nobody asked what it did to them. Its CPU for an operation
+hardly changed with the load, which should have shown that it wasn't paying for consensus at all.
+
+The comparison was repeated with 96-byte transactions, in turn on one 32-core machine: Mysticeti at 885ae9f and Chimera at 207feaa,
+45 validators of equal weight in the five regions, 20 s, no reads. Mysticeti's transactions were timed from their making to their
+commit at the same validator. It has no client, execution, sync or encryption, while Chimera's gateways and generator share its
+cores. Cells are p50/p99 in ms.
+
+| Offered/s | Chimera | Mysticeti |
+|--:|---|---|
+| 25,000 | 273/362, 303/414, 275/373 | 430/668, 429/607, 428/637 |
+| 60,000 | 396/675, 557/1,481 | 484/796 |
+| 70,000 | 511/1,570 | 459/948 |
+| 85,000 | commits 72,000 | 644/1,233 |
+| 100,000 | commits 73,000, 70,000 | 580/1,109, 609/1,054, 589/1,010 |
+| 150,000 | | commits 102,000 |
+
+So at like sizes Chimera had 0.7 of Mysticeti's rate, and at 25,000/s its validators used 17 to 19 cores against 14. Its latency at
+that load was the lower. With 512 bytes on the same machine Mysticeti committed 28,000 of 70,000, which accounts for the earlier
+result. The host took back 17% and 12% of the CPU in Chimera's second runs at 25,000 and 60,000, and at most 5% otherwise.
+
+The lesson: before comparing, vary each parameter in which the two workloads differ, and see whether the result depends on it.
+
+## The first comparison, with 512-byte transactions
+
+Its conclusions don't hold, for the reason above.
+
 Both systems ran in turn on 16 cores of one AMD EPYC (Zen 5) virtual machine, whose other cores were busy, with 45 validators
 and 50 ms one way between any two processes. Runs were short: 20 s for Mysticeti (`asonnino/mysticeti` at 885ae9f, its local
 testbed, bound to loopback, with the delay added at the receiver) and 12 s for Chimera.

@@ -162,7 +162,11 @@ impl Side {
         match item {
             Item::Units(lot) => {
                 let pool = pools.find_or_create(&lot.pool);
-                pools.change(pool, Change::Arrive, &lot.units.without(&pools.present(pool).intersection(&lot.units)));
+                // Only a ledger beyond its bound sends units that are here. Sorting them out could cost a pass over each pool.
+                if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
+                    let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
+                    pools.change(pool, Change::Arrive, &new);
+                }
             }
             Item::Withdrawn(lot) => {
                 if let Some(pool) = pools.find(&PoolDigest::of(&lot.pool))

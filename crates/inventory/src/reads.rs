@@ -19,6 +19,8 @@ use crate::{Inventory, PoolView, Receipts, validators};
 
 /// One page of a search or a feed looks at no more pools or records than this, and so may be short.
 pub const PAGE_SCAN_MAX: usize = 16_384;
+/// A page of a search also ends once its pools have had this many runs of units, which take a few milliseconds to count.
+const PAGE_RUNS_MAX: usize = 1 << 18;
 
 /// The block as of which a side is read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -233,13 +235,14 @@ impl Inventory {
 
 /// Fills a page from pools in order of name, skipping those without a view.
 fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -> SearchPage {
-    let (mut page, mut last) = (SearchPage::default(), None);
+    let (mut page, mut last, mut runs) = (SearchPage::default(), None, 0);
     for (scanned, (name, view)) in pools.enumerate() {
-        if page.pools.len() == limit || scanned == PAGE_SCAN_MAX {
+        if page.pools.len() == limit || scanned == PAGE_SCAN_MAX || runs > PAGE_RUNS_MAX {
             page.next = last;
             break;
         }
         if let Some(view) = view {
+            runs += view.free.runs().len() + view.booked.runs().len();
             let [free, booked, pending] = [view.free, view.booked, view.pending].map(|units| units.len() as u32);
             page.pools.push(PoolCounts { pool: name.clone(), free, booked, pending, elsewhere: BTreeMap::new() });
         }

@@ -1,6 +1,6 @@
 //! What an account can make validators compute and store.
 
-use chimera_inventory::{Config, Inventory, RETENTION_MS};
+use chimera_inventory::{Config, Inventory, RETENTION_MS, View};
 use chimera_ops::*;
 use chimera_types::{Application, BLOCK_WORK_MAX, Entry, Hash};
 use serde_json::{Value, json};
@@ -42,6 +42,10 @@ fn the_worst_search_for_common_units_is_charged_for_its_pools_and_finds_the_last
     let chain = world.chain("hotel");
     assert!(chain.app.admit(&chain.batch(std::slice::from_ref(&op))).unwrap().work > 5 * 31 * 32);
     assert_eq!(units(&world.send(op)), vec![[u16::MAX]; 31]);
+
+    let search = Search { prefix: Some("n".into()), ..Search::default() };
+    let page = world.chain("hotel").app.search(View::Decided, HOTEL, &search);
+    assert!((1..31).contains(&page.pools.len()) && page.next.is_some());
 }
 
 /// A key that is used again for a tiny cancellation still makes every validator read its large record.
