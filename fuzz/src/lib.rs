@@ -3,6 +3,7 @@
 mod bend;
 mod certificates;
 mod cluster;
+mod datagrams;
 mod entries;
 mod forge;
 #[allow(dead_code, reason = "the inventory's tests use the rest")]
@@ -14,6 +15,7 @@ mod peers;
 mod tape;
 
 pub use certificates::certificates;
+pub use datagrams::datagrams;
 pub use entries::entries;
 pub use log::log;
 pub use operations::operations;

@@ -18,4 +18,4 @@ macro_rules! targets {
     )*};
 }
 
-targets!(peers entries operations certificates log);
+targets!(peers entries operations certificates log datagrams);

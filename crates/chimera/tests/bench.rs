@@ -166,3 +166,15 @@ fn generators_with_urls_run_side_by_side_and_merge() {
         100
     );
 }
+
+#[test]
+fn bookings_cross_a_lossy_network_in_datagrams_and_a_blocked_one_by_tcp() {
+    for (loss, is_blocked) in [("5", false), ("100", true)] {
+        let net = Net::up(&["--wan", "--loss", loss]);
+        net.run("bench --workload holiday --rate 300 --seconds 7", &OUTPUT).ok();
+        assert_eq!((report(&net, "report")["missed"].as_u64(), checked(&net).is_empty()), (Some(0), false));
+        let status = net.run("status --json", &[]).ok().json();
+        assert_eq!(status["peers_without_udp"].as_u64().unwrap() > 0, is_blocked, "{status}");
+        assert_eq!(status["warnings"].to_string().contains("UDP"), is_blocked, "{status}");
+    }
+}

@@ -17,10 +17,11 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Supervisor(Child);
 
 impl Supervisor {
-    pub async fn start(dir: &Path, network: &str, wan: bool, log: &Path) -> Result<Self> {
+    pub async fn start(dir: &Path, network: &str, wan: bool, loss: Option<f64>, log: &Path) -> Result<Self> {
         let output = fs::File::create(log)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["localnet", "up", "--no-restart", "--network", network, "--dir"]).arg(dir);
+        command.args(loss.map(|percent| format!("--loss={percent}")));
         command.args(wan.then_some("--wan")).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         let mut supervisor = Self(command.spawn().context("cannot start a localnet")?);
         let started = Instant::now();

@@ -34,6 +34,9 @@ pub struct Args {
     /// Delay traffic between the new localnet's regions
     #[arg(long, conflicts_with_all = ["dir", "urls"])]
     wan: bool,
+    /// Lose this share of the packets between them
+    #[arg(long, value_name = "PERCENT", conflicts_with_all = ["dir", "urls"])]
+    loss: Option<f64>,
     /// Use this running localnet instead. Its disks get wiped, and its validators replaced
     #[arg(long, conflicts_with = "urls")]
     dir: Option<PathBuf>,
@@ -161,7 +164,7 @@ async fn record(args: &Args, out: &Path) -> Result<Summary> {
         if args.dir.is_none() {
             let network = args.network.as_deref().unwrap_or("small");
             println!("Starting {network}");
-            supervisor = Some(Supervisor::start(&dir, network, args.wan, &out.join("localnet.log")).await?);
+            supervisor = Some(Supervisor::start(&dir, network, args.wan, args.loss, &out.join("localnet.log")).await?);
         }
         let cluster = cluster.insert(Cluster::open(&dir)?);
         let target = Target::from(&cluster.localnet.manifest()?);

@@ -1,4 +1,4 @@
-//! The thread that accepts sockets, reads their preambles and hands them to endpoints.
+//! The thread that accepts sockets, reads their preambles and hands them to endpoints, with first datagrams.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
@@ -7,16 +7,17 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use chimera_types::PartitionId;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::{TcpListener, TcpStream, UdpSocket};
 use mio::{Events, Interest, Poll, Token};
 
 use crate::mailbox::Mail;
 use crate::transport::Shared;
 use crate::wire::{self, PREAMBLE_BYTES, Preamble};
-use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX};
+use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, knocks};
 
 const STOP: Token = Token(0);
-const LISTENER: Token = Token(1);
+const KNOCKS: Token = Token(1);
+const LISTENER: Token = Token(2);
 /// Room for every validator of a large ledger to dial at once.
 const BACKLOG: i32 = 4_096;
 const ACCEPTS_PER_TURN_MAX: usize = 32;
@@ -42,7 +43,12 @@ impl Acceptor {
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let stop = mio::Waker::new(poll.registry(), STOP)?;
-        let lobby = Lobby { shared, dormant, poll, listener, waiting: BTreeMap::new(), last_token: LISTENER };
+        let address = listener.local_addr()?;
+        let mut port = knocks::bind(address)
+            .inspect_err(|error| tracing::warn!(%address, %error, "cannot listen for UDP, so peers will use TCP"))
+            .ok();
+        port.iter_mut().try_for_each(|port| poll.registry().register(port, KNOCKS, Interest::READABLE))?;
+        let lobby = Lobby { shared, dormant, poll, listener, port, waiting: BTreeMap::new(), last_token: LISTENER };
         let thread = std::thread::Builder::new().name("acceptor".into()).spawn(|| lobby.run())?;
         Ok(Acceptor { stop, thread: Some(thread) })
     }
@@ -68,6 +74,7 @@ struct Lobby {
     dormant: Dormant,
     poll: Poll,
     listener: TcpListener,
+    port: Option<UdpSocket>,
     /// Oldest first, since tokens only grow.
     waiting: BTreeMap<Token, Waiting>,
     last_token: Token,
@@ -77,7 +84,8 @@ impl Lobby {
     fn run(mut self) {
         let mut events = Events::with_capacity(HANDSHAKES_MAX);
         loop {
-            let again = self.accept();
+            let more_knocks = self.port.as_ref().is_some_and(|port| self.shared.knocks.pass_on(port));
+            let again = more_knocks.then_some(Duration::ZERO).into_iter().chain(self.accept()).min();
             let now = Instant::now();
             self.waiting.retain(|_, waiting| waiting.deadline > now);
             let expiry = self.waiting.values().next().map(|oldest| oldest.deadline - now);

@@ -1,4 +1,4 @@
-//! Delay and cuts for a network whose processes all run on one machine.
+//! Delay, loss and cuts for a network whose processes all run on one machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -25,6 +25,9 @@ pub struct Conditions {
     pub processes: BTreeMap<Identity, Process>,
     /// From region to region. A frame takes half of it.
     pub round_trips_ms: BTreeMap<String, BTreeMap<String, f64>>,
+    /// The percentage of datagrams between regions that is lost.
+    #[serde(default)]
+    pub loss_percent: f64,
     /// Names of processes or regions. Together they are one side of a cut, and everything else is the other.
     pub cut: BTreeSet<String>,
 }
@@ -40,7 +43,16 @@ struct File<C> {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Route {
     pub delay: Duration,
+    /// From 0 to 1.
+    pub loss: f64,
     pub cut: bool,
+}
+
+impl Route {
+    /// Draws whether a packet is lost.
+    pub fn loses(&self) -> bool {
+        self.loss > 0.0 && fastrand::f64() < self.loss
+    }
 }
 
 impl Conditions {
@@ -68,6 +80,9 @@ impl Conditions {
     }
 
     fn check(&self) -> io::Result<()> {
+        if !(0.0..=100.0).contains(&self.loss_percent) {
+            return Err(io::Error::other("the loss must be 0 to 100 percent"));
+        }
         let mut round_trips = self.round_trips_ms.values().flat_map(BTreeMap::values);
         match round_trips.all(|ms| (0.0..=ROUND_TRIP_MS_MAX).contains(ms)) {
             true => Ok(()),
@@ -79,7 +94,9 @@ impl Conditions {
         let (from, to) = (self.processes.get(from), self.processes.get(to));
         let round_trip_ms = from.zip(to).and_then(|(from, to)| self.round_trips_ms.get(&from.region)?.get(&to.region));
         let inside = |process: &Process| self.cut.contains(&process.name) || self.cut.contains(&process.region);
+        let between_regions = from.zip(to).is_some_and(|(from, to)| from.region != to.region);
         Route {
+            loss: if between_regions { self.loss_percent / 100.0 } else { 0.0 },
             delay: round_trip_ms.map_or(Duration::ZERO, |ms| Duration::from_secs_f64(ms / 2_000.0)),
             cut: from.is_some_and(inside) != to.is_some_and(inside),
         }

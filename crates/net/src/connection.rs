@@ -1,4 +1,4 @@
-//! One socket and its TLS session.
+//! One TCP socket, its TLS session, and the link that they carry together with any datagrams.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -8,11 +8,13 @@ use chimera_types::Identity;
 use mio::net::TcpStream;
 use rustix::net::sockopt;
 
+use crate::datagrams::Datagrams;
+use crate::link::{Link, Record};
 use crate::peer::Outbox;
 use crate::poller::Time;
 use crate::tls::Tls;
-use crate::wire::{self, Decoder, Frame, Greeting, Preamble};
-use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, SILENCE_MAX};
+use crate::wire::{self, Decoder, Greeting, Preamble, Stamped};
+use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, Lane, SILENCE_MAX};
 
 /// How much is encrypted for one write.
 const WRITE_BYTES: usize = 128 << 10;
@@ -28,11 +30,16 @@ pub(crate) enum Stage {
 pub(crate) struct Connection {
     pub socket: TcpStream,
     session: rustls::Connection,
+    pub link: Link,
+    /// Present while the peer is one to exchange datagrams with.
+    pub datagrams: Option<Datagrams>,
+    /// The time of this connection's entry in the endpoint's timers. Entries with other times are void.
+    pub scheduled: Option<Time>,
     pub stage: Stage,
     pub dialed: bool,
     /// Whom this side dialed, or who proved its key.
     pub peer: Option<Identity>,
-    /// The peer's first frame.
+    /// The peer's first record.
     pub greeting: Option<Greeting>,
     /// When the connection breaks unless it has moved on.
     pub deadline: Option<Time>,
@@ -73,6 +80,9 @@ impl Connection {
         Ok(Connection {
             socket,
             session,
+            link: Link::default(),
+            datagrams: None,
+            scheduled: None,
             stage: Stage::Handshaking,
             dialed: false,
             peer: None,
@@ -98,11 +108,29 @@ impl Connection {
         if *self.peer.get_or_insert(peer) != peer {
             return Err(io::Error::other(format!("another key answered: {peer}")));
         }
-        let (mut header, greeting) = (Vec::new(), own.encode());
-        wire::put_header(&mut header, greeting.len(), Time::ZERO);
-        self.session.writer().write_all(&[header, greeting].concat())?;
+        let mut header = Vec::new();
+        let greeting = wire::put_header(&mut header, Record::Bulk(own.encode().into()), Time::ZERO);
+        self.session.writer().write_all(&[&header, &greeting[..]].concat())?;
         (self.stage, self.deadline) = (Stage::Open, None);
         Ok(Some(peer))
+    }
+
+    /// A secret that only the two ends of this session have.
+    pub fn export_secret(&self) -> io::Result<[u8; 32]> {
+        self.session.export_keying_material([0; 32], b"EXPORTER-chimera-datagrams", None).map_err(io::Error::other)
+    }
+
+    /// Whether closing it would lose nothing.
+    pub fn is_quiet(&self) -> bool {
+        self.stage != Stage::Handshaking && !self.has_unsent() && self.expected().is_none() && self.link.is_idle()
+    }
+
+    /// When its link or its datagrams next need attention.
+    pub fn timer(&self, delay: Time) -> Option<Time> {
+        match &self.datagrams {
+            Some(datagrams) => datagrams.deadline(&self.link, delay),
+            None => self.link.deadline(),
+        }
     }
 
     pub fn close(&mut self, now: Time) {
@@ -110,7 +138,7 @@ impl Connection {
         (self.stage, self.deadline) = (Stage::Closing, Some(now + HANDSHAKE_TIME_MAX));
     }
 
-    /// The length of the frame that is arriving.
+    /// The length of the record that is arriving.
     pub fn expected(&self) -> Option<usize> {
         self.decoder.expected()
     }
@@ -119,8 +147,8 @@ impl Connection {
         self.session.wants_write() || !self.unfinished.is_empty()
     }
 
-    /// Reads from the socket once. Frames that precede an error are still added.
-    pub fn read(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>) -> io::Result<()> {
+    /// Reads from the socket once. Records that precede an error are still added.
+    pub fn read(&mut self, buffer: &mut [u8], records: &mut Vec<Stamped>) -> io::Result<()> {
         let count = match self.socket.read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
@@ -137,14 +165,14 @@ impl Connection {
             let mut reader = self.session.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let count = plain.len();
-                self.decoder.feed(plain, frames)?;
+                self.decoder.feed(plain, records)?;
                 reader.consume(count);
             }
         }
         Ok(())
     }
 
-    /// Writes what the session holds, and then frames from the outbox. Returns whether it stopped for the sake of
+    /// Writes what the session holds, and then the link's records and bulk frames. Returns whether it stopped for the sake of
     /// other sockets, with more to write.
     pub fn write(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) -> io::Result<bool> {
         for _ in 0..BYTES_PER_TURN_MAX / WRITE_BYTES {
@@ -162,13 +190,13 @@ impl Connection {
 
     fn fill(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) {
         batch.clear();
-        while batch.len() < WRITE_BYTES {
+        while batch.len() < WRITE_BYTES && self.stage == Stage::Open {
             if self.unfinished.is_empty() {
                 // Even an empty slice would keep the last frame's memory alive.
                 self.unfinished = Bytes::new();
-                let Some(frame) = outbox.pop() else { return };
-                wire::put_header(batch, frame.len(), stamp);
-                self.unfinished = frame;
+                let record = self.link.next_record(|| outbox.pop(Lane::Prompt));
+                let Some(record) = record.or_else(|| outbox.pop(Lane::Bulk).map(Record::Bulk)) else { return };
+                self.unfinished = wire::put_header(batch, record, stamp);
             }
             let count = self.unfinished.len().min(WRITE_BYTES.saturating_sub(batch.len()));
             batch.extend_from_slice(&self.unfinished[..count]);

@@ -1,16 +1,23 @@
-//! The transport: frames between identities, over TCP with mutual TLS 1.3.
+//! The transport: frames between identities, in UDP datagrams with parity.
+//!
+//! A connection is a TCP stream with mutual TLS 1.3. That proves both sides' keys and addresses, yields the datagrams'
+//! keys, shows at once when a process has gone, and carries the frames wherever datagrams can't.
 //!
 //! A process has one [`Transport`], which accepts sockets and hands each to the [`Endpoint`] of the partition that it
 //! names. An endpoint has its own connections and no thread: its owner calls [`Endpoint::send`] and
 //! [`Endpoint::poll`], so a message crosses no thread on its way.
 //!
-//! Frames to one peer arrive in order. Whenever some may have been lost, the sender gets [`Event::Down`].
+//! Frames to one peer in one [`Lane`] arrive in order. Whenever some may have been lost, the sender gets [`Event::Down`].
 
 mod acceptor;
+mod cipher;
 mod conditions;
 mod connection;
+mod datagrams;
 mod endpoint;
+mod knocks;
 mod limits;
+pub mod link;
 mod mailbox;
 mod peer;
 mod poller;
@@ -22,5 +29,6 @@ pub use acceptor::Acceptor;
 pub use conditions::{Conditions, Process};
 pub use endpoint::{Census, Endpoint, Event, Traffic};
 pub use limits::*;
+pub use peer::Lane;
 pub use poller::Waker;
 pub use transport::{Settings, Transport, VERSION};

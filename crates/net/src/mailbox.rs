@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use chimera_types::Identity;
+use mio::Token;
 use mio::net::TcpStream;
 
 use crate::{HANDSHAKES_MAX, Waker};
@@ -11,6 +12,8 @@ use crate::{HANDSHAKES_MAX, Waker};
 pub(crate) enum Mail {
     /// A socket whose preamble has been read.
     Accepted(TcpStream),
+    /// A datagram with a connection's link id, from an address that has no socket yet.
+    Knock(Token, SocketAddr, Vec<u8>),
     Resolved(Identity, Vec<SocketAddr>),
 }
 

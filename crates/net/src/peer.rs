@@ -15,25 +15,34 @@ use crate::{
     STRANGER_BYTES_MAX, STRANGER_FRAME_GAP, UNDELIVERED_BYTES_MAX,
 };
 
+/// Frames to one peer arrive in order within a lane.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    /// For what somebody waits for. It goes in datagrams where it can.
+    Prompt,
+    /// For large copies. It always goes by TCP, which gives way to the prompt lane.
+    Bulk,
+}
+
 /// Frames that wait for a connection to take them.
 #[derive(Default)]
 pub(crate) struct Outbox {
-    frames: VecDeque<Bytes>,
+    lanes: [VecDeque<Bytes>; 2],
     bytes: usize,
 }
 
 impl Outbox {
-    pub fn push(&mut self, frame: Bytes) {
+    pub fn push(&mut self, lane: Lane, frame: Bytes) {
         self.bytes += frame.len() + FRAME_OVERHEAD_BYTES;
-        self.frames.push_back(frame);
+        self.lanes[lane as usize].push_back(frame);
     }
 
-    pub fn pop(&mut self) -> Option<Bytes> {
-        self.frames.pop_front().inspect(|frame| self.bytes -= frame.len() + FRAME_OVERHEAD_BYTES)
+    pub fn pop(&mut self, lane: Lane) -> Option<Bytes> {
+        self.lanes[lane as usize].pop_front().inspect(|frame| self.bytes -= frame.len() + FRAME_OVERHEAD_BYTES)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.frames.is_empty()
+        self.bytes == 0
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use mio::net::TcpStream;
+use mio::event::Source;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::time::{ClockId, clock_gettime};
@@ -18,7 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 const WAKER: Token = Token(usize::MAX);
 const EVENTS_PER_TURN_MAX: usize = 256;
 const FAR_DELAY_MIN: Duration = Duration::from_millis(2);
-const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
+/// Set in the token of a connection's UDP socket.
+const DATAGRAMS: usize = 1 << (usize::BITS - 2);
 
 /// A reading of the monotonic clock. Unlike an `Instant`, it means the same to every process on the machine.
 pub(crate) type Time = Duration;
@@ -49,8 +50,32 @@ impl Waker {
     }
 }
 
+/// One of a connection's two sockets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Watched {
+    /// This comes first, so that a peer's last datagrams are read before the end of its stream.
+    Datagrams(Token),
+    Stream(Token),
+}
+
+impl Watched {
+    /// A UDP socket reports that it is writable after every send, so that isn't asked for.
+    fn register(self, set: &Poll, socket: &mut impl Source) -> io::Result<()> {
+        match self {
+            Watched::Datagrams(token) => {
+                set.registry().register(socket, Token(token.0 | DATAGRAMS), Interest::READABLE)
+            }
+            Watched::Stream(token) => set.registry().register(socket, token, Interest::READABLE | Interest::WRITABLE),
+        }
+    }
+
+    fn of(token: Token) -> Watched {
+        if token.0 & DATAGRAMS == 0 { Watched::Stream(token) } else { Watched::Datagrams(Token(token.0 & !DATAGRAMS)) }
+    }
+}
+
 pub(crate) struct Readiness {
-    pub token: Token,
+    pub socket: Watched,
     pub readable: bool,
     pub hung_up: bool,
 }
@@ -78,15 +103,15 @@ impl Poller {
         &self.waker
     }
 
-    pub fn add(&self, socket: &mut TcpStream, token: Token) -> io::Result<()> {
-        self.near.registry().register(socket, token, BOTH_WAYS)
+    pub fn add(&self, socket: &mut impl Source, name: Watched) -> io::Result<()> {
+        name.register(&self.near, socket)
     }
 
     /// Moves a socket to the set that suits its delay. `is_far` says where it is.
     pub fn place(
         &mut self,
-        socket: &mut TcpStream,
-        token: Token,
+        socket: &mut impl Source,
+        name: Watched,
         is_far: &mut bool,
         delay: Duration,
     ) -> io::Result<()> {
@@ -97,7 +122,7 @@ impl Poller {
         if std::mem::replace(is_far, far) != far {
             let (from, to) = if far { (&self.near, &self.far) } else { (&self.far, &self.near) };
             from.registry().deregister(socket)?;
-            to.registry().register(socket, token, BOTH_WAYS)?;
+            name.register(to, socket)?;
         }
         Ok(())
     }
@@ -152,7 +177,7 @@ fn scan(set: &mut Poll, events: &mut Events, ready: &mut Vec<Readiness>) -> io::
     }
     ready.extend(events.iter().filter(|event| event.token() != WAKER).map(|event| {
         let hung_up = event.is_read_closed() || event.is_error();
-        Readiness { token: event.token(), readable: event.is_readable() || hung_up, hung_up }
+        Readiness { socket: Watched::of(event.token()), readable: event.is_readable() || hung_up, hung_up }
     }));
     Ok(events.iter().count() < EVENTS_PER_TURN_MAX)
 }

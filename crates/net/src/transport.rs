@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use chimera_types::{Hash, PartitionId, Secret};
 
 use crate::acceptor::Acceptor;
+use crate::knocks::Knocks;
 use crate::mailbox::Mailbox;
 use crate::{Conditions, Endpoint, IDLE_TIME_DEFAULT};
 
@@ -38,6 +39,7 @@ impl Settings {
 pub(crate) struct Shared {
     pub settings: Settings,
     state: Mutex<State>,
+    pub knocks: Knocks,
 }
 
 #[derive(Default)]
@@ -59,7 +61,7 @@ pub struct Transport(Arc<Shared>);
 
 impl Transport {
     pub fn new(settings: Settings) -> io::Result<Transport> {
-        let shared = Arc::new(Shared { settings, state: Mutex::default() });
+        let shared = Arc::new(Shared { settings, state: Mutex::default(), knocks: Knocks::default() });
         if let Some(path) = shared.settings.conditions.clone() {
             let version = version_of(&path);
             shared.state().conditions = Arc::new(Conditions::read(&path)?);
@@ -74,7 +76,7 @@ impl Transport {
         Endpoint::new(self.0.clone(), partition)
     }
 
-    /// Accepts connections until the result is dropped. When one names a partition that has no endpoint, `dormant`
+    /// Accepts connections until the result is dropped, and datagrams on the UDP port of the same number. When one names a partition that has no endpoint, `dormant`
     /// gets the chance to make one. Nobody has been authenticated by then.
     pub fn listen(
         &self,

@@ -1,12 +1,14 @@
-//! The wire format, version 2. Integers are little-endian.
+//! The stream's format, version 2. Integers are little-endian.
 //!
 //! ```text
 //! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | partition: u16
 //! TLS 1.3 handshake               raw Ed25519 keys both ways; the ALPN name is the preamble, which binds it
-//! frames, both ways               length: u32 | stamp: u64 | payload
+//! records, both ways              length: u32 | stamp: u64 | kind: u8 | part's number: u64 | payload
 //! ```
 //!
-//! Each side's first frame is its [`Greeting`]. The stamp is the sender's monotonic clock in nanoseconds while delay
+//! The kinds are those of [`Record`]: 0 a bulk frame, 1 a frame's last part, 2 an earlier part, 3 a ping and 4 a pong.
+//! Each side's first record is its [`Greeting`], as a bulk frame.
+//! The stamp is the sender's monotonic clock in nanoseconds while delay
 //! is injected, and zero otherwise. TLS's `close_notify` ends an idle connection; any other end is a break.
 
 use std::io;
@@ -15,11 +17,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use chimera_types::{Hash, PartitionId};
 
+use crate::link::Record;
 use crate::{FRAME_BYTES_MAX, STRANGER_BYTES_MAX};
 
 const MAGIC: &[u8; 8] = b"CHIMERA\x02";
 pub(crate) const PREAMBLE_BYTES: usize = 42;
-const HEADER_BYTES: usize = 12;
+const HEADER_BYTES: usize = 21;
 const VERSION_BYTES_MAX: usize = 32;
 
 pub(crate) type Preamble = [u8; PREAMBLE_BYTES];
@@ -61,17 +64,37 @@ impl Greeting {
     }
 }
 
-pub(crate) fn put_header(out: &mut Vec<u8>, length: usize, stamp: Duration) {
-    out.extend_from_slice(&(length as u32).to_le_bytes());
+/// Returns the payload, which must follow.
+pub(crate) fn put_header(out: &mut Vec<u8>, record: Record, stamp: Duration) -> Bytes {
+    let (kind, number, payload) = match record {
+        Record::Bulk(frame) => (0, 0, frame),
+        Record::Part { number, bytes, more } => (1 + u8::from(more), number, bytes),
+        Record::Ping => (3, 0, Bytes::new()),
+        Record::Pong => (4, 0, Bytes::new()),
+    };
+    out.extend_from_slice(&(payload.len() as u32).to_le_bytes());
     out.extend_from_slice(&(stamp.as_nanos() as u64).to_le_bytes());
+    out.push(kind);
+    out.extend_from_slice(&number.to_le_bytes());
+    payload
 }
 
-pub(crate) struct Frame {
-    pub stamp: Duration,
-    pub payload: Bytes,
+/// A record and its stamp.
+pub(crate) type Stamped = (Record, Duration);
+
+fn record_of(header: &[u8; HEADER_BYTES], payload: Bytes) -> io::Result<Stamped> {
+    let word = |start: usize| u64::from_le_bytes(std::array::from_fn(|i| header[start + i]));
+    let record = match header[12] {
+        0 => Record::Bulk(payload),
+        kind @ (1 | 2) => Record::Part { number: word(13), bytes: payload, more: kind == 2 },
+        3 => Record::Ping,
+        4 => Record::Pong,
+        kind => return Err(io::Error::other(format!("a record has the unknown kind {kind}"))),
+    };
+    Ok((record, Duration::from_nanos(word(4))))
 }
 
-/// Cuts a stream into frames. Between frames it holds no memory.
+/// Cuts a stream into records. Between records it holds no memory.
 #[derive(Default)]
 pub(crate) struct Decoder {
     header: [u8; HEADER_BYTES],
@@ -80,13 +103,13 @@ pub(crate) struct Decoder {
 }
 
 impl Decoder {
-    /// The length of the frame that is under way.
+    /// The length of the record that is under way.
     pub fn expected(&self) -> Option<usize> {
         let length = u32::from_le_bytes(std::array::from_fn(|i| self.header[i]));
         (self.header_filled == HEADER_BYTES).then_some(length as usize)
     }
 
-    pub fn feed(&mut self, mut input: &[u8], frames: &mut Vec<Frame>) -> io::Result<()> {
+    pub fn feed(&mut self, mut input: &[u8], records: &mut Vec<Stamped>) -> io::Result<()> {
         while !input.is_empty() {
             let (part, rest) = input.split_at(input.len().min(HEADER_BYTES - self.header_filled));
             self.header[self.header_filled..][..part.len()].copy_from_slice(part);
@@ -101,8 +124,7 @@ impl Decoder {
             self.payload.reserve_exact(room.min(length) - self.payload.len());
             self.payload.extend_from_slice(part);
             if self.payload.len() == length {
-                let stamp = Duration::from_nanos(u64::from_le_bytes(std::array::from_fn(|i| self.header[4 + i])));
-                frames.push(Frame { stamp, payload: std::mem::take(&mut self.payload).into() });
+                records.push(record_of(&self.header, std::mem::take(&mut self.payload).into())?);
                 self.header_filled = 0;
             }
             input = rest;

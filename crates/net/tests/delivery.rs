@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Conditions, Event, FRAME_BYTES_MAX, Process, Settings, Transport};
+use chimera_net::{Conditions, Event, FRAME_BYTES_MAX, Settings, Transport};
 use chimera_types::Hash;
 use common::*;
 
@@ -159,26 +159,10 @@ fn the_waker_ends_a_poll_whether_it_comes_before_or_during_it() {
     assert_eq!(a.events, []);
 }
 
-fn far_apart(round_trip_ms: f64) -> (tempfile::TempDir, Conditions, Host, Host) {
-    let mut conditions = Conditions::default();
-    for (number, region, other) in [(1, "east", "west"), (2, "west", "east")] {
-        let process = Process { name: format!("v{number}"), region: region.into() };
-        conditions.processes.insert(secret(number).identity(), process);
-        conditions.round_trips_ms.insert(region.into(), [(other.into(), round_trip_ms)].into());
-    }
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("conditions.json");
-    conditions.write(&path).unwrap();
-    assert_eq!(Conditions::read(&path).unwrap(), conditions);
-    let host = |number| Host::with(Settings { conditions: Some(path.clone()), ..settings(number) }, true);
-    let (a, b) = acquainted(host(1), host(2));
-    (dir, conditions, a, b)
-}
-
 #[test]
 fn delay_runs_from_the_sending_and_holds_back_the_news_of_a_death() {
     let delay = Duration::from_millis(300);
-    let (_dir, _, mut a, mut b) = far_apart(600.0);
+    let (_dir, _, mut a, mut b) = far_apart(600.0, 0.0);
     let start = Instant::now();
     deliver(&mut a, &mut b, "one");
     assert!(start.elapsed() >= delay);
@@ -198,7 +182,7 @@ fn delay_runs_from_the_sending_and_holds_back_the_news_of_a_death() {
 #[test]
 fn a_cut_is_silent_and_its_losses_are_reported_when_it_heals() {
     for name in ["v1", "west"] {
-        let (dir, mut conditions, mut a, mut b) = far_apart(10.0);
+        let (dir, mut conditions, mut a, mut b) = far_apart(10.0, 0.0);
         let path = dir.path().join("conditions.json");
         deliver(&mut a, &mut b, "before");
         conditions.cut.insert(name.into());

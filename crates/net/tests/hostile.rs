@@ -59,7 +59,7 @@ fn preamble(partition: u16) -> Vec<u8> {
 }
 
 fn header(length: usize) -> Vec<u8> {
-    [&(length as u32).to_le_bytes()[..], &[0; 8]].concat()
+    [&(length as u32).to_le_bytes()[..], &[0; 17]].concat()
 }
 
 fn frame(payload: &[u8]) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! What the partitions' endpoints know of their peers, for the status and the metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -17,7 +17,18 @@ pub struct Connected(Arc<Mutex<BTreeMap<PartitionId, Census>>>);
 
 impl Connected {
     pub(crate) fn record(&self, partition: PartitionId, census: Census) {
+        let before = self.without_udp();
         self.0.lock().insert(partition, census);
+        match (before, self.without_udp()) {
+            (0, peers @ 1..) => tracing::warn!(peers, "UDP doesn't get through to some peers, so they use TCP"),
+            (1.., 0) => tracing::info!("no peer is kept on TCP any more"),
+            _ => {}
+        }
+    }
+
+    /// How many peers have had to fall back on TCP.
+    pub fn without_udp(&self) -> usize {
+        self.0.lock().values().flat_map(|census| &census.blocked).collect::<BTreeSet<_>>().len()
     }
 
     /// How many peers run each version of the program.
@@ -40,6 +51,8 @@ impl Collector for Connected {
                 family.encode_family(&[("version", version)])?.encode_gauge(&count)?;
             }
         }
-        Ok(())
+        let help = "Peers that UDP doesn't reach, and that use TCP.";
+        let mut gauge = encoder.encode_descriptor("chimera_peers_without_udp", help, None, MetricType::Gauge)?;
+        gauge.encode_gauge(&(self.without_udp() as i64))
     }
 }

@@ -63,5 +63,8 @@ metrics! {
     peer_messages_malformed: Counter = Counter::default, "Messages that could not be decoded";
     peer_messages_dropped: Counter = Counter::default, "Messages of peers that had used up their share of the thread";
     peer_sent_bytes: Counter = Counter::default, "Bytes of messages sent to peers";
+    peer_datagram_sent_bytes: Counter = Counter::default, "Bytes of datagrams, with their parity, copies and acknowledgements";
+    peer_parts_rebuilt: Counter = Counter::default, "Parts of messages that lost packets, and were rebuilt from parity";
+    peer_packets_resent: Counter = Counter::default, "Packets sent again because parity and copies did not suffice";
     peer_received_bytes: Counter = Counter::default, "Bytes of messages received from peers";
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use chimera_consensus::{Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
-use chimera_net::{Endpoint, Event};
+use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, Store};
 use chimera_types::{Hash, Identity, Network, PartitionId, encode};
 use parking_lot::{ArcMutexGuard, RawMutex};
@@ -251,9 +251,9 @@ impl<H: Hook> Partition<H> {
     }
 
     fn send(&mut self, (to, message): Letter) {
-        let mut frame = None;
+        let (mut frame, lane) = (None, if matches!(message, Message::Piece(_)) { Lane::Bulk } else { Lane::Prompt });
         for &peer in to.iter().filter(|peer| **peer != self.identity) {
-            self.endpoint.send(peer, frame.get_or_insert_with(|| Bytes::from(encode(&message))).clone());
+            self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| Bytes::from(encode(&message))).clone());
         }
         self.own_messages.extend(to.contains(&self.identity).then_some(message));
     }

@@ -119,6 +119,9 @@ impl Report {
             (&meters.peer_messages_sent, traffic.frames_sent),
             (&meters.peer_messages_received, traffic.frames_received),
             (&meters.peer_sent_bytes, traffic.bytes_sent),
+            (&meters.peer_datagram_sent_bytes, traffic.datagram_bytes_sent),
+            (&meters.peer_parts_rebuilt, traffic.repairs.rebuilt),
+            (&meters.peer_packets_resent, traffic.repairs.resent),
             (&meters.peer_received_bytes, traffic.bytes_received),
         ] {
             counter.inc_by(total.saturating_sub(counter.get()));

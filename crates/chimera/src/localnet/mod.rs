@@ -59,6 +59,9 @@ pub struct Up {
     /// Delays traffic between regions, by typical round trips or by those in a CSV file
     #[arg(long, value_name = "FILE")]
     wan: Option<Option<PathBuf>>,
+    /// Loses this share of the packets between regions
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    loss: Option<f64>,
     /// CSV with the columns ledger, pool, units and partition, to stock before the network counts as ready
     #[arg(long, value_name = "FILE")]
     inventory: Option<PathBuf>,
@@ -70,6 +73,11 @@ pub struct Up {
     block_interval_ms: Option<u64>,
     #[command(flatten)]
     policy: Policy,
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.strip_suffix('%').unwrap_or(text).parse().ok();
+    number.filter(|number| (0.0..=100.0).contains(number)).ok_or("it must be a number from 0 to 100")
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -144,7 +152,11 @@ impl Up {
             // Where they fit, these let a later run add --wan.
             None => parse_round_trips(&built_in_round_trips(), &regions).unwrap_or_else(|_| RoundTrips::new()),
         };
-        let tuning = Tuning { wan: self.wan.is_some(), block_interval_ms: self.block_interval_ms(&topology) };
+        let tuning = Tuning {
+            wan: self.wan.is_some(),
+            loss_percent: self.loss.unwrap_or(0.0),
+            block_interval_ms: self.block_interval_ms(&topology),
+        };
         Site::create(layout, &topology, trips, &self.policy, tuning)
     }
 
@@ -167,9 +179,13 @@ impl Up {
                 && self.policy.require_overlap.iter().all(|ledger| set(ledger).is_some_and(|set| set.require_overlap));
         ensure!(same_policy, "the network in {dir} exists: change its policy with `chimera validators set`");
 
-        let Tuning { wan, block_interval_ms } = site.plan.tuning;
+        let Tuning { wan, loss_percent, block_interval_ms } = site.plan.tuning;
         let block_interval_ms = self.block_interval_ms.unwrap_or(block_interval_ms);
-        site.retune(Tuning { wan: wan || self.wan.is_some(), block_interval_ms })?;
+        site.retune(Tuning {
+            wan: wan || self.wan.is_some(),
+            loss_percent: self.loss.unwrap_or(loss_percent),
+            block_interval_ms,
+        })?;
         Ok(site)
     }
 

@@ -76,9 +76,11 @@ impl Layout {
 }
 
 /// How every process of a localnet runs. It may differ from one run to the next.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Tuning {
     pub wan: bool,
+    #[serde(default)]
+    pub loss_percent: f64,
     pub block_interval_ms: u64,
 }
 
@@ -218,6 +220,7 @@ impl Site {
         let mut conditions = Conditions {
             processes: self.plan.members.iter().map(process).collect(),
             round_trips_ms: BTreeMap::new(),
+            loss_percent: self.plan.tuning.loss_percent,
             cut: self.cut.clone(),
         };
         for (from, trips) in self.network.genesis().round_trips_ms.iter().filter(|_| self.plan.tuning.wan) {

@@ -10,9 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 const LOWEST_PORT: u16 = 10_000;
+/// Another loopback address than the one that validators take their datagrams on.
+const LEASES: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const RELEASE_WAIT_MAX: Duration = Duration::from_secs(5);
 const RELEASE_POLL: Duration = Duration::from_millis(20);
-/// Linux's default, which also covers macOS's.
+/// Linux's default.
 const EPHEMERAL_DEFAULT: RangeInclusive<u16> = 32_768..=u16::MAX;
 
 /// Hands out ports from outside the ephemeral range, where no outgoing connection can take them.
@@ -56,7 +58,8 @@ impl Ports {
     }
 
     fn lease(&mut self, address: SocketAddr) -> std::io::Result<()> {
-        let lease = UdpSocket::bind(address)?;
+        let lease = UdpSocket::bind((LEASES, address.port()))?;
+        UdpSocket::bind(address)?;
         TcpListener::bind(address)?;
         self.leases.push(lease);
         Ok(())

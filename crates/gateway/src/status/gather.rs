@@ -55,6 +55,7 @@ pub async fn gather(office: &Office, roll_call: bool) -> Status {
         role: if office.authority.is_gateway() { Role::Gateway } else { Role::Validator },
         version: chimera_node::VERSION.into(),
         peer_versions: connected.versions(),
+        peers_without_udp: connected.without_udp(),
         ready: !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready)),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, office)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
@@ -232,6 +233,9 @@ fn warnings(status: &Status) -> Vec<String> {
             _ if !missing.is_empty() => warnings.push(format!("{name} is missing {}", missing.join(", "))),
             _ => {}
         }
+    }
+    if let count @ 1.. = status.peers_without_udp {
+        warnings.push(format!("UDP doesn't reach {count} of this node's peers, so loss will delay their messages"));
     }
     let mut apart = BTreeSet::new();
     for partition in &status.partitions {

@@ -19,6 +19,8 @@ pub struct Status {
     pub version: String,
     /// How many of the peers that it is connected to run each version.
     pub peer_versions: BTreeMap<String, u32>,
+    /// How many of them UDP doesn't reach, so that their messages go by TCP.
+    pub peers_without_udp: usize,
     /// Whether the node has caught up with all its partitions.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,

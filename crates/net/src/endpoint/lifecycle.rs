@@ -13,7 +13,7 @@ use mio::net::TcpStream;
 use super::Endpoint;
 use crate::connection::{Connection, Stage};
 use crate::mailbox::Mail;
-use crate::poller::{self, Time};
+use crate::poller::{self, Time, Watched};
 use crate::{Conditions, HANDSHAKES_MAX, STRANGERS_MAX};
 
 const CANDIDATES_MAX: usize = 8;
@@ -70,7 +70,7 @@ impl Endpoint {
 
     fn add(&mut self, mut connection: Connection) -> io::Result<Token> {
         self.last_token.0 += 1;
-        self.poller.add(&mut connection.socket, self.last_token)?;
+        self.poller.add(&mut connection.socket, Watched::Stream(self.last_token))?;
         self.next_sweep = self.next_sweep.min(connection.deadline.unwrap_or(Time::MAX));
         self.connections.insert(self.last_token, Box::new(connection));
         Ok(self.last_token)
@@ -122,7 +122,8 @@ impl Endpoint {
         let connection = self.connections.get_mut(&token).filter(|connection| connection.stage == Stage::Open);
         let Some(connection) = connection else { return Ok(()) };
         let Some(peer) = connection.peer.and_then(|identity| self.peers.get(&identity)) else { return Ok(()) };
-        self.poller.place(&mut connection.socket, token, &mut connection.is_far, peer.route.delay)
+        self.poller.place(&mut connection.socket, Watched::Stream(token), &mut connection.is_far, peer.route.delay)?;
+        self.equip(token)
     }
 
     /// Makes room for a new stranger. Those that have left but whose frames remain go first, then the oldest.
@@ -152,7 +153,7 @@ impl Endpoint {
     /// One side found the connection idle. Nothing is lost, unless the other had just begun a frame.
     pub(super) fn closed_by_peer(&mut self, token: Token) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
-        if connection.has_unsent() || connection.expected().is_some() || connection.stage == Stage::Handshaking {
+        if !connection.is_quiet() {
             return self.fail(token, &"it closed a busy connection");
         }
         self.close(token, poller::now());
@@ -199,7 +200,7 @@ impl Endpoint {
         let reachable = self.shared.state().listening;
         for token in self.connections.keys().copied().collect::<Vec<_>>() {
             let Some(connection) = self.connections.get(&token) else { continue };
-            let quiet = connection.stage == Stage::Open && !connection.has_unsent() && connection.expected().is_none();
+            let quiet = connection.stage == Stage::Open && connection.is_quiet();
             if connection.deadline.is_some_and(|deadline| deadline <= now) {
                 self.fail(token, &"it took too long");
             } else if reachable && connection.dialed && quiet && connection.last_used + idle_time <= now {

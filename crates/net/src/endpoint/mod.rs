@@ -1,5 +1,6 @@
 //! One partition's connections: the owner's calls, and the loop turn.
 
+mod datagrams;
 mod lifecycle;
 mod transfer;
 
@@ -16,13 +17,15 @@ use chimera_types::{Identity, PartitionId};
 use mio::Token;
 
 use crate::connection::Connection;
+use crate::datagrams::{Datagrams, Scratch};
+use crate::link::Repairs;
 use crate::mailbox::{Mail, Mailbox};
 use crate::peer::Peer;
-use crate::poller::{self, Poller, Readiness, Time};
+use crate::poller::{self, Poller, Readiness, Time, Watched};
 use crate::tls::Tls;
 use crate::transport::Shared;
 use crate::wire::Greeting;
-use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, READ_BYTES, Waker, wire};
+use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, Lane, READ_BYTES, Waker, wire};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
@@ -39,6 +42,9 @@ pub struct Traffic {
     pub frames_received: u64,
     pub bytes_received: u64,
     pub downs: u64,
+    /// Whole UDP payloads, with spares, repairs and acknowledgements.
+    pub datagram_bytes_sent: u64,
+    pub repairs: Repairs,
     /// How often the thread went to the kernel for news.
     pub waits: u64,
 }
@@ -48,6 +54,10 @@ pub struct Traffic {
 pub struct Census {
     /// The version of each one's program, as it stated.
     pub versions: BTreeMap<Identity, String>,
+    /// Those with whom frames go in datagrams.
+    pub on_datagrams: BTreeSet<Identity>,
+    /// Those on other machines with whom frames have had to go by TCP for some seconds.
+    pub blocked: BTreeSet<Identity>,
 }
 
 pub struct Endpoint {
@@ -67,12 +77,16 @@ pub struct Endpoint {
 
     /// Peers that have something to deliver or to dial, by when.
     agenda: BinaryHeap<Reverse<(Time, Identity)>>,
-    to_read: BTreeSet<Token>,
+    /// Connections whose links have something to do, by when.
+    timers: BinaryHeap<Reverse<(Time, Token)>>,
+    to_read: BTreeSet<Watched>,
     to_write: BTreeSet<Token>,
     next_sweep: Time,
 
     readiness: Vec<Readiness>,
-    frames: Vec<wire::Frame>,
+    records: Vec<wire::Stamped>,
+    frames: Vec<Bytes>,
+    scratch: Scratch,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     traffic: Traffic,
@@ -106,11 +120,14 @@ impl Endpoint {
             connections: BTreeMap::new(),
             last_token: Token(0),
             agenda: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             to_read: BTreeSet::new(),
             to_write: BTreeSet::new(),
             next_sweep: Time::ZERO,
             readiness: Vec::new(),
+            records: Vec::new(),
             frames: Vec::new(),
+            scratch: Scratch::default(),
             read_buffer: vec![0; READ_BYTES],
             write_buffer: Vec::new(),
             traffic: Traffic::default(),
@@ -131,6 +148,8 @@ impl Endpoint {
             let peer = connection.peer.filter(|peer| self.knows(peer));
             let Some((peer, greeting)) = peer.zip(connection.greeting.as_ref()) else { continue };
             census.versions.insert(peer, greeting.version.clone());
+            census.on_datagrams.extend(connection.link.uses_datagrams().then_some(peer));
+            census.blocked.extend((connection.datagrams.is_some() && connection.link.is_blocked()).then_some(peer));
         }
         census
     }
@@ -144,6 +163,7 @@ impl Endpoint {
     pub fn know(&mut self, identity: Identity, addresses: Vec<String>) {
         let peer = self.peer(identity);
         (peer.known, peer.addresses) = (true, addresses);
+        self.equip_peer(identity);
         self.resume_reading(identity);
         self.schedule(identity);
     }
@@ -156,11 +176,16 @@ impl Endpoint {
     pub fn forget(&mut self, identity: &Identity) {
         if let Some(peer) = self.peers.get_mut(identity) {
             (peer.known, peer.addresses) = (false, Vec::new());
+            self.equip_peer(*identity);
         }
     }
 
-    /// Queues a frame for the next [`Endpoint::flush`], and dials if need be.
+    /// Queues a prompt frame for the next [`Endpoint::flush`], and dials if need be.
     pub fn send(&mut self, to: Identity, frame: Bytes) {
+        self.send_in(Lane::Prompt, to, frame);
+    }
+
+    pub fn send_in(&mut self, lane: Lane, to: Identity, frame: Bytes) {
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.len() as u64;
         let peer = self.peer(to);
@@ -172,7 +197,7 @@ impl Endpoint {
         } else if peer.is_clogged() {
             self.disconnect(to, "too much is waiting for it");
         } else {
-            peer.outbox.push(frame);
+            peer.outbox.push(lane, frame);
             match peer.sending_on {
                 Some(token) => _ = self.to_write.insert(token),
                 None => self.schedule(to),
@@ -194,13 +219,17 @@ impl Endpoint {
         loop {
             self.flush();
             let busy = !self.to_read.is_empty() || !self.to_write.is_empty();
-            let due = self.agenda.peek().map_or(Time::MAX, |Reverse((due, _))| *due);
+            let due = self.agenda.peek().map_or(Time::MAX, |Reverse((due, _))| *due).min(self.next_timer());
             let called = self.wait(if busy { Time::ZERO } else { end.min(due).min(self.next_sweep) })?;
             if called {
                 self.read_mail();
             }
-            for token in std::mem::take(&mut self.to_read) {
-                self.read(token);
+            self.run_timers(poller::now());
+            for socket in std::mem::take(&mut self.to_read) {
+                match socket {
+                    Watched::Datagrams(token) => self.read_datagrams(token),
+                    Watched::Stream(token) => self.read(token),
+                }
             }
             let now = poller::now();
             if now >= self.next_sweep {
@@ -217,13 +246,16 @@ impl Endpoint {
     fn wait(&mut self, until: Time) -> io::Result<bool> {
         self.traffic.waits += 1;
         let called = self.poller.wait(until, &mut self.readiness)?;
-        for Readiness { token, readable, hung_up } in self.readiness.drain(..) {
+        for Readiness { socket, readable, hung_up } in self.readiness.drain(..) {
+            let (Watched::Datagrams(token) | Watched::Stream(token)) = socket;
             let Some(connection) = self.connections.get_mut(&token) else { continue };
+            self.to_read.extend(readable.then_some(socket));
+            if socket != Watched::Stream(token) {
+                connection.datagrams.iter_mut().for_each(Datagrams::on_readable);
+                continue;
+            }
             connection.hung_up |= hung_up;
             connection.readable |= readable;
-            if readable {
-                self.to_read.insert(token);
-            }
             if connection.has_unsent() {
                 self.to_write.insert(token);
             }
@@ -235,6 +267,7 @@ impl Endpoint {
         for _ in 0..HANDSHAKES_MAX {
             match self.mail.try_recv() {
                 Ok(Mail::Accepted(socket)) => self.accept(socket),
+                Ok(Mail::Knock(token, from, packet)) => self.on_knock(token, from, packet),
                 Ok(Mail::Resolved(identity, addresses)) => self.resolved(identity, addresses),
                 Err(_) => break,
             }

@@ -1,4 +1,4 @@
-//! Moves bytes between sockets and peers' queues.
+//! Moves bytes between streams and peers' queues.
 
 use std::io;
 
@@ -7,8 +7,9 @@ use mio::Token;
 
 use super::Endpoint;
 use crate::connection::Stage;
+use crate::link::{Record, Violation};
 use crate::peer::Outbox;
-use crate::poller::{self, Time};
+use crate::poller::{self, Time, Watched};
 use crate::wire::Greeting;
 use crate::{BYTES_PER_TURN_MAX, READ_BYTES, STRANGER_BYTES_MAX, STRANGER_GRACE};
 
@@ -20,6 +21,13 @@ impl Endpoint {
         let outbox = peer.filter(|peer| peer.sending_on == Some(token)).map_or(&mut nothing, |peer| &mut peer.outbox);
         let now = poller::now();
         connection.last_used = now;
+        if let Some(datagrams) = &mut connection.datagrams {
+            self.traffic.datagram_bytes_sent +=
+                datagrams.transmit(&mut connection.link, outbox, &mut self.scratch, now);
+        }
+        let repairs = connection.link.take_repairs();
+        self.traffic.repairs.rebuilt += repairs.rebuilt;
+        self.traffic.repairs.resent += repairs.resent;
         let stamp = if self.conditions.round_trips_ms.is_empty() { Time::ZERO } else { now };
         match connection.write(outbox, stamp, &mut self.write_buffer) {
             Ok(true) => _ = self.to_write.insert(token),
@@ -27,6 +35,7 @@ impl Endpoint {
             Ok(false) => {}
             Err(error) => self.fail(token, &error),
         }
+        self.set_timer(token);
     }
 
     pub(super) fn read(&mut self, token: Token) {
@@ -38,12 +47,13 @@ impl Endpoint {
                 Some(Err(error)) => return self.fail(token, &error),
             }
         }
-        self.to_read.insert(token);
+        self.to_read.insert(Watched::Stream(token));
     }
 
     /// Looks again at the sockets that [`Endpoint::may_read`] has left unread.
     pub(super) fn resume_reading(&mut self, identity: Identity) {
-        self.to_read.extend(self.peers.get(&identity).into_iter().flat_map(|peer| &peer.connections));
+        let tokens = self.peers.get(&identity).into_iter().flat_map(|peer| &peer.connections);
+        self.to_read.extend(tokens.flat_map(|&token| [Watched::Datagrams(token), Watched::Stream(token)]));
     }
 
     fn may_read(&mut self, token: Token, now: Time) -> bool {
@@ -63,8 +73,8 @@ impl Endpoint {
     /// Returns whether the connection needs another look.
     fn read_once(&mut self, token: Token, now: Time) -> io::Result<bool> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(false) };
-        self.frames.clear();
-        let outcome = connection.read(&mut self.read_buffer, &mut self.frames);
+        self.records.clear();
+        let outcome = connection.read(&mut self.read_buffer, &mut self.records);
         connection.last_used = now;
         let opened = connection.open(&self.tls, &self.greeting)?;
         if connection.has_unsent() {
@@ -78,7 +88,7 @@ impl Endpoint {
         if let Some(identity) = opened {
             self.opened(token, identity)?;
         }
-        self.take_frames(token, now)?;
+        self.take_records(token, now)?;
         outcome?;
         if peer_closed {
             self.closed_by_peer(token);
@@ -86,18 +96,32 @@ impl Endpoint {
         Ok(more)
     }
 
-    fn take_frames(&mut self, token: Token, now: Time) -> io::Result<()> {
-        let connection = self.connections.get_mut(&token).filter(|_| !self.frames.is_empty());
+    fn take_records(&mut self, token: Token, now: Time) -> io::Result<()> {
+        let connection = self.connections.get_mut(&token).filter(|_| !self.records.is_empty());
         let Some((identity, connection)) = connection.and_then(|c| Some((c.peer?, c))) else { return Ok(()) };
         if connection.greeting.is_none() {
-            let greeting = Greeting::decode(&self.frames.remove(0).payload);
+            let greeting =
+                if let Record::Bulk(bytes) = self.records.remove(0).0 { Greeting::decode(&bytes) } else { None };
             connection.greeting = Some(greeting.ok_or_else(|| io::Error::other("its greeting is malformed"))?);
             self.greeted(token, identity);
         }
-        if let Some(peer) = self.peers.get_mut(&identity) {
-            self.frames.drain(..).for_each(|frame| peer.hold(frame.payload, frame.stamp.min(now)));
+        let Some((connection, peer)) = self.connections.get_mut(&token).zip(self.peers.get_mut(&identity)) else {
+            return Ok(());
+        };
+        let outcome = self.records.drain(..).try_for_each(|(record, stamp)| {
+            connection.link.on_record(record, &mut self.frames, now)?;
+            // Only frames count against a stranger's limits.
+            if self.frames.is_empty() && !peer.known {
+                return Err(Violation("a stranger sent something else than a frame"));
+            }
+            self.frames.drain(..).for_each(|frame| peer.hold(frame, stamp.min(now)));
+            Ok(())
+        });
+        if connection.link.has_records() {
+            self.to_write.insert(token);
         }
+        self.set_timer(token);
         self.schedule(identity);
-        Ok(())
+        Ok(outcome?)
     }
 }

@@ -1,10 +1,10 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Acceptor, Endpoint, Event, Settings, Transport};
+use chimera_net::{Acceptor, Conditions, Endpoint, Event, Process, Settings, Transport};
 use chimera_types::{Hash, Identity, Secret};
 
 pub const NETWORK: Hash = Hash([7; 32]);
@@ -35,7 +35,8 @@ impl Host {
     pub fn with(settings: Settings, listens: bool) -> Host {
         let identity = settings.secret.identity();
         let transport = Transport::new(settings).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
+        let listener = listeners.find(|listener| UdpSocket::bind(listener.local_addr().unwrap()).is_ok()).unwrap();
         let address = listener.local_addr().unwrap();
         let endpoint = transport.endpoint(0).unwrap();
         let acceptor = listens.then(|| transport.listen(listener, |_| {}).unwrap());
@@ -71,6 +72,23 @@ pub fn acquainted(mut a: Host, mut b: Host) -> (Host, Host) {
     a.know(&b);
     b.know(&a);
     (a, b)
+}
+
+/// Two hosts in different regions. Any loss makes them use datagrams, though they share a machine.
+pub fn far_apart(round_trip_ms: f64, loss_percent: f64) -> (tempfile::TempDir, Conditions, Host, Host) {
+    let mut conditions = Conditions { loss_percent, ..Conditions::default() };
+    for (number, region, other) in [(1, "east", "west"), (2, "west", "east")] {
+        let process = Process { name: format!("v{number}"), region: region.into() };
+        conditions.processes.insert(secret(number).identity(), process);
+        conditions.round_trips_ms.insert(region.into(), [(other.into(), round_trip_ms)].into());
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("conditions.json");
+    conditions.write(&path).unwrap();
+    assert_eq!(Conditions::read(&path).unwrap(), conditions);
+    let host = |number| Host::with(Settings { conditions: Some(path.clone()), ..settings(number) }, true);
+    let (a, b) = acquainted(host(1), host(2));
+    (dir, conditions, a, b)
 }
 
 #[track_caller]
