@@ -50,8 +50,8 @@ pub(crate) struct Connection {
     pub is_far: bool,
     /// The peer has said that it is done.
     pub peer_closed: bool,
-    /// Still to be sent, once the socket has connected.
-    preamble: Option<Preamble>,
+    /// Still to be sent, once the socket has connected to the address.
+    preamble: Option<(Preamble, SocketAddr)>,
     decoder: Decoder,
     /// The rest of a frame whose start has been encrypted.
     unfinished: Bytes,
@@ -61,7 +61,7 @@ impl Connection {
     pub fn dial(tls: &Tls, peer: Identity, address: SocketAddr, now: Time) -> io::Result<Connection> {
         let session = tls.dial(address.ip()).map_err(io::Error::other)?;
         let connection = Connection::new(TcpStream::connect(address)?, session, now)?;
-        Ok(Connection { dialed: true, peer: Some(peer), preamble: Some(tls.preamble()), ..connection })
+        Ok(Connection { dialed: true, peer: Some(peer), preamble: Some((tls.preamble(), address)), ..connection })
     }
 
     pub fn accept(tls: &Tls, socket: TcpStream, now: Time) -> io::Result<Connection> {
@@ -113,6 +113,10 @@ impl Connection {
         self.session.writer().write_all(&[&header, &greeting[..]].concat())?;
         (self.stage, self.deadline) = (Stage::Open, None);
         Ok(Some(peer))
+    }
+
+    pub fn connecting_to(&self) -> Option<SocketAddr> {
+        self.preamble.map(|(_, address)| address)
     }
 
     /// A secret that only the two ends of this session have.
@@ -207,7 +211,7 @@ impl Connection {
     /// Returns whether the socket took everything that the session held.
     fn drain(&mut self) -> io::Result<bool> {
         let mut drain = || {
-            if let Some(preamble) = self.preamble {
+            if let Some((preamble, _)) = self.preamble {
                 // A new socket's buffer is empty, so it takes all of this or, until it has connected, nothing.
                 self.socket.write_all(&preamble)?;
                 self.preamble = None;

@@ -58,6 +58,7 @@ pub(crate) struct Peer {
     pub connections: Vec<Token>,
     pub sending_on: Option<Token>,
     pub resolving: bool,
+    pub is_unresolved: bool,
     /// Where the dial that is under way goes next if it fails, last first.
     pub candidates: Vec<SocketAddr>,
     pub dial_after: Time,

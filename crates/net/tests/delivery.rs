@@ -83,6 +83,18 @@ fn a_restarted_peer_replaces_connections_that_never_broke() {
 }
 
 #[test]
+fn an_ipv6_address_that_never_answers_does_not_hold_up_the_ipv4_one() {
+    let Ok(deaf) = TcpListener::bind("[::1]:0") else { return println!("this machine has no IPv6") };
+    // A full backlog drops further attempts in silence.
+    rustix::net::listen(&deaf, 0).unwrap();
+    let _filler = std::net::TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
+    let (mut a, mut b, start) = (Host::new(1), Host::new(2), Instant::now());
+    a.endpoint.know(b.identity, vec![deaf.local_addr().unwrap().to_string(), b.address.to_string()]);
+    deliver(&mut a, &mut b, "one");
+    assert!(start.elapsed() < chimera_net::HANDSHAKE_TIME_MAX && a.endpoint.connection_count() == 1);
+}
+
+#[test]
 fn failed_dials_are_reported_and_paced() {
     let mut a = Host::new(1);
     let nobody = secret(2).identity();

@@ -52,20 +52,44 @@ impl Endpoint {
     pub(super) fn resolved(&mut self, identity: Identity, addresses: Vec<SocketAddr>) {
         let peer = self.peer(identity);
         peer.resolving = false;
+        let is_unresolved = addresses.is_empty() && !peer.addresses.is_empty();
+        match (std::mem::replace(&mut peer.is_unresolved, is_unresolved), is_unresolved) {
+            (false, true) => tracing::warn!(names = ?peer.addresses, "a peer's name doesn't resolve"),
+            (true, false) => tracing::info!(names = ?peer.addresses, "a peer's name resolves again"),
+            _ => {}
+        }
         if peer.wants_dial() {
             peer.candidates = addresses.into_iter().take(CANDIDATES_MAX).rev().collect();
             self.dial_next(identity, "it has no address".into());
         }
     }
 
+    /// Tries an address of each family at once, since one family often has no route and doesn't say so.
     fn dial_next(&mut self, identity: Identity, mut reason: String) {
-        while let Some(address) = self.peer(identity).candidates.pop() {
-            match Connection::dial(&self.tls, identity, address, poller::now()).and_then(|c| self.add(c)) {
-                Ok(token) => return self.peer(identity).connections.push(token),
-                Err(error) => reason = error.to_string(),
+        while let Some(first) = self.peer(identity).candidates.pop() {
+            let candidates = &mut self.peer(identity).candidates;
+            let other = candidates.iter().rposition(|other| other.is_ipv4() != first.is_ipv4());
+            for address in [Some(first), other.map(|place| candidates.remove(place))].into_iter().flatten() {
+                match Connection::dial(&self.tls, identity, address, poller::now()).and_then(|c| self.add(c)) {
+                    Ok(token) => self.peer(identity).connections.push(token),
+                    Err(error) => reason = error.to_string(),
+                }
+            }
+            if !self.peer(identity).connections.is_empty() {
+                return;
             }
         }
         self.disconnect(identity, reason);
+    }
+
+    /// A dial has reached a host. The address that was tried beside it goes back to the candidates.
+    pub(super) fn end_race(&mut self, identity: Identity) {
+        for token in self.peer(identity).connections.clone() {
+            if let Some(address) = self.connections.get(&token).and_then(|connection| connection.connecting_to()) {
+                self.remove(token);
+                self.peer(identity).candidates.push(address);
+            }
+        }
     }
 
     fn add(&mut self, mut connection: Connection) -> io::Result<Token> {

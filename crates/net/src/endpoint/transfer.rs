@@ -29,12 +29,16 @@ impl Endpoint {
         self.traffic.repairs.rebuilt += repairs.rebuilt;
         self.traffic.repairs.resent += repairs.resent;
         let stamp = if self.conditions.round_trips_ms.is_empty() { Time::ZERO } else { now };
-        match connection.write(outbox, stamp, &mut self.write_buffer) {
+        let dialing = connection.connecting_to().and(connection.peer);
+        let outcome = connection.write(outbox, stamp, &mut self.write_buffer);
+        let reached = dialing.filter(|_| connection.connecting_to().is_none());
+        match outcome {
             Ok(true) => _ = self.to_write.insert(token),
             Ok(false) if connection.is_far && connection.has_unsent() => self.poller.hurry(now),
             Ok(false) => {}
             Err(error) => self.fail(token, &error),
         }
+        reached.into_iter().for_each(|identity| self.end_race(identity));
         self.set_timer(token);
     }
 
