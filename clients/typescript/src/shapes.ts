@@ -45,6 +45,7 @@ export type OperatorWrite = { ledger: string } & (
   | { op: "suspend_account"; account: string; suspended: boolean }
   | { op: "rotate_operator"; identities: string[] }
   | { op: "set_validators"; validators?: ValidatorChange[]; min_margin?: number; require_overlap?: boolean }
+  | { op: "upgrade"; rules: number }
 );
 
 export type Write = { key: string } & (MarketplaceWrite | OperatorWrite);

@@ -71,7 +71,7 @@ enum Command {
     /// Admits, limits and suspends marketplaces, and rotates their keys
     #[command(subcommand)]
     Account(accounts::AccountCommand),
-    /// Rotates an operator's keys
+    /// Rotates an operator's keys, and gives its consent to newer rules
     #[command(subcommand)]
     Operator(accounts::OperatorCommand),
     /// Changes a ledger's validators, and rotates their keys

@@ -154,6 +154,7 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     run(net.home.path(), "keygen operator rail --out new".split(' ')).ok();
     net.run("operator rotate --ledger air --card new/rail.operator.card.json", &[]).fails_with("not of air.operator");
     net.run("operator rotate --ledger rail --card new/rail.operator.card.json", &[]).fails_with("gateway's own key");
+    net.run("operator upgrade --ledger rail", &[]).ok();
     net.run("account limit marketplace --ledger rail --none", &[]).ok();
 }
 

@@ -77,6 +77,8 @@ pub enum Note {
     Thrifty(LedgerId),
     /// More is held than correct ledgers could have caused, so joint ballots get no vote.
     Overdrawn,
+    /// The partition's ledgers have agreed on the rules with this number, and this program is too old for them.
+    UnknownRules(u32),
     /// A snapshot could not be restored.
     BadSnapshot(String),
     /// The disk has lost so many stretches of the log, and pieces of snapshots.
@@ -100,7 +102,7 @@ pub enum VoteRefusal {
     MergeNotFirst,
     MergeWithoutPolka,
     FalseVerdict,
-    OldRules,
+    WrongRules,
     TooCostly,
     TimeAhead,
     TimeBehind,
@@ -122,7 +124,7 @@ impl VoteRefusal {
             VoteRefusal::MergeNotFirst => "a merge can only be a ballot's first block",
             VoteRefusal::MergeWithoutPolka => "the block is, or builds on, a merge that has no polka",
             VoteRefusal::FalseVerdict => "the block settles what this validator hasn't seen committed",
-            VoteRefusal::OldRules => "the block is made under an older release's rules",
+            VoteRefusal::WrongRules => "the block's rules aren't those that its ledgers have agreed on",
             VoteRefusal::TooCostly => "the block encloses a validator set that this validator has no reason to check",
             VoteRefusal::TimeAhead => "the block's time is ahead of this validator's clock",
             VoteRefusal::TimeBehind => "the block's time is behind this validator's clock",

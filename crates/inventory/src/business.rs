@@ -130,6 +130,10 @@ impl Office<'_> {
                 report.business.epoch = Some(self.next_set.insert(next.ok_or(Reason::InvalidValidators)?).id.epoch);
                 Ok(())
             }
+            Body::Upgrade { rules } => {
+                self.broadcast(Item::Rules(*rules), report);
+                Ok(())
+            }
             // No valid batch of an operator has these.
             Body::Book(_) | Body::Cancel(_) | Body::Confirm(_) => Err(Reason::UnknownAccount),
         }

@@ -37,6 +37,8 @@ pub enum Item {
     Retire(String),
     Account(String, Account),
     Operators(Vec<Identity>),
+    /// The ledger consents to the rules with this number, which a partner's validators may not know yet.
+    Rules(u32),
 }
 
 impl Item {
@@ -48,6 +50,7 @@ impl Item {
             }
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
+            Item::Rules(_) => true,
         }
     }
 
@@ -107,7 +110,8 @@ pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
 impl Heads {
     /// What goes in [`chimera_types::Results::channels`].
     pub fn digest(&self, rules: Rules) -> Hash {
-        rules.digest("channels", self)
+        // Later rules keep this domain, so that a partition which hasn't taken them up can still import.
+        rules.min(Rules::V2).digest("channels", self)
     }
 
     /// The rules of a block, if these are its heads.

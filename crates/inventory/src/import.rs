@@ -187,6 +187,7 @@ impl Side {
                 }
             }
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
+            Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }
     }
 

@@ -233,6 +233,10 @@ impl Application for Inventory {
         sweeps.chain([self.after_merge.then_some(0), expiry]).flatten().min()
     }
 
+    fn agreed_rules(&self, draft: &Draft) -> u32 {
+        self.rules_after_parents(draft)
+    }
+
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
         self.side(ledger)?.state.summary.lapses.due_ms()
     }

@@ -77,7 +77,7 @@ impl Inventory {
         let book = &mut self.book.state;
         book.summary.work_since_snapshot = 0;
         let mut parts =
-            vec![later(Rules::LATEST.number()), later(book.summary.clone()), later(book.summary.v2.clone())];
+            vec![later(book.summary.rules.number()), later(book.summary.clone()), later(book.summary.v2.clone())];
         parts.push(part(book.records.freeze()));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState(parts))

@@ -1,14 +1,27 @@
-//! What a chain's first block under newer rules does to the state, before anything else.
+//! When newer rules take effect, and what a chain's first block under them does to the state, before anything else.
 //!
 //! Each side is upgraded by its own chain, solo or not, and the book by a joint block. An upgrade is undone with its
 //! block, so it may change only the summaries and what is journalled.
 
 use std::sync::Arc;
 
-use chimera_types::Rules;
+use chimera_types::{Draft, Rules};
 
+use crate::Inventory;
 use crate::book::Book;
 use crate::side::Side;
+
+impl Inventory {
+    /// See [`chimera_types::Application::agreed_rules`].
+    pub(crate) fn rules_after_parents(&self, draft: &Draft) -> u32 {
+        let parents = || draft.links.iter().filter_map(|link| self.side(link.set.ledger)?.mark(&link.parent));
+        let inherited = parents().map(|parent| parent.summary.rules.number()).max();
+        // Every ledger's validators execute a solo block, so only a block that has all of their consents raises the rules.
+        let is_joint = draft.links.len() == self.sides.len();
+        let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
+        inherited.max(consent).unwrap_or(0)
+    }
+}
 
 impl Side {
     pub fn upgrade(&mut self, rules: Rules) -> Result<(), String> {

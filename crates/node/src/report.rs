@@ -63,6 +63,9 @@ impl Report {
             Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
             Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote that a peer has; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
+            Output::Noted(Note::UnknownRules(rules)) => {
+                error!(rules, "the partition's ledgers have agreed on newer rules than this program knows; upgrade it");
+            }
             Output::Noted(Note::Damaged { gaps, pieces }) => {
                 self.meters.disk_damage_found.inc_by((gaps + pieces) as u64);
                 warn!(log_gaps = gaps, pieces, "found damage on the disk; repairing it. Check the disk");

@@ -108,6 +108,7 @@ impl Operation {
                 min_margin: op.min_margin,
                 require_overlap: op.require_overlap,
             },
+            Operation::Upgrade(op) => Body::Upgrade { rules: op.rules },
             Operation::ReadPool(_) | Operation::ReadBooking(_) | Operation::Search(_) | Operation::Feed(_) => {
                 return Err(OpError::invalid("op", "is a read, which no ledger orders"));
             }

@@ -99,6 +99,7 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "limit") => between(PAGE),
         (_, "min_margin") => between(MARGIN),
         (_, "page" | "max_units" | "weight") => json!({"minimum": 0, "maximum": u32::MAX}),
+        ("upgrade", "rules") => json!({"minimum": 1, "maximum": chimera_types::Rules::LATEST.number()}),
         _ => Value::Null,
     }
 }

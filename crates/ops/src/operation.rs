@@ -29,6 +29,7 @@ pub enum Operation {
     SuspendAccount(SuspendAccount),
     RotateOperator(RotateOperator),
     SetValidators(SetValidators),
+    Upgrade(Upgrade),
     ReadPool(ReadPool),
     ReadBooking(ReadBooking),
     Search(Search),
@@ -197,6 +198,14 @@ bodies! {
         pub require_overlap: Option<bool>,
     }
 
+    /// Gives the ledger's consent to newer rules. A partition takes them up once all of its ledgers have consented.
+    pub struct Upgrade {
+        pub key: String,
+        pub ledger: String,
+        /// The number of the rules, which every validator of the ledger must know.
+        pub rules: u32,
+    }
+
     #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
     pub struct ValidatorChange {
         pub name: String,
@@ -313,6 +322,7 @@ impl Operation {
             | Operation::LimitAccount(LimitAccount { key, ledger, .. })
             | Operation::SuspendAccount(SuspendAccount { key, ledger, .. })
             | Operation::RotateOperator(RotateOperator { key, ledger, .. })
+            | Operation::Upgrade(Upgrade { key, ledger, .. })
             | Operation::SetValidators(SetValidators { key, ledger, .. }) => Some((key, ledger)),
             _ => None,
         }

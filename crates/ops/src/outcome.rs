@@ -100,6 +100,7 @@ words! {
         SuspendAccount,
         RotateOperator,
         SetValidators,
+        Upgrade,
     }
 
     /// What a cancellation or a confirmation did.

@@ -30,6 +30,7 @@ pub(crate) fn operation<'de, D: Deserializer<'de>>(name: &str, body: D) -> Resul
         "suspend_account" => Operation::SuspendAccount(Deserialize::deserialize(body)?),
         "rotate_operator" => Operation::RotateOperator(Deserialize::deserialize(body)?),
         "set_validators" => Operation::SetValidators(Deserialize::deserialize(body)?),
+        "upgrade" => Operation::Upgrade(Deserialize::deserialize(body)?),
         "read_pool" => Operation::ReadPool(Deserialize::deserialize(body)?),
         "read_booking" => Operation::ReadBooking(Deserialize::deserialize(body)?),
         "search" => Operation::Search(Deserialize::deserialize(body)?),

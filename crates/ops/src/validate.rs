@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use chimera_types::Identity;
+use chimera_types::{Identity, Rules};
 use smallvec::SmallVec;
 
 use crate::limits::*;
@@ -41,6 +41,13 @@ impl Operation {
                 strong_keys(&op.identities)
             }
             Operation::SetValidators(op) => check_validators(op),
+            Operation::Upgrade(op) => match Rules::numbered(op.rules) {
+                Some(_) => Ok(()),
+                None => Err(OpError::invalid(
+                    "rules",
+                    format_args!("this program knows rules 1 to {}", Rules::LATEST.number()),
+                )),
+            },
             Operation::ReadPool(read) => pool_name("pool", &read.pool),
             Operation::ReadBooking(read) => short_text("booking", &read.booking),
             Operation::Search(search) => {

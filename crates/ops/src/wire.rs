@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, byte_string};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Rules, byte_string};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
@@ -219,6 +219,7 @@ pub enum Body {
     SuspendAccount { account: String, suspended: bool },
     RotateOperator { identities: Vec<Identity> },
     SetValidators { changes: Vec<ValidatorChange>, min_margin: Option<u32>, require_overlap: Option<bool> },
+    Upgrade { rules: u32 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -326,6 +327,7 @@ impl Body {
             Body::SuspendAccount { .. } => OpKind::SuspendAccount,
             Body::RotateOperator { .. } => OpKind::RotateOperator,
             Body::SetValidators { .. } => OpKind::SetValidators,
+            Body::Upgrade { .. } => OpKind::Upgrade,
         }
     }
 
@@ -416,6 +418,8 @@ impl Body {
             Body::LimitAccount { account, .. } | Body::SuspendAccount { account, .. } => KEY.allows(account.len()),
             Body::RotateOperator { identities } => OPERATOR_KEYS.allows(identities.len()),
             Body::SetValidators { changes, .. } => VALIDATOR_CHANGES.allows(changes.len()),
+            // So a ledger can consent only to rules that a quorum of its validators knows.
+            Body::Upgrade { rules } => Rules::numbered(*rules).is_some(),
         }
     }
 }

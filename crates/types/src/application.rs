@@ -141,6 +141,12 @@ pub trait Application {
     /// The earliest block time at which a joint block with no entries would change the state.
     fn due_ms(&self) -> Option<u64>;
 
+    /// The number of the rules for a block on these parents, which may be newer than this program. They are the newest of
+    /// its parents', or in a joint block any newer ones that every ledger has consented to.
+    fn agreed_rules(&self, _draft: &Draft) -> u32 {
+        0
+    }
+
     /// When a ledger that is solo should make a block even if it has no entries.
     fn solo_due_ms(&self, _ledger: LedgerId) -> Option<u64> {
         None

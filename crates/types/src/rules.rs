@@ -30,6 +30,12 @@ impl Rules {
         Rules::ALL.into_iter().find(|rules| rules.number() == number)
     }
 
+    /// The rules of a new block, given the number that its ledgers have agreed on. There are none if this program is too
+    /// old. [`Rules::V2`] needs no agreement, since the upgrade to it stops the whole network.
+    pub fn for_new_block(agreed: u32) -> Option<Rules> {
+        Rules::numbered(agreed.max(Rules::V2.number()))
+    }
+
     /// The rules of a block whose entries have these hashes. There are none if the entries aren't the block's.
     pub fn of(draft: &Draft, entries: &[Hash]) -> Option<Rules> {
         Rules::ALL.into_iter().find(|rules| rules.body_digest(entries) == draft.body)
@@ -123,8 +129,8 @@ impl Rules {
 
     // Snapshots.
 
-    /// Whether this program can write the state of a block under these rules. It writes only the newest format.
+    /// Whether this program can write the state of a block under these rules. It never writes format 1.
     pub fn takes_snapshots(self) -> bool {
-        self == Rules::LATEST
+        self >= Rules::V2
     }
 }

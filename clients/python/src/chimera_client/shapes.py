@@ -127,6 +127,11 @@ class SetValidators(_OperatorWrite, total=False):
     require_overlap: bool
 
 
+class Upgrade(_OperatorWrite):
+    op: Literal["upgrade"]
+    rules: int
+
+
 class ReadPool(_Read):
     op: Literal["read_pool"]
     ledger: str
@@ -168,6 +173,7 @@ Operation: TypeAlias = (
     | SuspendAccount
     | RotateOperator
     | SetValidators
+    | Upgrade
     | ReadPool
     | ReadBooking
     | Search

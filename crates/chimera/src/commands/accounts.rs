@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use chimera_ops::{AdmitAccount, LimitAccount, Operation, RotateOperator, SuspendAccount};
-use chimera_types::Identity;
+use chimera_ops::{AdmitAccount, LimitAccount, Operation, RotateOperator, SuspendAccount, Upgrade};
+use chimera_types::{Identity, Rules};
 
 use super::output::show;
 use super::target::Operator;
@@ -54,6 +54,8 @@ pub enum OperatorCommand {
         #[command(flatten)]
         by: Operator,
     },
+    /// Consents to this program's rules. Run it once every validator and gateway of the ledger runs this release
+    Upgrade(Operator),
 }
 
 pub async fn account(command: AccountCommand) -> Result<ExitCode> {
@@ -74,11 +76,17 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
     show(&connection.send(op).await?, of.by.target.json)
 }
 
-pub async fn operator(OperatorCommand::Rotate { cards, by }: OperatorCommand) -> Result<ExitCode> {
+pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {
+    let (OperatorCommand::Rotate { by, .. } | OperatorCommand::Upgrade(by)) = &command;
     let (connection, ledger, key) = by.connect()?;
-    let identities = identities(&cards, &format!("{ledger}.operator"))?;
-    let rotate = RotateOperator { key, ledger, identities };
-    show(&connection.send(Operation::RotateOperator(rotate)).await?, by.target.json)
+    let op = match &command {
+        OperatorCommand::Rotate { cards, .. } => {
+            let identities = identities(cards, &format!("{ledger}.operator"))?;
+            Operation::RotateOperator(RotateOperator { key, ledger, identities })
+        }
+        OperatorCommand::Upgrade(_) => Operation::Upgrade(Upgrade { key, ledger, rules: Rules::LATEST.number() }),
+    };
+    show(&connection.send(op).await?, by.target.json)
 }
 
 /// A card of another holder would hand that holder this one's authority.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, Quorum};
+use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, Link, Quorum, Rules};
 
 use super::Replica;
 use crate::orphans::{Lineage, Whole};
@@ -141,6 +141,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.mempool.on_block(&self.cx, hash, &entry_hashes, &execution.work);
+        let links = draft.links.iter().map(|link| Link { parent: hash, ..*link }).collect();
+        let next_rules = self.app.agreed_rules(&Draft { links, ..draft.clone() });
+        if Rules::for_new_block(next_rules).is_none() {
+            self.outbox.note(Note::UnknownRules(next_rules));
+        }
         let Execution { next_sets, frozen, footprint, .. } = execution;
         let charge = self.charge_for_block(&block, footprint);
         self.tree.insert(Node { entry_hashes, next_sets, frozen, charge, ..Node::new(hash, block.clone(), position) });

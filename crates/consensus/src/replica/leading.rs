@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Draft, Entry, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Signature,
-    body_digest,
+    Application, Ballot, Block, Disk, Draft, Entry, Hash, Header, Height, Identity, LedgerId, Link, Quorum, Rules,
+    Signature,
 };
 
 use super::Replica;
@@ -339,7 +339,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let early = picked.has_own_business && now >= self.leads[ballot].settled_early_at + SETTLE_INTERVAL / 3;
         let settled_early = early && !bare;
         draft.settled = self.height_to_settle(ballot, &draft, parent, early);
-        draft.body = body_digest(&picked.hashes);
+        // Under rules that this program lacks, execution fails and the lead is given up.
+        let rules = Rules::for_new_block(self.app.agreed_rules(&draft));
+        draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
         let execution = self.app.execute(&draft, &picked.entries);
         let Some(lead) = self.leads.get_mut(ballot) else { return };
         lead.proposed_at = now;

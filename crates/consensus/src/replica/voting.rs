@@ -136,7 +136,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn check_credible(&self, ledger: LedgerId, node: &Node) -> Result<(), VoteRefusal> {
         self.unvouched(ledger, node).try_for_each(|step| {
             self.timeliness.check(&self.tree, step, self.cx.now.wall_ms)?;
-            require(Rules::of(step.draft(), &step.entry_hashes) == Some(Rules::LATEST), VoteRefusal::OldRules)
+            let agreed = Rules::for_new_block(self.app.agreed_rules(step.draft()));
+            require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
         })
     }
 

@@ -134,7 +134,7 @@ fn nor_go_on_under_an_older_releases_rules() {
     let mut cluster = disjoint();
     let tip = cluster.tip(A);
     let block = child(&[(A, &tip), (B, &tip)], cluster.clock().wall_ms, Rules::V1);
-    assert_eq!(cluster.refusals_of(&[&block]), [VoteRefusal::OldRules; 8]);
+    assert_eq!(cluster.refusals_of(&[&block]), [VoteRefusal::WrongRules; 8]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 use chimera_inventory::Inventory;
 use chimera_ops::*;
-use chimera_types::{Application, Rules};
+use chimera_types::{Application, Draft, LedgerId, Link, Rules};
+use serde_json::json;
 
 use crate::harness::*;
 
@@ -74,4 +75,35 @@ fn a_snapshot_with_a_record_of_an_unknown_kind_is_refused() {
 fn a_booking_that_cannot_be_decoded_is_never_taken_for_a_pruned_one() {
     const VERDICT: usize = 20;
     restore_with_byte(VERDICT).unwrap().read_booking(ACCOUNT, "the-key");
+}
+
+#[test]
+fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
+    let mut world = World::stocked_under(Rules::V1);
+    let agreed = |chain: &mut Chain, ledgers: &[LedgerId]| {
+        let links = ledgers.iter().map(|l| Link { set: chain.sets.latest(*l).id, parent: chain.tips[l] }).collect();
+        let draft = Draft { links, ..chain.blocks[&chain.tips[&HOTEL]].header.draft.clone() };
+        chain.app.agreed_rules(&draft)
+    };
+    let consent = |ledger| json!({"op": "upgrade", "key": "u", "ledger": ledger, "rules": 2});
+    world.send(consent("hotel"));
+    assert_eq!([agreed(world.chain("hotel"), &[HOTEL]), agreed(world.main(), &[HOTEL, RAIL])], [2, 1]);
+    world.send(consent("rail"));
+    let chain = world.main();
+    assert_eq!([agreed(chain, &[HOTEL]), agreed(chain, &[HOTEL, RAIL])], [1, 2]);
+    chain.rules = Rules::V2;
+    chain.commit(vec![]);
+    assert_eq!(agreed(chain, &[HOTEL]), 2);
+}
+
+#[test]
+fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
+    let mut world = World::new(u64::MAX);
+    let chain = world.chain("hotel");
+    let unknown = Rules::LATEST.number() + 1;
+    assert!(Request::from_value(json!({"op": "upgrade", "key": "u", "ledger": "hotel", "rules": unknown})).is_err());
+    let command = wire::Command { key: wire::Key::new("u").unwrap(), body: wire::Body::Upgrade { rules: unknown } };
+    let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, Author::Operator(HOTEL), secret(110 + HOTEL).clone());
+    assert!(chain.try_extend(&[HOTEL], vec![signer.seal(0, [&command]).0]).is_err());
+    assert_eq!(Rules::for_new_block(unknown), None);
 }
