@@ -32,6 +32,10 @@ pub enum Adversary {
     Replayer,
     /// Sends bursts of false and useless votes and quorums; see `flood`.
     Flooder,
+    /// As leader it gives its blocks false times; see `meddling`.
+    TimeBender,
+    /// Ignores every entry, and as leader merges again and again, which makes those that wait stale.
+    Merger,
     /// Restarts on an old copy of its disks. That may be undetectable, so it counts against the fault bound.
     Amnesiac,
     /// With its fellows it is a ledger's quorum; see `sabotage`. It also holds its 2a votes back at times.
@@ -40,7 +44,7 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 15] = {
+    pub const ALL: [Adversary; 19] = {
         use Adversary::*;
         [
             Twin,
@@ -57,6 +61,10 @@ impl Adversary {
             Forger,
             Replayer,
             Flooder,
+            TimeBender,
+            TimeBender,
+            Merger,
+            Merger,
             Amnesiac,
         ]
     };
@@ -66,8 +74,11 @@ impl World {
     /// Lets an adversary act on a message that it gets. Returns whether the replica gets it too.
     pub fn overhear(&mut self, seat: Seat, from: &Identity, message: &Message) -> bool {
         match (self.processes[seat.process].adversary, message) {
-            (Some(Adversary::Censor), Message::Submit(_) | Message::Complain(_)) => return false,
+            (Some(Adversary::Censor | Adversary::Merger), Message::Submit(_) | Message::Complain(_)) => return false,
             (Some(Adversary::Equivocator), Message::Proposal(proposal)) => self.vote_blindly(seat, proposal),
+            (Some(Adversary::TimeBender), Message::Proposal(_)) if self.dice.percent(10) => {
+                self.processes[seat.process].clock_lie_ms = 0
+            }
             (Some(Adversary::Flooder), Message::Proposal(proposal)) => self.flood(seat, proposal),
             (Some(Adversary::Saboteur), _) => return self.overhear_as_saboteur(seat, from, message),
             (Some(Adversary::Replayer), _) if self.dice.percent(10) => {
@@ -139,6 +150,9 @@ impl World {
             self.send(seat, peer, message.clone(), delay);
         }
         if let Some(proposal) = own_proposal {
+            if adversary == Adversary::TimeBender {
+                self.bend_time(seat);
+            }
             self.overfeed(seat, &proposal);
         }
     }

@@ -139,6 +139,7 @@ impl World {
         if self.chains.blocks.contains_key(&hash) {
             return;
         }
+        self.note_block_seen(hash);
         let Some(receipts) = self.host(seat).replica.app().receipts(&hash) else { return };
         let (mut leaves, mut signers) = (Vec::new(), Vec::new());
         for (index, entry) in block.entries.iter().enumerate() {
@@ -165,6 +166,7 @@ impl World {
         if *kind != Kind::TwoA {
             return Ok(());
         }
+        self.check_merge(seat.partition, statement)?;
         let voters = self.chains.two_as.entry(statement.clone()).or_default();
         *voters |= 1 << voter;
         let voters = *voters;
@@ -216,6 +218,7 @@ impl World {
     }
 
     fn extend_chain(&mut self, partition: PartitionId, ledger: LedgerId, hash: Hash) -> Verdict {
+        self.check_time(hash, &self.chains.blocks[&hash].block.header.draft)?;
         let ledgers = self.network.ledgers_of(partition).len();
         let known = self.chains.blocks.get_mut(&hash).expect("the path is of known blocks");
         let chain = self.chains.chains.get_mut(&(partition, ledger)).expect("the ledger is the partition's");

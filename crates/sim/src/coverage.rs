@@ -98,6 +98,12 @@ paths! {
     /// A replica found that it had signed two validator sets under one number.
     RivalSets,
     Flood,
+    /// A leader proposed a block with a time beyond the tolerance.
+    FalseTime,
+    /// A leader proposed a merge in a healthy term.
+    NeedlessMerge,
+    /// A leader ordered one account's backlog, and another's batch passed it.
+    AccountFlood,
     /// A wholly Byzantine ledger certified large blocks without end.
     Gluttony,
     /// A faulty leader proposed such blocks.

@@ -118,7 +118,10 @@ impl World {
             Fault::Starve => self.starve(until),
             Fault::Weather => self.spoil_the_weather(until),
             Fault::Pause => self.processes[victim].paused_until = until.max(self.processes[victim].paused_until),
-            Fault::Skew => self.processes[victim].clock_ahead_ms = self.dice.pick(&SKEWS_MS),
+            Fault::Skew => {
+                self.processes[victim].clock_ahead_ms = self.dice.pick(&SKEWS_MS);
+                self.note_skew(self.processes[victim].clock_ahead_ms);
+            }
             Fault::Crash => self.crash_until(victim, until),
             Fault::Blackout => (0..self.processes.len()).for_each(|id| self.crash_until(id, until)),
             Fault::Wipe | Fault::Damage => self.spoil_disks(victim, fault == Fault::Wipe, until),

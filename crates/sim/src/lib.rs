@@ -16,6 +16,7 @@ mod faults;
 mod flood;
 mod forgery;
 mod gluttony;
+mod meddling;
 mod process;
 mod reads;
 mod restarts;

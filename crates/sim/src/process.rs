@@ -43,6 +43,8 @@ pub struct Process {
     pub excused: bool,
     pub sync_time_max: Micros,
     pub clock_ahead_ms: u64,
+    /// What an adversary adds to its clock.
+    pub clock_lie_ms: i64,
     /// Time that every clock has skipped.
     pub skipped_ms: u64,
     pub paused_until: Micros,
@@ -84,6 +86,7 @@ impl Process {
             excused: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),
             clock_ahead_ms: 0,
+            clock_lie_ms: 0,
             skipped_ms: 0,
             paused_until: 0,
             up: false,
@@ -103,7 +106,8 @@ impl Process {
     pub fn now(&self, now: Micros) -> Now {
         Now {
             monotonic: Duration::from_micros(now),
-            wall_ms: WALL_START_MS + now / MS + self.skipped_ms + self.clock_ahead_ms,
+            wall_ms: (WALL_START_MS + now / MS + self.skipped_ms + self.clock_ahead_ms)
+                .saturating_add_signed(self.clock_lie_ms),
         }
     }
 }

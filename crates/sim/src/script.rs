@@ -4,8 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_inventory::{LAPSE_WAIT_MS, View};
 use chimera_ops::{Book, Leg, Operation};
-use chimera_types::{CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
+use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
+use crate::adversary::Adversary;
 use crate::clients::Order;
 use crate::theme::Theme;
 use crate::wire::{Traffic, group};
@@ -15,6 +16,7 @@ use crate::{Path, Verdict, ensure};
 
 /// How long each step of progress may take once the network behaves. Timeouts may have backed off to 16 s by then.
 const PATIENCE: Micros = 90 * SECOND;
+const HOLD_MS: u64 = 2_000;
 const POLL_INTERVAL: Micros = 100 * MS;
 
 impl World {
@@ -36,12 +38,35 @@ impl World {
             || (self.theme == Theme::Chance && self.dice.percent(12))
         {
             self.withstand_a_feast()?;
+        } else if self.cast.rogue.is_none() {
+            self.withstand_meddlers()?;
         }
         if self.read_cold.load(Relaxed) {
             self.coverage.reach(Path::ColdRead);
         }
         self.check_deeds()?;
         self.check_verdicts()
+    }
+
+    /// P7: a flood holds nobody else up, and a hold ends in time although nothing else happens.
+    fn withstand_meddlers(&mut self) -> Verdict {
+        let partition = self.any_partition();
+        if self.dice.percent(15) {
+            self.withstand_an_account(partition)?;
+        }
+        if self.cast.adversaries.values().any(|&adversary| adversary == Adversary::TimeBender) {
+            for partition in self.network.partitions() {
+                let hold = Book { hold_ms: Some(HOLD_MS), ..self.bundle(partition) };
+                self.order(Operation::Book(hold));
+            }
+            self.demand("holds are answered", |world| world.all_answered(|_| true))?;
+            let due_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms + HOLD_MS;
+            self.demand("P7: holds end on quiet partitions", |world| {
+                let is_overdue = |&partition: &_| world.gateway(partition).due_ms().is_some_and(|ms| ms <= due_ms);
+                world.network.partitions().find(is_overdue).map_or(Ok(()), |at| Err(format!("one lives on in {at}")))
+            })?;
+        }
+        Ok(())
     }
 
     /// Retires a pool and lets a week pass, so that a second storm meets pruned keys and cold records.
@@ -119,6 +144,7 @@ impl World {
             }
             (0..self.dice.pick(&[1, 1, 3])).try_for_each(|_| self.order_something())?;
             self.sabotage();
+            self.merge_needlessly();
             self.send_orders()?;
             let gap = self.dice.within(0..2 * order_gap);
             self.run_for(gap)?;
@@ -250,6 +276,7 @@ impl World {
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
             self.sabotage();
+            self.merge_needlessly();
             self.gorge();
             self.send_orders()?;
             self.run_for(POLL_INTERVAL)?;

@@ -20,6 +20,9 @@ impl World {
         match input {
             Input::Message(from, message) => {
                 self.trace_message(seat, &from, &message);
+                if let Message::Proposal(proposal) = &*message {
+                    self.note_block_seen(proposal.block.header.hash());
+                }
                 if self.overhear(seat, &from, &message) {
                     self.host(seat).replica.receive(from, *message, now);
                 }

@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::gluttony::Feast;
+use crate::meddling::Meddling;
 use crate::process::{Process, ProcessId};
 use crate::restarts::Restarts;
 use crate::rules::Rules;
@@ -71,6 +72,7 @@ pub struct World {
     pub wire: Wire,
     pub storm: Storm,
     pub plot: Plot,
+    pub meddling: Meddling,
     pub feast: Option<Feast>,
     pub clients: Clients,
     pub chains: Chains,
@@ -105,6 +107,7 @@ impl World {
             wire: Wire::default(),
             storm: Storm::draw(&mut dice, theme),
             plot: Plot::draw(&mut dice, theme),
+            meddling: Meddling::default(),
             feast: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),

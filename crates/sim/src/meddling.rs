@@ -1,0 +1,180 @@
+//! P7: no validator and no account can stop another account's bookings, or move the end of its holds. Here are those who
+//! try, and the checks that they fail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_consensus::{Message, Proposal, Route};
+use chimera_ops::{Author, BatchSigner, Book, Leg, LegOption, Operation};
+use chimera_types::*;
+
+use crate::adversary::Adversary;
+use crate::ageing::BALLAST;
+use crate::cast::{ACCOUNTS, HOUSE, KEYS};
+use crate::wire::EVERYONE;
+use crate::world::{Input, MS, Micros, SECOND, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+const TOLERANCE_MS: i64 = CLOCK_TOLERANCE_MS as i64;
+const MERGE_GAP: Micros = 300 * MS;
+const FLOOD_BATCHES: usize = 16;
+const FLOOD_COMMANDS: usize = 4;
+/// One block may be on its way when the victim's batch comes.
+const FLOOD_BATCHES_AHEAD_MAX: usize = 2;
+
+#[derive(Default)]
+pub struct Meddling {
+    /// The true time at which anybody first had each block.
+    first_seen_ms: BTreeMap<Hash, u64>,
+    /// The most that a correct clock has been ahead. None is ever behind.
+    skew_max_ms: u64,
+    /// The merge that has had a polka in each ballot.
+    merges: BTreeMap<(PartitionId, Ballot), Hash>,
+    merge_at: Micros,
+}
+
+impl World {
+    fn true_time_ms(&self) -> u64 {
+        let gateway = &self.processes[self.cast.cards.len()];
+        gateway.now(self.now).wall_ms - gateway.clock_ahead_ms
+    }
+
+    /// Some process has a block, or its header.
+    pub fn note_block_seen(&mut self, hash: Hash) {
+        let now_ms = self.true_time_ms();
+        self.meddling.first_seen_ms.entry(hash).or_insert(now_ms);
+    }
+
+    pub fn note_skew(&mut self, skew_ms: u64) {
+        self.meddling.skew_max_ms = self.meddling.skew_max_ms.max(skew_ms);
+    }
+
+    /// A ledger within its bound has decided a block. Some correct clock must have been near its time.
+    pub fn check_time(&self, hash: Hash, draft: &Draft) -> Verdict {
+        let (born_ms, latest_ms) =
+            (self.meddling.first_seen_ms[&hash], self.true_time_ms() + self.meddling.skew_max_ms);
+        let (behind, ahead) = (born_ms.saturating_sub(draft.time_ms), draft.time_ms.saturating_sub(latest_ms));
+        ensure!(behind <= CLOCK_TOLERANCE_MS, "P7: {hash:?} is decided with a time {behind} ms before it was made");
+        ensure!(ahead <= CLOCK_TOLERANCE_MS, "P7: {hash:?} is decided with a time {ahead} ms ahead of every clock");
+        Ok(())
+    }
+
+    /// A correct validator has seen a polka. Each merge makes the waiting batches stale, so a leader gets only one.
+    pub fn check_merge(&mut self, partition: PartitionId, polka: &Statement) -> Verdict {
+        let is_merge = self.chains.blocks.get(&polka.block).is_some_and(|known| known.block.header.draft.is_merge());
+        if is_merge && polka.ballot.is_joint() && self.is_sound(partition) {
+            let first = *self.meddling.merges.entry((partition, polka.ballot.clone())).or_insert(polka.block);
+            ensure!(first == polka.block, "P7: the leader of {:?} has merged twice", polka.ballot);
+        }
+        Ok(())
+    }
+
+    /// After each of its blocks, a time bender moves its clock: on by a step within the tolerance, or far back.
+    pub fn bend_time(&mut self, seat: Seat) {
+        let lie_ms = self.processes[seat.process].clock_lie_ms;
+        let step = lie_ms.max(0) + TOLERANCE_MS * 4 / 5;
+        self.processes[seat.process].clock_lie_ms = self.dice.pick(&[step, step, step, step, 0, -12 * TOLERANCE_MS]);
+        if lie_ms.abs() > TOLERANCE_MS {
+            self.coverage.reach(Path::FalseTime);
+        }
+    }
+
+    /// Mergers that lead a healthy term merge over a solo block of their own making, again and again.
+    pub fn merge_needlessly(&mut self) {
+        let is_merger = |seat: &Seat| self.processes[seat.process].adversary == Some(Adversary::Merger);
+        let seats: Vec<_> = self.seats().filter(is_merger).filter(|_| self.now >= self.meddling.merge_at).collect();
+        for seat in seats {
+            if self.propose_needless_blocks(seat).is_some() {
+                self.meddling.merge_at = self.now + MERGE_GAP;
+            }
+        }
+    }
+
+    fn propose_needless_blocks(&mut self, seat: Seat) -> Option<()> {
+        let (process, replica) = (&self.processes[seat.process], self.replica(seat)?);
+        let (secret, time_ms, status) = (process.secret, process.now(self.now).wall_ms, replica.status());
+        let ballot = Ballot { term: status.ledgers[0].term, round: 0, sets: replica.sets().latest_ids() };
+        let leads = status.joint && ballot.sets.len() > 1 && status.ledgers[0].leader.identity == secret.identity();
+        let (_, tip) = Some(replica.decided(ballot.sets[0].ledger)).filter(|_| leads)?;
+        let below = Some(replica.block(&tip)?.header.draft.clone()).filter(|below| below.sets() == ballot.sets)?;
+        let child = Draft {
+            height: below.height + 1,
+            links: ballot.sets.iter().map(|&set| Link { set, parent: tip }).collect(),
+            time_ms: time_ms.max(below.time_ms),
+            settled: if below.is_merge() { below.height } else { below.settled },
+            body: Rules::LATEST.body_digest(&[]),
+            ..below
+        };
+        let mut headers = vec![self.rehearse(seat, child.clone(), &[])?];
+        if !below.is_merge() {
+            // Empty blocks change no results, so the merge has those of a joint block in its place.
+            let solo = self.rehearse(seat, Draft { links: child.links[..1].to_vec(), ..child }, &[])?;
+            let mut merge = headers.pop()?;
+            (merge.draft.height, merge.draft.links[0].parent) = (solo.draft.height + 1, solo.hash());
+            headers = vec![solo, merge];
+            self.coverage.reach(Path::NeedlessMerge);
+        }
+        for header in headers {
+            let (block, aggregators) = (Arc::new(Block { header, entries: Vec::new() }), vec![secret.identity()]);
+            let (route, signature) = (Route { aggregators, ..Route::default() }, Signature([0; 64]));
+            let mut proposal =
+                Proposal { ballot: ballot.clone(), block, route, more: false, signature, quorums: Vec::new() };
+            proposal.sign(&self.network, secret);
+            self.send_to_group(seat, EVERYONE, &Message::Proposal(Arc::new(proposal)));
+        }
+        Some(())
+    }
+
+    /// One account hands a correct leader many blocks' worth at once. Another's batch, sent just after, must pass them.
+    pub fn withstand_an_account(&mut self, partition: PartitionId) -> Verdict {
+        let gateway = self.gateway_seat(partition);
+        let status = self.host(gateway).replica.status();
+        let is_leader = |card: &Card| card.identity == status.ledgers[0].leader.identity;
+        let leader = self.cast.cards.iter().position(is_leader).filter(|&id| status.joint && self.cast.is_correct(id));
+        let authors = [ACCOUNTS[1], HOUSE].map(|name| Author::Account(name.into()));
+        let keys =
+            authors.each_ref().map(|author| self.valid_key(gateway, author).map(|place| &KEYS.ring(author)[place]));
+        let (Some(process), [Some(flooder), Some(victim)]) = (leader, keys) else { return Ok(()) };
+
+        let era = self.host(gateway).replica.app().era();
+        let mut batches = Vec::new();
+        for (author, secret, options, count) in [(&authors[0], flooder, 32, FLOOD_BATCHES), (&authors[1], victim, 1, 1)]
+        {
+            let commands = vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)];
+            let mut signer = BatchSigner::new(self.network.clone(), partition, author.clone(), secret.clone());
+            for _ in 0..count {
+                let (entry, _) = signer.seal(era, &commands);
+                let input = Input::Message(secret.identity(), Message::Submit(entry.clone()).into());
+                self.schedule_input(self.now, Seat { process, partition }, input);
+                batches.push(entry);
+            }
+        }
+        self.run_for(2 * SECOND)?;
+        let height_of = |entry: &Entry| {
+            let holders = self.chains.blocks.values().filter(|known| known.block.entries.contains(entry));
+            holders.map(|known| known.block.header.draft.height).min()
+        };
+        let victims = batches.pop().as_ref().and_then(height_of).unwrap_or(Height::MAX);
+        let heights: Vec<_> = batches.iter().filter_map(height_of).collect();
+        let ahead = heights.iter().filter(|&&height| height < victims).count();
+        ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
+        if heights.len() == FLOOD_BATCHES {
+            self.coverage.reach(Path::AccountFlood);
+        }
+        Ok(())
+    }
+
+    /// It tries so many options of pools that don't exist.
+    fn hopeless_booking(&self, partition: PartitionId, options: usize) -> chimera_ops::wire::Command {
+        let pools = (0..31).map(|number| format!("none{number}")).collect();
+        let any_of = vec![LegOption { pools, count: Some(16), ..LegOption::default() }; options];
+        let leg = |&ledger: &LedgerId| Leg {
+            ledger: self.network.ledger(ledger).name.clone(),
+            any_of: any_of.clone(),
+            ..Leg::default()
+        };
+        let legs = self.network.ledgers_of(partition).iter().map(leg).collect();
+        let book = Book { key: format!("{BALLAST}-flood"), legs, ..Book::default() };
+        Operation::Book(book).compile(&self.network, None).expect("it is within the limits")
+    }
+}
