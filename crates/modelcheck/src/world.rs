@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_types::{
     Ballot, Block, Committee, Draft, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Network,
-    Quorum, Secret, SetId, Signers, Statement, ValidatorSet, body_digest, encode,
+    Quorum, Rules, Secret, SetId, Signers, Statement, ValidatorSet, encode,
 };
 
 use crate::facts::{self, Facts, PROPOSALS_MAX, Votes};
@@ -107,7 +107,7 @@ impl World {
             Content::HandsOver(set) => vec![Entry::Application(encode(&self.sets[&set]).into())],
             _ => Vec::new(),
         };
-        let body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
+        let body = Rules::LATEST.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         // The time tells otherwise equal blocks apart.
         let draft = Draft { partition: PARTITION, height, links, time_ms: self.nodes.len() as u64, settled, body };
         let header = Header { draft, results: Inert::run(&entries).results };
