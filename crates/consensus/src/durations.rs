@@ -53,6 +53,16 @@ pub const HOLD: Duration = ms(300);
 
 // The proposer.
 
+/// How long after a block with entries an empty one keeps the promise of more.
+pub const TAIL_DELAY: Duration = ms(100);
+/// Polkas are measured against the best of the last one or two such windows, and that may be this much later than the
+/// genesis's round trips at most.
+pub const BASELINE_WINDOW: Duration = ms(5_000);
+pub const BASELINE_MAX: Duration = ms(20);
+/// Polkas may be this much later than the best before the pace slows.
+pub const QUEUE_IGNORED: Duration = ms(3);
+/// Their lateness says nothing about the validators once they have had no block for this long.
+pub const QUEUE_LIFETIME: Duration = ms(4_000);
 /// Validators verify a decision, and record it, at least this often.
 pub const SETTLE_INTERVAL: Duration = ms(800);
 
@@ -108,6 +118,10 @@ mod tests {
             (
                 &[SETTLE_INTERVAL + progress_deadline(timeout), TENURE_MIN, BAN_MIN, TENURE],
                 "a bad leader is evicted first",
+            ),
+            (
+                &[TAIL_DELAY, SETTLE_INTERVAL, BUSY_FOR],
+                "a promised block comes, and is settled, while heartbeats are frequent",
             ),
         ];
         for (durations, reason) in ascending {

@@ -27,6 +27,7 @@ mod overlay;
 mod pacemaker;
 mod peers;
 mod placement;
+mod proposer;
 mod rejoin;
 mod replica;
 mod sync;

@@ -17,7 +17,6 @@ mod repair;
 mod seals;
 mod snapshots;
 mod status;
-mod tempo;
 mod views;
 mod voting;
 mod waypoints;
@@ -43,6 +42,7 @@ use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
+use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::sync::{Ancestry, Archive, Snapshots, WantedPieces};
 use crate::tally::Tallies;
@@ -100,6 +100,11 @@ impl Side {
     }
 }
 
+/// The height that all of a ballot's ledgers have decided.
+fn decided_in(sides: &BTreeMap<LedgerId, Side>, ballot: &Ballot) -> Height {
+    ballot.ledgers().filter_map(|ledger| sides.get(&ledger)).map(|side| side.decided.0).min().unwrap_or(0)
+}
+
 /// The tree and the sides, as the voting rules see them.
 struct Knowledge<'a>(&'a Tree, &'a BTreeMap<LedgerId, Side>);
 
@@ -142,6 +147,8 @@ pub struct Replica<A, D> {
     next_step: Duration,
     /// A step is due then too, unless a heartbeat comes first.
     look_at: Option<Duration>,
+    /// Those who are about to lead, and have been offered what waits.
+    heirs: Vec<Identity>,
     /// While the log is replayed: the position of the record in hand, which must not be appended again.
     replaying: Option<Position>,
 
@@ -160,10 +167,9 @@ pub struct Replica<A, D> {
     detector: FailureDetector,
     overlay: Overlay,
     pacemaker: Pacemaker,
-    pulse: heartbeats::Pulse,
     learning: deciding::Learning,
     verdicts: Verdicts,
-    leads: BTreeMap<Ballot, leading::Lead>,
+    proposer: Proposer,
     mempool: Mempool,
     gossip: gossip::Gossip,
     /// A proposal whose execution waits until the driver has had a chance to send it on.
@@ -257,9 +263,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         self.on_source_down(&peer);
-        if self.is_leading(&peer) {
-            self.mempool.on_leader_down(&self.cx);
-        }
         self.next_step = now.monotonic;
     }
 
@@ -286,12 +289,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
         if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
             self.advance_start();
+            self.watch_heirs();
             self.with_mempool(Mempool::on_timer);
             self.watch_views();
             self.keep_in_touch();
             self.repair();
-            let decided = |ballot: &Ballot| ballot.ledgers().map(|ledger| self.sides[&ledger].decided.0).min();
-            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| decided(ballot).unwrap_or(0));
+            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| decided_in(&self.sides, ballot));
             // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
             let decided = |ledger| self.sides.get(&ledger).map_or(0, |side| side.decided.0.saturating_sub(WINDOW));
             let floor =
@@ -361,12 +364,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.with_mempool(|mempool, around| mempool.carry(around, entry))
     }
 
+    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
+    /// the leader.
     fn on_submit(&mut self, from: Identity, entry: Entry) {
-        if self.leads.is_empty() {
+        let leads = self.proposer.leads_any();
+        if !leads {
             self.prompt(from);
         }
-        let is_next = |&ledger: &LedgerId| self.cx.members.successor(&self.ballot_of(ledger)) == self.cx.me;
-        if (!self.leads.is_empty() || self.cx.ledgers().iter().any(is_next))
+        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
             && let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from)
         {
             self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
@@ -390,6 +395,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let route = Route {
                 is_current: self.is_current(&ballot),
                 leader_is_down: self.detector.is_down(&self.cx, &self.cx.members.leader(&ballot)),
+                heir: self.pacemaker.heir(&self.cx, &self.detector, ledger),
                 timeout: self.pacemaker.deadline(&self.cx, &self.detector, ledger),
                 lag: self.lag(ledger),
                 has_caught_up: self.has_caught_up(ledger),
@@ -470,7 +476,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         !self.mempool.is_empty()
             || self.is_behind()
             || !self.wanted_pieces.is_empty()
-            || !self.leads.values().all(leading::Lead::is_quiet)
+            || !self.proposer.is_quiet()
             || self.cx.mine().iter().any(|&ledger| self.awaits_progress(ledger))
     }
 
@@ -493,11 +499,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
     fn is_shunned(&self, ballot: &Ballot) -> bool {
         ballot.sets.len() > 1 && (self.cx.members.has_rivals() || self.is_overdrawn())
-    }
-
-    /// Whether `peer` leads any ledger's current ballot.
-    fn is_leading(&self, peer: &Identity) -> bool {
-        self.cx.ledgers().iter().any(|&ledger| self.cx.members.leader(&self.ballot_of(ledger)) == *peer)
     }
 
     fn patience(&self) -> Duration {

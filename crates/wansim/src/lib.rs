@@ -41,6 +41,9 @@ pub struct Scenario {
     /// Packets lost on every path between regions, in thousandths.
     #[arg(long, default_value_t = 0)]
     pub loss_per_mille: u64,
+    /// Hosts take a core away now and then, for up to 8 ms, and the ways between regions are 5% longer than the genesis says.
+    #[arg(long)]
+    pub noisy: bool,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
@@ -63,6 +66,7 @@ impl Default for Scenario {
             all_partitions: false,
             rate: 25_000,
             loss_per_mille: 0,
+            noisy: false,
             block_interval_ms: None,
             seconds: 6,
             seed: 0,

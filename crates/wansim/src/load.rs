@@ -11,6 +11,7 @@ use crate::{MS, Micros, SECOND};
 /// As in the gateway. Bookings that it would turn away wait here, as a client that tries again does.
 const SEAL_INTERVAL: Micros = 5 * MS;
 const BOOKINGS_IN_FLIGHT_MAX: usize = (250_000 / BOOKING_WORK) as usize;
+const TRACED_GAP_MIN: Micros = 100 * MS;
 const BOOKINGS_PER_BATCH_MAX: usize = 512;
 
 #[derive(Default)]
@@ -94,14 +95,18 @@ impl World {
 
     pub fn on_committed(&mut self, seat: SeatId, block: &Block, at: Micros) {
         let Some(desk) = self.load.desks.get_mut(&seat) else { return };
+        let mut gap = 0;
         if let Some(&oldest) = desk.batches.values().flatten().next() {
-            self.load.longest_gap = self.load.longest_gap.max(at - desk.committed_at.max(oldest));
+            gap = at - desk.committed_at.max(oldest);
         }
-        desk.committed_at = at;
+        (desk.committed_at, self.load.longest_gap) = (at, self.load.longest_gap.max(gap));
         for (number, _) in block.entries.iter().filter_map(contents) {
             let arrivals = desk.batches.remove(&number).unwrap_or_default();
             desk.in_flight -= arrivals.len();
             self.load.waits.extend(arrivals.into_iter().map(|arrival| (arrival, at - arrival)));
+        }
+        if gap >= TRACED_GAP_MIN {
+            self.trace(seat, || format!("commits after {} ms", gap / MS));
         }
         self.tally.count_block(self.seats[seat].partition, block.header.draft.height);
     }

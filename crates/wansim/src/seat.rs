@@ -20,6 +20,8 @@ const PAIRING_NS: u64 = 1_400_000;
 const SHARE_NS: u64 = 250_000;
 const SYNC_NS: u64 = 100_000;
 const DISK_BYTES_PER_US: u64 = 300;
+const STEAL_ONE_IN: u64 = 40;
+const STEAL_MAX: Micros = 8 * MS;
 const INPUTS_PER_TURN_MAX: usize = 256;
 
 pub fn clock(now: Micros) -> Now {
@@ -70,8 +72,12 @@ impl Stopwatch {
 }
 
 impl World {
+    fn identity(&self, seat: SeatId) -> Identity {
+        self.layout.processes[self.seats[seat].process].secret.identity()
+    }
+
     pub fn deliver(&mut self, seat: SeatId, input: Input) {
-        let own = |from: &Identity| *from == self.layout.processes[self.seats[seat].process].secret.identity();
+        let own = |from: &Identity| *from == self.identity(seat);
         let hears = match self.health[self.seats[seat].process] {
             Health::Well => true,
             Health::Deaf => !matches!(&input, Input::Message(from, ..) if !own(from)),
@@ -103,7 +109,8 @@ impl World {
         let cores = self.machines[machine].cores.iter().copied().enumerate();
         let (core, free_at) = cores.min_by_key(|&(_, free_at)| free_at).expect("a machine has cores");
         let slowness = self.machines[machine].slowness;
-        let mut watch = Stopwatch { started_at: free_at.max(now), spent_ns: WAKING_NS, slowness };
+        let stolen = if self.scenario.noisy && self.draw(STEAL_ONE_IN) == 0 { self.draw(STEAL_MAX) } else { 0 };
+        let mut watch = Stopwatch { started_at: free_at.max(now) + stolen, spent_ns: WAKING_NS, slowness };
         Scheme::take_simulated_work();
 
         let (state, started) = (&mut self.seats[seat], clock(watch.now()));
@@ -168,7 +175,18 @@ impl World {
         if let Message::Proposal(proposal) = &message
             && self.seats[seat].partition == self.partitions[0].0
         {
-            self.tally.aggregators.clone_from(&proposal.route.aggregators);
+            if self.tally.aggregators != proposal.route.aggregators
+                && proposal.route.aggregators[0] == self.identity(seat)
+            {
+                self.tally.aggregators.clone_from(&proposal.route.aggregators);
+                let name = |id: &Identity| {
+                    self.seat_of
+                        .get(&(*id, self.partitions[0].0))
+                        .map(|&seat| &self.layout.processes[self.seats[seat].process].name)
+                };
+                let names: Vec<_> = self.tally.aggregators.iter().filter_map(name).collect();
+                self.trace(seat, || format!("proposes through {names:?}"));
+            }
         }
         let message = Rc::new(message);
         for peer in to {

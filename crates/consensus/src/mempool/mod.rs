@@ -82,6 +82,8 @@ pub(crate) struct Route {
     /// All of the ballot's ledgers are in it.
     pub is_current: bool,
     pub leader_is_down: bool,
+    /// Who will lead next, if the leader is silent or hands off.
+    pub heir: Option<Identity>,
     pub timeout: Duration,
     /// How late this replica may be sent the ledger's blocks.
     pub lag: Duration,
@@ -206,7 +208,12 @@ impl Mempool {
         } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
             && let Some(admission) = self.screen_for_peer(around, &entry)
         {
-            let (bytes, born_at) = (entry.size(), around.cx.now.monotonic);
+            let (cx, bytes, born_at) = (around.cx, entry.size(), around.cx.now.monotonic);
+            let route = &around.routes[&admission.owner.unwrap_or(cx.ledgers()[0])];
+            let leader = cx.members.leader(&route.ballot);
+            if matches!(payer, Payer::Party(_)) && leader != cx.me && route.heir.is_none() {
+                around.outbox.send([leader], Message::Submit(entry.clone()));
+            }
             self.queue.push(Queued { entry, hash, bytes, admission, sender: from, payer, carried: false, born_at });
         }
     }
@@ -328,8 +335,7 @@ impl Mempool {
         let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
         item.offered_at.get_or_insert(now.saturating_sub(arrears));
         item.offer_at = now + route.timeout / 2 + item.repeat_delay(cx);
-        let successor = route.leader_is_down.then(|| cx.members.successor(&route.ballot));
-        let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(successor).collect();
+        let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
             let (sender, payer) = (cx.me, Payer::Validator(cx.me));
@@ -339,8 +345,8 @@ impl Mempool {
         around.outbox.send(to, Message::Submit(item.entry.clone()));
     }
 
-    /// What was on its way to a leader that is now down can be waiting for the next one when its term begins.
-    pub fn on_leader_down(&mut self, cx: &Context) {
+    /// Offers again what no block holds, since somebody else is about to lead.
+    pub fn on_new_heir(&mut self, cx: &Context) {
         let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
         offered.for_each(|item| item.offer_at = cx.now.monotonic);
     }

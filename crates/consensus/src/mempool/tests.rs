@@ -31,6 +31,7 @@ impl Bench {
             ballot: joint_ballot(0),
             is_current: true,
             leader_is_down: false,
+            heir: None,
             timeout: TIMEOUT,
             lag: Duration::ZERO,
             has_caught_up: true,

@@ -272,9 +272,12 @@ impl Overlay {
     /// From whom a replica that isn't one of a ballot's members takes its proposals, and its decisions.
     pub fn sources(&self, cx: &Context, detector: &FailureDetector, ballot: &Ballot) -> [Identity; 2] {
         let (route, placement) = (self.route(ballot.sets[0].ledger), cx.members.placement(ballot));
-        let is_up = |member: &Identity| !route.calls_absent(placement, member) && !detector.is_down(cx, member);
+        let is_up = |member: &Identity| !route.calls_absent(placement, member) && !detector.is_suspected(cx, member);
         let Some(near) = route.aggregator_in(placement, &cx.config.region).filter(is_up) else {
-            return [cx.members.leader(ballot); 2];
+            // Only this replica may have lost the leader.
+            let (leader, others) = (cx.members.leader(ballot), route.aggregators.iter().copied().filter(is_up));
+            let other = others.min_by_key(|other| cx.round_trip_to(other)).filter(|_| !is_up(&leader));
+            return [other.unwrap_or(leader); 2];
         };
         let leaf = route.tree(placement, &cx.config.region).and_then(|tree| tree.leaf_for(&cx.me));
         [leaf.filter(is_up).unwrap_or(near), near]

@@ -146,9 +146,21 @@ impl Planner {
             && committee.vouched(answered).is_empty()
     }
 
-    /// The seats of those whose votes aren't overdue.
-    pub fn prompt_seats(&self) -> impl Iterator<Item = usize> {
-        (0..self.members.len()).filter(|&seat| self.members[seat].asked_from.is_some() && !self.members[seat].late)
+    pub fn absent_count(&self) -> usize {
+        self.members.iter().filter(|member| member.present_since.is_none()).count()
+    }
+
+    /// The round trip within which a quorum of those who vote in time lies.
+    pub fn quorum_round_trip(&self, cx: &Context) -> Duration {
+        let (mut voters, mut farthest) = (Vec::new(), Duration::ZERO);
+        for region in &self.placement.regions {
+            let round_trip = cx.round_trip_to_region(&region.name);
+            let votes = |&&seat: &&usize| self.members[seat].asked_from.is_some() && !self.members[seat].late;
+            voters.extend(region.seats.iter().filter(votes).map(|&seat| (round_trip, seat)));
+            farthest = farthest.max(round_trip);
+        }
+        let radius = |slot| self.placement.nearest_quorum(slot, &voters).map_or(farthest, |(radius, _)| radius);
+        (0..self.placement.committee.sets().len()).map(radius).max().unwrap_or(farthest)
     }
 
     /// The route for the proposals from `height` on.

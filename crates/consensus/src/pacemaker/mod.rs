@@ -264,8 +264,7 @@ impl Pacemaker {
             return;
         }
         match pace.fruitful_at {
-            // A solo round is short, and shows that the partners were at fault.
-            None if solo => history.backoff /= 2,
+            None => history.backoff /= 2,
             Some(at) if now >= at + BACKOFF_DECAY => {
                 let spells = ((now - at).as_millis() / BACKOFF_DECAY.as_millis()) as u32;
                 (history.backoff, pace.fruitful_at) = (history.backoff.saturating_sub(spells), None);
@@ -284,10 +283,18 @@ impl Pacemaker {
     /// Who will lead next, if the current leader is silent or hands off.
     pub fn heir(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Option<Identity> {
         let pace = &self.paces[&ledger];
-        let gone = detector.is_suspected(cx, &cx.members.leader(&self.ballot(cx, ledger)));
+        let leader = cx.members.leader(&self.ballot(cx, ledger));
+        let gone = detector.is_suspected(cx, &leader);
         let exit = if pace.view.1 == 0 { Exit::Term } else { Exit::Round };
-        let live = || exit.first_live(cx, detector, ledger, pace.view, None).unwrap_or(1);
+        let since = detector.overdue_at(cx, &leader).filter(|_| detector.is_silent(cx, &leader));
+        let live = || exit.first_live(cx, detector, ledger, pace.view, since).unwrap_or_else(|steps| steps);
         pace.handoff.or(gone.then(live)).map(|steps| exit.leader(cx, ledger, pace.view, steps))
+    }
+
+    pub fn may_lead_soon(&self, cx: &Context, ledger: LedgerId) -> bool {
+        let view = self.view(ledger);
+        let exit = if view.1 == 0 { Exit::Term } else { Exit::Round };
+        (1..=SKIPS_MAX).any(|steps| exit.leader(cx, ledger, view, steps) == cx.me)
     }
 
     /// When the leader's silence will call for the next look.
@@ -386,9 +393,14 @@ impl Pacemaker {
         };
         // The next leaders are probed while this one is only late, so that the answers are in when it counts as silent.
         if pace.doubted_at.is_none() && (late || failure.is_some()) {
-            probe(detector, outbox, if solo { Exit::Round } else { Exit::Term }, 1, PROBED_TOGETHER);
+            let exit = if solo { Exit::Round } else { Exit::Term };
+            probe(detector, outbox, exit, 1, PROBED_TOGETHER);
+            if late && (1..=PROBED_TOGETHER).any(|steps| exit.leader(cx, ledger, view, steps) == cx.me) {
+                detector.probe(cx, outbox, cx.members.placement(&cx.members.ballot_at(ledger, view)).members());
+            }
         }
-        pace.doubted_at = pace.doubted_at.or(Some(now)).filter(|_| late || failure.is_some());
+        let missed_at = detector.overdue_at(cx, &leader).filter(|_| late).unwrap_or(now);
+        pace.doubted_at = pace.doubted_at.or(Some(missed_at)).filter(|_| late || failure.is_some());
         pace.failed_at = pace.failed_at.or(Some(now)).filter(|_| failure.is_some());
 
         let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));
@@ -407,7 +419,7 @@ impl Pacemaker {
             [(Exit::Term, for_term, &mut pace.for_term), (Exit::Round, for_round, &mut pace.for_round)]
         {
             // A broken connection shows that one process has ended, and its successor is most likely there.
-            let since = pace.doubted_at.filter(|_| failure != Some(TimeoutReason::LeaderDown) && !timeouts.is_cast());
+            let since = pace.doubted_at.filter(|_| failure != Some(TimeoutReason::LeaderDown));
             let steps = match exit.first_live(cx, detector, ledger, view, since) {
                 _ if !wanted => {
                     *timeouts = Timeouts::default();

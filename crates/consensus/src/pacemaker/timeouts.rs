@@ -47,11 +47,18 @@ impl Exit {
         since: Option<Duration>,
     ) -> Result<u32, u32> {
         let leader = |steps| self.leader(cx, ledger, view, steps);
+        let heard = |steps| leader(steps) == cx.me || detector.heard_at(&leader(steps)) >= since;
+        // Those who are next speak up when they miss the leader, so one who hasn't while a later one has is gone too.
+        let silent = detector.is_silent(cx, &cx.members.leader(&cx.members.ballot_at(ledger, view)));
+        let spoke = |&steps: &u32| leader(steps) != cx.me && heard(steps) && !detector.is_suspected(cx, &leader(steps));
+        if let Some(last) = (1..=PROBED_TOGETHER).find(spoke).filter(|_| silent) {
+            return Ok((1..last).find(|&steps| leader(steps) == cx.me).unwrap_or(last));
+        }
         // If all are suspected, this validator is probably the one that is cut off.
         let Some(steps) = (1..=SKIPS_MAX).find(|&steps| !detector.is_suspected(cx, &leader(steps))) else {
             return Ok(1);
         };
-        if leader(steps) == cx.me || detector.heard_at(&leader(steps)) >= since { Ok(steps) } else { Err(steps) }
+        if heard(steps) { Ok(steps) } else { Err(steps) }
     }
 }
 

@@ -210,7 +210,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         if statement.kind == Kind::OneB {
-            self.time_polka(statement);
+            self.proposer.on_polka(&self.cx, statement);
             self.send_sealed(quorum, &mut to);
         } else {
             to.extend(self.followers.subscribers(false));

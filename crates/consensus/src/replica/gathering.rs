@@ -39,16 +39,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let repeated = statement.kind == Kind::Wish && self.tallies.has_vote(&from, statement);
         if self.tallies.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
             self.on_complete(from, statement);
-        } else if statement.kind == Kind::OneB && self.leads.contains_key(&statement.ballot) {
+        } else if statement.kind == Kind::OneB && self.proposer.leads(&statement.ballot) {
             self.relay_partial_polka(statement);
         }
         if repeated && self.pacemaker.is_ahead(&statement.ballot) {
             self.show_timeouts(statement);
         }
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
-            if let Some(lead) = self.leads.get_mut(&statement.ballot) {
-                lead.planner.on_vote(&from, statement.height, self.cx.now.monotonic);
-            }
+            self.proposer.on_vote(&self.cx, &from, statement);
             self.peers.entry(from).or_default().last_vote = Some(vote);
         }
     }
@@ -81,7 +79,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Hash::of("chimera/1/audit", &(self.cx.config.nonce, statement.height)).0[0].is_multiple_of(POLKAS_PER_AUDIT)
         } else {
             // Others learn of decisions from later proposals.
-            self.leads.contains_key(&statement.ballot) || self.reads.is_recent(now)
+            self.proposer.leads(&statement.ballot) || self.reads.is_recent(now)
         };
         if audits {
             self.tallies.audit_at(&statement, now);

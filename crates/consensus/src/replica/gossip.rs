@@ -95,7 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let news: Vec<_> = status.quorums.iter().filter(|quorum| !routine(quorum)).cloned().collect();
         self.on_quorums(from, &news);
         if !behind {
-            self.on_report(from, &status.sides);
+            self.proposer.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
         }
         if status.reply {
@@ -295,7 +295,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             peers.push(validators[(turn / sides + usize::from(self.cx.me.0[0])) % validators.len()].card.identity);
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
-        if self.leads.keys().any(|ballot| !ballot.is_joint()) {
+        if self.proposer.ballots().any(|ballot| !ballot.is_joint()) {
             peers.extend(
                 self.cx
                     .members

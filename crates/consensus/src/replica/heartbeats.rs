@@ -4,129 +4,81 @@ use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId, Quorum};
 
-use super::Replica;
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
+use super::{Replica, decided_in};
 use crate::acceptor::Mark;
-use crate::durations::{BUSY_FOR, HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, TENURE_MIN};
-use crate::overlay::{Holdings, Outlook};
+use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED};
+use crate::overlay::Holdings;
 use crate::{Heartbeat, Lack, Message, Route};
-
-/// When this replica last sent heartbeats, and whether they said that it was idle.
-#[derive(Default)]
-pub(super) struct Pulse {
-    sent_at: Duration,
-    idle: bool,
-    /// The process is about to stop.
-    leaving: bool,
-}
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Hands off whatever this validator leads, now and from here on, since its process is about to stop. It still votes
     /// and relays. Stop once [`Replica::is_leader`] is false, or after a second if the others can't take over.
     pub fn step_down(&mut self) {
-        (self.pulse.leaving, self.pulse.sent_at) = (true, Duration::ZERO);
+        self.proposer.step_down();
     }
 
     pub fn is_leader(&self) -> bool {
-        !self.leads.is_empty()
-    }
-
-    /// The steps to the term that a led ballot is being handed off to. If no certificate comes, the leader carries on.
-    pub(super) fn is_handing_off(&self, ballot: &Ballot) -> Option<u32> {
-        let (steps, since) = self.leads.get(ballot)?.handoff?;
-        (self.cx.now.monotonic < since + self.patience()).then_some(steps)
-    }
-
-    fn consider_handoff(&mut self, ballot: &Ballot, busy: bool) {
-        let (lead, now) = (&self.leads[ballot], self.cx.now.monotonic);
-        let must = self.pulse.leaving || lead.planner.is_deaf(self.vote_margin(ballot), now);
-        let pause = if must { 2 * self.patience() } else { TENURE_MIN };
-        if lead.handoff.is_none_or(|(_, at)| now >= at + pause)
-            && let Some(steps) =
-                self.pacemaker.handoff(&self.cx, ballot.sets[0].ledger, must, busy, |m| lead.planner.is_fit(m))
-        {
-            self.leads.entry(ballot.clone()).and_modify(|lead| lead.handoff = Some((steps, now)));
-        }
-    }
-
-    /// Peers expect one pace of a leader, however many ballots it leads.
-    fn is_idle_leader(&self) -> bool {
-        self.leads.iter().all(|(ballot, lead)| {
-            let decided = lead.tip_height().is_some_and(|tip| tip <= self.decided_in(ballot));
-            decided && self.cx.now.monotonic >= lead.proposed_at + BUSY_FOR
-        })
+        self.proposer.leads_any()
     }
 
     pub(super) fn next_heartbeat_at(&self) -> Option<Duration> {
-        let interval = if self.pulse.idle && self.is_idle_leader() { IDLE_HEARTBEAT } else { HEARTBEAT };
-        (!self.leads.is_empty()).then_some(self.pulse.sent_at + interval)
+        self.proposer.heartbeat_due(&self.cx, |ballot| self.decided_in(ballot))
     }
 
-    /// The height that all of a ballot's ledgers have decided.
     pub(super) fn decided_in(&self, ballot: &Ballot) -> Height {
-        ballot.ledgers().filter_map(|ledger| self.sides.get(&ledger)).map(|side| side.decided.0).min().unwrap_or(0)
-    }
-
-    /// How late a vote may be. The leader sees validators fall behind before its probes do.
-    fn vote_margin(&self, ballot: &Ballot) -> Duration {
-        self.detector.margin(&self.cx) + 4 * self.leads[ballot].tempo.drag()
+        decided_in(&self.sides, ballot)
     }
 
     /// Revises a led ballot's route, for the proposals from `height` on. A new aggregator is sent those that it may lack.
     pub(super) fn plan_route(&mut self, ballot: &Ballot, height: Height, may_rest: bool) -> Route {
-        let outlook = Outlook { margin: self.vote_margin(ballot), may_rest };
-        let Some(lead) = self.leads.get_mut(ballot) else { return Route::default() };
-        let route = lead.planner.plan(&self.cx, &self.detector, height, &outlook);
-        let old = self.overlay.route(ballot.sets[0].ledger).aggregators.clone();
+        let Some(lead) = self.proposer.get_mut(ballot) else { return Route::default() };
+        let route = lead.plan(&self.cx, &self.detector, height, may_rest);
+        let old = &self.overlay.route(ballot.sets[0].ledger).aggregators;
+        let new = route.aggregators[1..].iter().filter(|new| !old.contains(new));
+        let lacking: Vec<_> = new.filter_map(|&new| Some((new, lead.first_lacked_by(&new)?))).collect();
         if self.overlay.adopt(&self.cx, &mut self.outbox, ballot, &route, height) {
-            self.pulse.sent_at = Duration::ZERO;
+            self.proposer.beat_at_once();
         }
-        for new in route.aggregators[1..].iter().filter(|new| !old.contains(new) && lead.tip_height().is_some()) {
-            self.overlay.resend(&self.cx, &mut self.outbox, ballot, *new, lead.planner.first_lacked_by(new));
-        }
+        lacking.into_iter().for_each(|(new, from)| self.overlay.resend(&self.cx, &mut self.outbox, ballot, new, from));
         route
     }
 
     pub(super) fn send_heartbeats(&mut self) {
-        let now = self.cx.now.monotonic;
-        if self.next_heartbeat_at().is_none_or(|at| now < at) {
+        if self.next_heartbeat_at().is_none_or(|at| self.cx.now.monotonic < at) {
             return;
         }
-        let idle = self.is_idle_leader();
-        for ballot in self.leads.keys().cloned().collect::<Vec<_>>() {
-            let (margin, decided) = (self.vote_margin(&ballot), self.decided_in(&ballot));
-            let Some(lead) = self.leads.get_mut(&ballot) else { continue };
-            let stalled = lead.planner.check_for_stall(&self.cx, decided, margin);
-            let (tip, more) = (lead.tip_height(), lead.promises_more());
-            let route = self.plan_route(&ballot, tip.unwrap_or(0), more);
-            self.consider_handoff(&ballot, !idle);
-            let handoff = self.is_handing_off(&ballot);
-            ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, handoff));
-            let side = &self.sides[&ballot.sets[0].ledger];
-            let quorums = if stalled {
-                self.prove_sealed();
-                self.justification(&ballot)
-            } else {
-                let in_ballot = |quorum: &&Quorum| quorum.statement.ballot == ballot;
-                let polkas = [&side.best, &side.sealed].into_iter().flatten().filter(in_ballot);
-                let polka = polkas.max_by_key(|polka| polka.statement.height);
-                // Later proposals bring the other decisions.
-                let last_decision =
-                    side.decision.iter().filter(|decision| !more && Some(decision.statement.height) == tip);
-                polka
-                    .filter(|polka| polka.statement.kind == Kind::OneB)
-                    .into_iter()
-                    .chain(last_decision)
-                    .cloned()
-                    .collect()
-            };
-            let members = self.cx.members.placement(&ballot).members();
-            let to: Vec<_> =
-                members.chain(self.followers.subscribers(false)).filter(|peer| *peer != self.cx.me).collect();
-            self.outbox
-                .send(to, Message::Heartbeat(Heartbeat { ballot, tip, route, idle, stalled, handoff, quorums }.into()));
+        let ballots: Vec<_> = self.proposer.ballots().cloned().collect();
+        let heartbeats: Vec<_> = ballots.into_iter().filter_map(|ballot| self.heartbeat(ballot)).collect();
+        let idle = self.proposer.on_heartbeats(&self.cx, |ballot| decided_in(&self.sides, ballot));
+        for heartbeat in heartbeats {
+            let members =
+                self.cx.members.placement_of(&heartbeat.ballot.sets).into_iter().flat_map(|all| all.members());
+            let to = members.chain(self.followers.subscribers(false)).filter(|peer| *peer != self.cx.me);
+            self.outbox.send(to, Message::Heartbeat(Heartbeat { idle, ..heartbeat }.into()));
         }
-        self.pulse = Pulse { sent_at: now, idle, ..self.pulse };
+    }
+
+    fn heartbeat(&mut self, ballot: Ballot) -> Option<Heartbeat> {
+        let (decided, lead) = (self.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
+        let (last, stalled) = (lead.last(), lead.check_for_stall(&self.cx, &self.detector, decided));
+        let (tip, more) = (last.map(|last| last.height), last.is_some_and(|last| last.more));
+        let route = self.plan_route(&ballot, tip.unwrap_or(0), more);
+        let handoff = self.proposer.handoff(&self.cx, &self.detector, &self.pacemaker, &ballot);
+        ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, handoff));
+        let quorums = if stalled {
+            self.prove_sealed();
+            self.justification(&ballot)
+        } else {
+            let side = &self.sides[&ballot.sets[0].ledger];
+            let is_polka = |quorum: &&Quorum| quorum.statement.kind == Kind::OneB && quorum.statement.ballot == ballot;
+            let polka =
+                side.best.iter().chain(&side.sealed).filter(is_polka).max_by_key(|polka| polka.statement.height);
+            // Later proposals bring the other decisions.
+            let decision = side.decision.iter().filter(|decision| !more && Some(decision.statement.height) == tip);
+            polka.into_iter().chain(decision).cloned().collect()
+        };
+        Some(Heartbeat { ballot, tip, route, idle: false, stalled, handoff, quorums })
     }
 
     pub(super) fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
@@ -184,10 +136,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.is_current(ballot) {
             return;
         }
-        let margin = self.detector.margin(&self.cx);
-        if let Some(lead) = self.leads.get_mut(ballot) {
-            lead.planner.on_ack(&from, lack, margin, self.cx.now.monotonic);
-        }
+        self.proposer.on_ack(&self.cx, &self.detector, &from, ballot, lack);
         if let Lack::Proposals { from: height, resend: true } = lack {
             self.overlay.resend(&self.cx, &mut self.outbox, ballot, from, height);
         }

@@ -74,7 +74,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.prove_sealed();
         let ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| self.ballot_of(ledger)).collect();
         self.overlay.on_new_ballots(&mut self.outbox, ledgers, &ballots);
-        self.review_leads();
+        let current: Vec<_> = ballots.into_iter().filter(|ballot| self.is_current(ballot)).collect();
+        self.proposer.on_new_ballots(&self.cx, &self.overlay, current.into_iter());
         let leaders = |among: &[LedgerId]| -> Vec<_> {
             let served = among.iter().filter(|ledger| self.cx.mine().is_empty() || self.cx.mine().contains(ledger));
             served.map(|&ledger| self.cx.members.leader(&self.ballot_of(ledger))).collect()
@@ -157,6 +158,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
+    }
+
+    /// What was on its way to a leader that is silent, or hands off, can be waiting for the next when its term begins.
+    pub(super) fn watch_heirs(&mut self) {
+        let heirs: Vec<_> = self
+            .cx
+            .ledgers()
+            .iter()
+            .filter_map(|&ledger| self.pacemaker.heir(&self.cx, &self.detector, ledger))
+            .collect();
+        if heirs.iter().any(|heir| !self.heirs.contains(heir)) {
+            self.mempool.on_new_heir(&self.cx);
+        }
+        self.heirs = heirs;
     }
 
     /// When a leader's silence, or its successors', will next change what this replica thinks of it.

@@ -1,0 +1,308 @@
+//! The ballots that this validator leads: when each may open, when its next block and heartbeat are due, and when it is
+//! handed off. The replica executes and signs what is proposed.
+
+mod opening;
+mod tempo;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Ballot, Hash, Height, Identity, Kind, LedgerId, Statement};
+
+pub(crate) use self::opening::{Opening, Tip, can_inherit};
+use self::tempo::Tempo;
+use crate::acceptor::Mark;
+use crate::context::Context;
+use crate::durations::{BUSY_FOR, HEARTBEAT, IDLE_HEARTBEAT, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN};
+use crate::overlay::{Outlook, Overlay, Planner};
+use crate::pacemaker::Pacemaker;
+use crate::peers::FailureDetector;
+use crate::tree::Tree;
+use crate::{Lack, Proposal, Route, SideStatus};
+
+/// The margin for votes grows by this many times the validators' queue, which the leader sees before its probes do.
+const QUEUES_PER_MARGIN: u32 = 4;
+
+/// A ballot's newest proposal.
+#[derive(Clone, Copy)]
+pub(crate) struct Proposed {
+    pub height: Height,
+    pub block: Hash,
+    /// It promised another.
+    pub more: bool,
+    bytes: usize,
+}
+
+pub(crate) struct Lead {
+    started_at: Duration,
+    /// Members that are in this ballot and have reported their highest polka, and the locks in those reports.
+    reports: BTreeSet<Identity>,
+    locks: BTreeMap<(Identity, LedgerId), Mark>,
+    last: Option<Proposed>,
+    /// The ballot has had no proposal, or no block of its own. After a handover it has had neither, but has a `last`.
+    is_new: bool,
+    owes_block: bool,
+    built_at: Duration,
+    /// When a block last recorded a verdict, and when one last did so early.
+    settled_at: Duration,
+    settled_early_at: Duration,
+    /// The steps to the term that it has named for its handoff, and when.
+    handoff: Option<(u32, Duration)>,
+    planner: Planner,
+    tempo: Tempo,
+}
+
+impl Lead {
+    pub fn last(&self) -> Option<Proposed> {
+        self.last
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    pub fn age(&self, cx: &Context) -> Duration {
+        cx.now.monotonic.saturating_sub(self.started_at)
+    }
+
+    /// The first proposal, once a quorum of each ledger has reported. After failures, a lock that the first quorum hid
+    /// may be the cause, so slower members are heard too, for up to `patience`.
+    pub fn opening(
+        &self,
+        cx: &Context,
+        detector: &FailureDetector,
+        tree: &Tree,
+        (ballot, tips): (&Ballot, &[Tip]),
+        patience: Duration,
+    ) -> Option<Opening> {
+        let placement = cx.members.placement(ballot);
+        let reported = self.reports.iter().filter_map(|member| placement.committee.index_of(member));
+        let all = || placement.members().all(|member| self.reports.contains(&member) || detector.is_down(cx, &member));
+        if placement.committee.quorate(reported).len() < ballot.sets.len() || (self.age(cx) < patience && !all()) {
+            return None;
+        }
+        let locks: Vec<_> = self.locks.iter().map(|(&(_, ledger), &lock)| (ledger, lock)).collect();
+        opening::choose(tree, ballot, tips, &locks)
+    }
+
+    /// When the next block is due: at the pace if there is `work`, and otherwise at `expiry` or to keep a promise.
+    pub fn block_due(
+        &self,
+        cx: &Context,
+        detector: &FailureDetector,
+        work: bool,
+        expiry: Option<Duration>,
+    ) -> Option<Duration> {
+        let last = self.last.filter(|_| self.handing_off(cx, detector).is_none())?;
+        let paced = self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, detector.ambient_delay());
+        let tail = last.more.then_some(self.built_at + TAIL_DELAY);
+        if work || self.owes_block {
+            Some(paced)
+        } else {
+            expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
+        }
+    }
+
+    /// Whether the last verdict is old, and whether another may be recorded early for a ledger's own business.
+    pub fn verdict_due(&self, cx: &Context) -> (bool, bool) {
+        let now = cx.now.monotonic;
+        (now >= self.settled_at + SETTLE_INTERVAL, now >= self.settled_early_at + SETTLE_INTERVAL / 3)
+    }
+
+    pub fn on_built(&mut self, cx: &Context, settles_early: bool) {
+        (self.built_at, self.owes_block) = (cx.now.monotonic, false);
+        self.settled_early_at = if settles_early { cx.now.monotonic } else { self.settled_early_at };
+    }
+
+    pub fn on_proposed(&mut self, cx: &Context, proposal: &Proposal, block: Hash, settles: bool) {
+        let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), cx.now.monotonic);
+        (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
+        self.settled_at = if settles { now } else { self.settled_at };
+        self.planner.on_proposal(height, now);
+        self.tempo.on_proposal(height, bytes, cx.members.placement(&proposal.ballot).on_one_host, now);
+    }
+
+    /// How late a vote may be.
+    fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
+        detector.margin(cx) + QUEUES_PER_MARGIN * self.tempo.queue()
+    }
+
+    /// The route for the proposals from `height` on.
+    pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, may_rest: bool) -> Route {
+        let (outlook, absent) = (Outlook { margin: self.margin(cx, detector), may_rest }, self.planner.absent_count());
+        let route = self.planner.plan(cx, detector, height, &outlook);
+        if self.planner.absent_count() > absent {
+            self.tempo.on_repair();
+        }
+        route
+    }
+
+    /// The lowest proposal that a new aggregator may lack, if any has been made.
+    pub fn first_lacked_by(&self, aggregator: &Identity) -> Option<Height> {
+        self.last.map(|_| self.planner.first_lacked_by(aggregator))
+    }
+
+    pub fn check_for_stall(&mut self, cx: &Context, detector: &FailureDetector, decided: Height) -> bool {
+        self.planner.check_for_stall(cx, decided, self.margin(cx, detector))
+    }
+
+    /// The steps to the term that the ballot is being handed off to. If no certificate comes, the leader carries on.
+    fn handing_off(&self, cx: &Context, detector: &FailureDetector) -> Option<u32> {
+        self.handoff.filter(|&(_, since)| cx.now.monotonic < since + detector.patience(cx)).map(|(steps, _)| steps)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Proposer {
+    leads: BTreeMap<Ballot, Lead>,
+    /// When heartbeats last went out, and whether they said that this leader was idle.
+    beat_at: Duration,
+    idle: bool,
+    /// The process is about to stop.
+    leaving: bool,
+}
+
+impl Proposer {
+    pub fn leads(&self, ballot: &Ballot) -> bool {
+        self.leads.contains_key(ballot)
+    }
+
+    pub fn leads_any(&self) -> bool {
+        !self.leads.is_empty()
+    }
+
+    pub fn ballots(&self) -> impl Iterator<Item = &Ballot> {
+        self.leads.keys()
+    }
+
+    pub fn get(&self, ballot: &Ballot) -> Option<&Lead> {
+        self.leads.get(ballot)
+    }
+
+    pub fn get_mut(&mut self, ballot: &Ballot) -> Option<&mut Lead> {
+        self.leads.get_mut(ballot)
+    }
+
+    /// Falls silent in a ballot, so that another leader takes over.
+    pub fn abandon(&mut self, ballot: &Ballot) {
+        self.leads.remove(ballot);
+    }
+
+    /// Starts and ends leaderships to match the `current` ballots.
+    pub fn on_new_ballots(&mut self, cx: &Context, overlay: &Overlay, current: impl Iterator<Item = Ballot>) {
+        let (mut old, now) = (std::mem::take(&mut self.leads), cx.now.monotonic);
+        for ballot in current.filter(|ballot| cx.members.leader(ballot) == cx.me).collect::<BTreeSet<_>>() {
+            // Across a handover the same leader carries on, with no new reports.
+            let same = |known: &Ballot| {
+                (known.term, known.round) == (ballot.term, ballot.round) && known.ledgers().eq(ballot.ledgers())
+            };
+            let planner = Planner::new(cx, cx.members.placement(&ballot).clone(), overlay.route(ballot.sets[0].ledger));
+            let lead = match old.extract_if(.., |known, _| same(known)).next() {
+                Some((known, lead)) if known == ballot => lead,
+                Some((_, lead)) if lead.last.is_some() => Lead { is_new: true, owes_block: true, planner, ..lead },
+                _ => Lead {
+                    started_at: now,
+                    reports: BTreeSet::from([cx.me]),
+                    locks: BTreeMap::new(),
+                    last: None,
+                    is_new: true,
+                    owes_block: true,
+                    built_at: Duration::ZERO,
+                    settled_at: now,
+                    settled_early_at: Duration::ZERO,
+                    handoff: None,
+                    planner,
+                    tempo: Tempo::default(),
+                },
+            };
+            self.leads.insert(ballot, lead);
+        }
+    }
+
+    /// Takes a member's status as its report, if it shows that the member has entered a led ballot.
+    pub fn on_report(&mut self, from: Identity, sides: &[SideStatus]) {
+        for (ballot, lead) in &mut self.leads {
+            let is_in = |side: &&SideStatus| {
+                ballot.sets.contains(&side.set) && (side.term, side.round) == (ballot.term, ballot.round)
+            };
+            if sides.iter().filter(is_in).count() == ballot.sets.len() {
+                lead.reports.insert(from);
+                lead.locks
+                    .extend(sides.iter().filter(is_in).filter_map(|side| Some(((from, side.set.ledger), side.lock?))));
+            }
+        }
+    }
+
+    pub fn on_vote(&mut self, cx: &Context, from: &Identity, statement: &Statement) {
+        if let Some(lead) = self.leads.get_mut(&statement.ballot) {
+            lead.planner.on_vote(from, statement.height, cx.now.monotonic);
+        }
+    }
+
+    pub fn on_ack(&mut self, cx: &Context, detector: &FailureDetector, from: &Identity, ballot: &Ballot, lack: Lack) {
+        if let Some(lead) = self.leads.get_mut(ballot) {
+            lead.planner.on_ack(from, lack, detector.margin(cx), cx.now.monotonic);
+        }
+    }
+
+    pub fn on_polka(&mut self, cx: &Context, polka: &Statement) {
+        if let Some(lead) = self.leads.get_mut(&polka.ballot).filter(|_| polka.kind == Kind::OneB) {
+            lead.tempo.on_polka(polka.height, lead.planner.quorum_round_trip(cx), cx.now.monotonic);
+        }
+    }
+
+    /// Whether no led ballot has a block to make.
+    pub fn is_quiet(&self) -> bool {
+        self.leads.values().all(|lead| lead.last.is_some_and(|last| !last.more) && !lead.owes_block)
+    }
+
+    /// Peers expect one pace of heartbeats from a leader, however many ballots it leads.
+    fn is_idle(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
+        self.leads.iter().all(|(ballot, lead)| {
+            lead.last.is_some_and(|last| last.height <= decided(ballot)) && cx.now.monotonic >= lead.built_at + BUSY_FOR
+        })
+    }
+
+    pub fn heartbeat_due(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> Option<Duration> {
+        let interval = || if self.idle && self.is_idle(cx, decided) { IDLE_HEARTBEAT } else { HEARTBEAT };
+        self.leads_any().then(|| self.beat_at + interval())
+    }
+
+    /// Members must learn of a change before the next heartbeat is due.
+    pub fn beat_at_once(&mut self) {
+        self.beat_at = Duration::ZERO;
+    }
+
+    /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
+    pub fn on_heartbeats(&mut self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
+        (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
+        self.idle
+    }
+
+    pub fn step_down(&mut self) {
+        self.leaving = true;
+        self.beat_at_once();
+    }
+
+    /// The steps to the term that a led ballot is handed off to, if it is. The leader must go if its process is about
+    /// to stop, or if it can't hear.
+    pub fn handoff(
+        &mut self,
+        cx: &Context,
+        detector: &FailureDetector,
+        pacemaker: &Pacemaker,
+        ballot: &Ballot,
+    ) -> Option<u32> {
+        let (lead, now) = (self.leads.get_mut(ballot)?, cx.now.monotonic);
+        let must = self.leaving || lead.planner.is_deaf(lead.margin(cx, detector), now);
+        let pause = if must { 2 * detector.patience(cx) } else { TENURE_MIN };
+        if lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
+            let steps =
+                pacemaker.handoff(cx, ballot.sets[0].ledger, must, !self.idle, |next| lead.planner.is_fit(next));
+            lead.handoff = steps.map(|steps| (steps, now)).or(lead.handoff);
+        }
+        lead.handing_off(cx, detector)
+    }
+}

@@ -1,0 +1,83 @@
+//! A leader's pace. Each block has a fixed cost on every validator, so when they fall behind, fewer blocks help.
+//!
+//! A polka is late for many reasons that no pause can mend: a lost packet, a stalled core, a longer way than the genesis
+//! says. A queue is what makes *all* recent polkas later than the best of the last seconds, so only that slows the pace.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chimera_types::Height;
+
+use crate::Timing;
+use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, QUEUE_IGNORED, QUEUE_LIFETIME};
+
+const POLKAS_PER_MEASURE: usize = 4;
+const FULL_BLOCK_BYTES: usize = 30_000;
+/// A large block takes longer to send and execute even if nothing is queued. To pause for that would make the next one
+/// larger still, until blocks are full and few.
+const LARGE_BLOCK_BYTES: usize = 60_000;
+const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
+/// Between hosts it goes through several relays, and each takes in all of it first.
+const RELAYED_TIME_PER_BYTE: Duration = Duration::from_nanos(600);
+const SENT_MAX: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Tempo {
+    /// Recent proposals, when they went out, and the time that their size explains.
+    sent: VecDeque<(Height, Duration, Duration)>,
+    /// How much longer than the round trip and their size the last polkas took, and when the last came.
+    excesses: VecDeque<Duration>,
+    measured_at: Duration,
+    /// The least excess of the last window and of this one, and when this one began.
+    baselines: ([Option<Duration>; 2], Duration),
+}
+
+impl Tempo {
+    pub fn on_proposal(&mut self, height: Height, bytes: usize, on_one_host: bool, now: Duration) {
+        if now >= self.measured_at + QUEUE_LIFETIME {
+            self.excesses.clear();
+        }
+        let per_byte = if on_one_host { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
+        self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
+        self.sent.push_back((height, now, per_byte * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32));
+    }
+
+    /// The way has failed and was mended, so the polkas of the blocks so far say nothing about load.
+    pub fn on_repair(&mut self) {
+        self.sent.clear();
+    }
+
+    /// `round_trip` is the one within which a quorum of those who vote lies.
+    pub fn on_polka(&mut self, height: Height, round_trip: Duration, now: Duration) {
+        let Some(&(_, at, for_size)) = self.sent.iter().rev().find(|&&(sent, ..)| sent == height) else { return };
+        // A polka that beats the round trip had voters who were thought to be late, and would spoil the baseline.
+        let Some(excess) = now.checked_sub(at + round_trip).map(|excess| excess.saturating_sub(for_size)) else {
+            return;
+        };
+        self.excesses.drain(..self.excesses.len().saturating_sub(POLKAS_PER_MEASURE - 1));
+        self.excesses.push_back(excess);
+        self.measured_at = now;
+        if now >= self.baselines.1 + BASELINE_WINDOW {
+            self.baselines = ([self.baselines.0[1], None], now);
+        }
+        if for_size.is_zero() {
+            self.baselines.0[1] = Some(self.baselines.0[1].map_or(excess, |least| least.min(excess)));
+        }
+    }
+
+    /// How far behind the validators are. The baseline is bounded, so that a lasting overload never becomes it.
+    pub fn queue(&self) -> Duration {
+        let baseline = self.baselines.0.iter().flatten().min().map_or(BASELINE_MAX, |&least| least.min(BASELINE_MAX));
+        let standing = self.excesses.iter().min().filter(|_| self.excesses.len() == POLKAS_PER_MEASURE);
+        standing.map_or(Duration::ZERO, |standing| standing.saturating_sub(baseline + QUEUE_IGNORED))
+    }
+
+    /// The least time after a block of this size. A small block costs as much as a full one and keeps fewer clients
+    /// waiting, so a quiet partition gives way most.
+    pub fn gap_after(&self, bytes: usize, timing: &Timing, ambient_delay: Duration) -> Duration {
+        let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
+        timing.block_interval * (tenths + 50) / 60
+            + (self.queue() * tenths / 10).min(timing.timeout / 4)
+            + ambient_delay * (tenths - 10) / 20
+    }
+}
