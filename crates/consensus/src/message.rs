@@ -174,6 +174,8 @@ pub struct Heartbeat {
     pub route: Route,
     /// The leader has nothing to do, so its next heartbeat comes later.
     pub idle: bool,
+    /// How late the leader lets votes be. Members are as patient with blocks.
+    pub margin_ms: u16,
     /// A decision is overdue, so members send their votes again.
     pub stalled: bool,
     /// The leader gives way to the leader of this many terms later.

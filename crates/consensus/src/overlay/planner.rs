@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Height, Identity, Signers};
+use chimera_types::{Height, Identity, Kind, Signers, Statement};
 
 use crate::context::Context;
 use crate::durations::{ALL_VOTE_FOR, HEAD_START, HEARTBEAT, PRESENT_AT_START, RELAPSE_WITHIN, STANDBY_SILENCE};
@@ -27,6 +27,8 @@ struct Member {
     /// The first height that it was asked to vote on since it last rested, and the highest that it has voted on.
     asked_from: Option<Height>,
     voted: Height,
+    /// How long its last 1b took beyond the round trip.
+    lag: Duration,
     /// When it last voted or acknowledged a heartbeat.
     answered_at: Option<Duration>,
     /// Since when it has been present, unless it is absent.
@@ -95,10 +97,23 @@ impl Planner {
         self.sent.push_back((height, now));
     }
 
-    pub fn on_vote(&mut self, voter: &Identity, height: Height, now: Duration) {
+    pub fn on_vote(&mut self, cx: &Context, voter: &Identity, statement: &Statement) {
+        let (now, height) = (cx.now.monotonic, statement.height);
+        let sent = self.sent.iter().rev().find(|&&(sent, _)| sent == height).filter(|_| statement.kind == Kind::OneB);
+        let lag = sent.map(|&(_, at)| now.saturating_sub(at + cx.round_trip_to(voter)));
         if let Some(member) = self.member(voter) {
+            member.lag = lag.filter(|_| height > member.voted).unwrap_or(member.lag);
             (member.voted, member.answered_at) = (member.voted.max(height), Some(now));
         }
+    }
+
+    /// The median of how late the voters' last votes were. A failure stops votes and doesn't move it, and overload moves
+    /// it with the first block.
+    pub fn usual_lag(&self) -> Duration {
+        let voters = self.members.iter().filter(|member| member.asked_from.is_some() && member.present_since.is_some());
+        let mut lags: Vec<_> = voters.map(|member| member.lag).collect();
+        let middle = lags.len() / 2;
+        if lags.is_empty() { Duration::ZERO } else { *lags.select_nth_unstable(middle).1 }
     }
 
     pub fn on_ack(&mut self, from: &Identity, lack: Lack, margin: Duration, now: Duration) {

@@ -15,15 +15,16 @@ pub(crate) use self::opening::{Opening, Tip, can_inherit};
 use self::tempo::Tempo;
 use crate::acceptor::Mark;
 use crate::context::Context;
-use crate::durations::{BUSY_FOR, HEARTBEAT, IDLE_HEARTBEAT, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN};
+use crate::durations::{BUSY_FOR, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN};
 use crate::overlay::{Outlook, Overlay, Planner};
 use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::tree::Tree;
 use crate::{Lack, Proposal, Route, SideStatus};
 
-/// The margin for votes grows by this many times the validators' queue, which the leader sees before its probes do.
-const QUEUES_PER_MARGIN: u32 = 4;
+/// The margin for votes grows by this many times their usual lag, which shows overload before any probe does. Waking the
+/// standbys and sending blocks again would only add to it.
+const LAGS_PER_MARGIN: u32 = 3;
 
 /// A ballot's newest proposal.
 #[derive(Clone, Copy)]
@@ -125,8 +126,8 @@ impl Lead {
     }
 
     /// How late a vote may be.
-    fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
-        detector.margin(cx) + QUEUES_PER_MARGIN * self.tempo.queue()
+    pub fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
+        (detector.margin(cx) + LAGS_PER_MARGIN * self.planner.usual_lag()).min(MARGIN_MAX)
     }
 
     /// The route for the proposals from `height` on.
@@ -237,13 +238,13 @@ impl Proposer {
 
     pub fn on_vote(&mut self, cx: &Context, from: &Identity, statement: &Statement) {
         if let Some(lead) = self.leads.get_mut(&statement.ballot) {
-            lead.planner.on_vote(from, statement.height, cx.now.monotonic);
+            lead.planner.on_vote(cx, from, statement);
         }
     }
 
     pub fn on_ack(&mut self, cx: &Context, detector: &FailureDetector, from: &Identity, ballot: &Ballot, lack: Lack) {
         if let Some(lead) = self.leads.get_mut(ballot) {
-            lead.planner.on_ack(from, lack, detector.margin(cx), cx.now.monotonic);
+            lead.planner.on_ack(from, lack, lead.margin(cx, detector), cx.now.monotonic);
         }
     }
 

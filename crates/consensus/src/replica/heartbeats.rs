@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use super::{Replica, decided_in};
 use crate::acceptor::Mark;
-use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED};
+use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX};
 use crate::overlay::Holdings;
 use crate::{Heartbeat, Lack, Message, Route};
 
@@ -62,6 +62,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn heartbeat(&mut self, ballot: Ballot) -> Option<Heartbeat> {
         let (decided, lead) = (self.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
         let (last, stalled) = (lead.last(), lead.check_for_stall(&self.cx, &self.detector, decided));
+        let margin_ms = lead.margin(&self.cx, &self.detector).as_millis() as u16;
         let (tip, more) = (last.map(|last| last.height), last.is_some_and(|last| last.more));
         let route = self.plan_route(&ballot, tip.unwrap_or(0), more);
         let handoff = self.proposer.handoff(&self.cx, &self.detector, &self.pacemaker, &ballot);
@@ -78,7 +79,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let decision = side.decision.iter().filter(|decision| !more && Some(decision.statement.height) == tip);
             polka.into_iter().chain(decision).cloned().collect()
         };
-        Some(Heartbeat { ballot, tip, route, idle: false, stalled, handoff, quorums })
+        Some(Heartbeat { ballot, tip, route, idle: false, margin_ms, stalled, handoff, quorums })
     }
 
     pub(super) fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
@@ -106,7 +107,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let voting = ballot.ledgers().find(|ledger| self.cx.mine().contains(ledger));
         let executed = self.tree.get(&self.sides[&first].latest).map_or(0, |node| node.height());
         let holdings = Holdings { executed, voting: voting.map(|ledger| self.votes_in(ballot, ledger)) };
-        let (margin, moved) = (self.detector.margin(&self.cx), *self.overlay.route(first) != heartbeat.route);
+        let margin =
+            Duration::from_millis(heartbeat.margin_ms.into()).clamp(self.detector.margin(&self.cx), MARGIN_MAX);
+        let moved = *self.overlay.route(first) != heartbeat.route;
         let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, &holdings, margin);
         if repairs.awaits_proposals {
             self.fetching.fed = Some((executed, self.cx.now.monotonic));

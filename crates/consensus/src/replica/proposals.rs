@@ -65,6 +65,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             node.followed = proposal.more;
             self.fetching.fed = Some((node.height(), self.cx.now.monotonic));
         }
+        // A proposal that was overtaken gets a vote only as an ancestor of the newest.
+        let (ledger, tree) = (proposal.ballot.sets[0].ledger, &self.tree);
+        if let Some(offers) = self.sides.get_mut(&ledger).map(|side| &mut side.offers)
+            && let Some(newest) = offers.back().map(|offer| offer.block).filter(|newest| tree.contains(newest))
+        {
+            offers.retain(|offer| tree.extends(ledger, &newest, &offer.block));
+        }
         if !proposal.ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
         }
