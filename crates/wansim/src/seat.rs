@@ -173,20 +173,15 @@ impl World {
     fn send_all(&mut self, seat: SeatId, to: &[Identity], message: Message, watch: &mut Stopwatch) {
         let bytes = borsh::object_length(&message).expect("messages can be encoded") as u64;
         if let Message::Proposal(proposal) = &message
-            && self.seats[seat].partition == self.partitions[0].0
+            && let aggregators = &proposal.route.aggregators
+            && (self.seats[seat].partition, self.identity(seat)) == (self.partitions[0].0, aggregators[0])
+            && self.tally.aggregators != *aggregators
         {
-            if self.tally.aggregators != proposal.route.aggregators
-                && proposal.route.aggregators[0] == self.identity(seat)
-            {
-                self.tally.aggregators.clone_from(&proposal.route.aggregators);
-                let name = |id: &Identity| {
-                    self.seat_of
-                        .get(&(*id, self.partitions[0].0))
-                        .map(|&seat| &self.layout.processes[self.seats[seat].process].name)
-                };
-                let names: Vec<_> = self.tally.aggregators.iter().filter_map(name).collect();
-                self.trace(seat, || format!("proposes through {names:?}"));
-            }
+            self.tally.aggregators.clone_from(aggregators);
+            let named = self.layout.processes.iter().filter(|process| aggregators.contains(&process.secret.identity()));
+            self.trace(seat, || {
+                format!("proposes through {:?}", named.map(|process| &process.name).collect::<Vec<_>>())
+            });
         }
         let message = Rc::new(message);
         for peer in to {
