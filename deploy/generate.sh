@@ -19,6 +19,7 @@ API_LISTEN         the address for HTTP, which is not encrypted (default: 127.0.
 PEER_PORT          a host's first port for peers (default: 7400)
 API_PORT           a host's first port for HTTP (default: 8400)
 ROUND_TRIPS        a CSV file of milliseconds between regions
+MARKETPLACES       how many accounts the gateways are dealt among, in turn (default: 1)
 BLOCK_INTERVAL_MS  the least time between blocks
 TEXT
     exit 2
@@ -39,7 +40,9 @@ for needed in name region host; do
     [[ -v column[$needed] ]] || { echo "$network: the first row has no column $needed" >&2; exit 1; }
 done
 
-"$chimera" keygen account marketplace --out "$keys" >/dev/null
+accounts=(marketplace)
+for number in $(seq 2 "${MARKETPLACES:-1}"); do accounts+=("marketplace-$number"); done
+for account in "${accounts[@]}"; do "$chimera" keygen account "$account" --out "$keys" >/dev/null; done
 "$chimera" token add --file "$out/tokens.toml" >"$out/account.token"
 operator_keys=()
 for ledger in "${columns[@]}"; do
@@ -78,7 +81,9 @@ while IFS=, read -r -a row; do
     configure validator "$host" "$name" "$name.key" --listen "${LISTEN:-127.0.0.1}:$peer_port"
 done < <(tail -n +2 "$network" | tr -d '\r'; echo)
 
+dealt=0
 for gateway in "$@"; do
+    account=${accounts[dealt++ % ${#accounts[@]}]}
     [[ $gateway == ?*=?* ]] || usage
     IFS='=' read -r region host partitions <<<"$gateway"
     next_ports "$host"
@@ -86,7 +91,7 @@ for gateway in "$@"; do
     "$chimera" keygen gateway "$name" --out "$out/$host" >/dev/null
     cp "$keys"/*.key "$out/$host"
     configure gateway "$host" "$name" "$name.gateway.key" --region "$region" \
-        --account-key marketplace.account.key "${operator_keys[@]}"
+        --account-key "$account.account.key" "${operator_keys[@]}"
     [[ $partitions =~ ^[a-z0-9_+,-]*$ ]] || usage
     [[ -z $partitions ]] || sed -i "/^\[node\]/a partitions = [\"${partitions//,/\", \"}\"]" "$out/$host/$name.gateway.toml"
 done

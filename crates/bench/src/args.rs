@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use chimera_harness::pair;
 use clap::ArgGroup;
 
 use crate::cast::Cast;
@@ -127,10 +128,6 @@ pub enum Workload {
     Flood,
     /// Holiday, while other clients flood air+hotel with the largest bundles allowed
     Giants,
-}
-
-fn pair(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("it needs a name, = and a value")
 }
 
 fn between(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {

@@ -11,8 +11,8 @@ use fastrand::Rng;
 use indicatif::ProgressBar;
 
 use crate::report::Change;
-use crate::session::{Session, runtime};
-use crate::target::Route;
+use crate::routes::{Route, runtime};
+use crate::session::Session;
 
 /// 60 times the real 5% an hour.
 const TURNOVER_PER_SECOND: f64 = 0.05 / 60.0;
@@ -45,7 +45,7 @@ pub struct Churn<'a> {
 
 impl<'a> Churn<'a> {
     pub fn new(session: &'a Session, run: &'a str, seed: u64) -> Result<Churn<'a>> {
-        let localnet = session.target.localnet.as_ref().context("churn starts validators, so it needs --dir")?;
+        let localnet = session.routes.localnet.as_ref().context("churn starts validators, so it needs --dir")?;
         let (runtime, client) = (runtime()?, session.errand_client(&Route::Gateways)?);
         let current = |name| -> Result<ValidatorSet> {
             let ledger = client.network().ledger_named(name).context("a ledger is missing")?;

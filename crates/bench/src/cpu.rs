@@ -46,7 +46,8 @@ pub struct Meter {
 impl Meter {
     pub fn sample(&mut self, manifest: &Manifest) {
         let validators = manifest.validators.iter().map(|validator| (validator.pid, Some(&validator.region)));
-        for (pid, region) in validators.chain(manifest.gateways.iter().map(|gateway| (gateway.pid, None))) {
+        let gateways = manifest.gateways.iter().chain(&manifest.other_gateways).map(|gateway| (gateway.pid, None));
+        for (pid, region) in validators.chain(gateways) {
             let Some(used) = seconds_used(pid) else { continue };
             let first = if self.started { 0.0 } else { used };
             let new = || Process { validator_region: region.cloned(), first, last: used };

@@ -9,7 +9,8 @@ use chimera_ops::{Consistency, Operation, Outcome, Request, Status};
 use chimera_types::PartitionId;
 
 use crate::report::{ByTime, Class, Tally, Waits, bump};
-use crate::session::{Recorder, STOP_CHECK_EVERY, Session, runtime};
+use crate::routes::runtime;
+use crate::session::{Recorder, STOP_CHECK_EVERY, Session};
 use crate::source::{Lane, REPEAT_TAG, Route, Source, Tag};
 
 /// A lane that has fallen behind still takes in answers after this many operations.
@@ -59,7 +60,7 @@ impl Lane {
                 start,
                 floods: self.route == Route::Flood,
                 sources: self.sources,
-                stream: Client::new(session.target.config(self.region, &self.route)?)?.stream(),
+                stream: Client::new(session.routes.config(self.region, &self.route)?)?.stream(),
                 recorder: session.recorder(self.region),
                 groups: BTreeMap::new(),
                 findings: Findings::default(),
@@ -105,7 +106,7 @@ impl Running<'_> {
                 return Some(due);
             }
             let (request, tag) = self.sources[source].take();
-            let partition = request.op.partition(self.session.target.network()).ok();
+            let partition = request.op.partition(self.session.routes.network()).ok();
             let class = if self.floods || tag == REPEAT_TAG { Class::Other } else { class_of(&request) };
             let ticket = Ticket { due, source, group: self.group(class, tag), partition };
             if self.stream.submit(request, ticket).is_err() {

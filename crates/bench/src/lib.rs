@@ -7,13 +7,12 @@ pub mod args;
 mod cast;
 mod churn;
 mod cpu;
-mod history;
 mod lane;
 mod load;
 pub mod report;
+pub mod routes;
 mod session;
 pub mod source;
-pub mod target;
 mod trace;
 pub mod workload;
 
@@ -26,13 +25,16 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use chimera_harness::History;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use args::Args;
-use history::History;
 use report::Report;
+use routes::Routes;
 use session::{Clock, Session};
-use target::Target;
+
+/// Written at once, a history's tens of megabytes a second would delay the syncs of validators that share the disk.
+const HELD_HISTORY_BYTES_MAX: usize = 2 << 30;
 
 /// Blocks until the run is over. An interrupt ends it early, with its history and report, and a second at once.
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -41,13 +43,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         publish(&report, args.report.as_deref().map(create_report).transpose()?)?;
         return Ok(ExitCode::SUCCESS);
     }
-    let target = Target::new(&args.target, Duration::from_millis(args.patience_ms))?;
-    let load = load::Load::prepare(&args, &target)?;
+    let routes = Routes::new(&args.target, Duration::from_millis(args.patience_ms))?;
+    let load = load::Load::prepare(&args, &routes)?;
     let report_file = args.report.as_deref().map(create_report).transpose()?;
     let mut session = Session {
-        target,
+        routes,
         clock: Clock::new(args.start_at.is_some()),
-        history: args.history.as_deref().map(History::create).transpose()?,
+        history: args.history.as_deref().map(|path| History::create(path, HELD_HISTORY_BYTES_MAX)).transpose()?,
         keeps_certificates: args.certificates,
         interrupted: watch_signals()?,
     };

@@ -12,9 +12,9 @@ use crate::churn::Churn;
 use crate::cpu::{self, Meter};
 use crate::lane::Findings;
 use crate::report::{Effort, Measurements};
+use crate::routes::Routes;
 use crate::session::{STOP_CHECK_EVERY, Session};
 use crate::source::{Lane, Route};
-use crate::target::Target;
 use crate::trace;
 use crate::workload::{LEDGERS, PARTITIONS, Plan, Pools};
 
@@ -34,19 +34,19 @@ pub struct Load<'a> {
 
 impl<'a> Load<'a> {
     /// Checks all that can be checked before anything is sent or written.
-    pub fn prepare(args: &'a Args, target: &Target) -> Result<Load<'a>> {
+    pub fn prepare(args: &'a Args, routes: &Routes) -> Result<Load<'a>> {
         let Some(workload) = args.workload else {
-            let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, target)?;
+            let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, routes)?;
             return Ok(Load { args, lanes, length, pools: None });
         };
         for name in PARTITIONS.map(|part| args.shape.ledgers.name(part)) {
-            ensure!(target.network().partition_named(&name).is_some(), "workloads need a network with {name}");
+            ensure!(routes.network().partition_named(&name).is_some(), "workloads need a network with {name}");
         }
-        ensure!(workload != Workload::Churn || target.localnet.is_some(), "churn starts validators, so it needs --dir");
-        let Plan { lanes, pools } = Plan::new(workload, &args.shape, target.regions.len(), fastrand::u32(..));
+        ensure!(workload != Workload::Churn || routes.localnet.is_some(), "churn starts validators, so it needs --dir");
+        let Plan { lanes, pools } = Plan::new(workload, &args.shape, routes.regions.len(), fastrand::u32(..));
         let operators = LEDGERS.map(|ledger| Route::Operator(args.shape.ledgers.name(ledger)));
         for route in lanes.iter().map(|lane| &lane.route).chain(&operators) {
-            target.config(0, route)?;
+            routes.config(0, route)?;
         }
         Ok(Load { args, lanes, length: Duration::from_secs_f64(args.shape.seconds), pools: Some(pools) })
     }
@@ -77,6 +77,7 @@ impl<'a> Load<'a> {
             origin_unix_ms: session.clock.zero_unix().as_millis() as u64,
             start_unix_ms: session.clock.unix(start).as_millis() as u64,
             changes,
+            accounts: session.routes.accounts().into_iter().map(String::from).collect(),
             ..measured?
         };
         let aftermath = churned.and_then(|()| {
@@ -144,7 +145,7 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
             let finished = threads.iter().all(|(_, thread)| thread.is_finished());
             if finished || Instant::now() >= next_sample {
                 session
-                    .target
+                    .routes
                     .localnet
                     .iter()
                     .flat_map(|localnet| localnet.manifest())
@@ -173,7 +174,7 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
     for (region, Findings { groups, lag, by_time, last_answer, unverified, starved_s }) in findings {
         groups
             .iter()
-            .for_each(|group| run.record(group.class, &group.tag, &session.target.regions[region], &group.tally));
+            .for_each(|group| run.record(group.class, &group.tag, &session.routes.regions[region], &group.tally));
         run.by_time.add(&by_time);
         effort.lag.add(&lag);
         effort.starved_s = effort.starved_s.into_iter().chain(starved_s).reduce(f64::max);

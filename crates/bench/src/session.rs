@@ -1,4 +1,4 @@
-//! What all of a run's threads share: the target, the clock, the history and the wish to stop.
+//! What all of a run's threads share: the routes, the clock, the history and the wish to stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,21 +6,17 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use chimera_client::{Attempt, Client, Config, Error};
+use chimera_harness::{History, Line, Writer};
 use chimera_ops::{Outcome, Request, Status};
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::history::{History, Line, Writer};
-use crate::target::{Route, Target};
+use crate::routes::{Route, Routes, runtime};
 
 /// Setting up and auditing are not measured, and outlast a fault whatever patience the load has.
 const ERRAND_PATIENCE: Duration = Duration::from_secs(60);
 /// How soon a waiting thread notices an interrupt.
 pub const STOP_CHECK_EVERY: Duration = Duration::from_millis(100);
-
-pub fn runtime() -> Result<tokio::runtime::Runtime> {
-    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
-}
 
 /// Monotonic, so that a history's order is real even if the system's clock is set meanwhile.
 #[derive(Debug, Clone, Copy)]
@@ -59,7 +55,7 @@ impl Clock {
 }
 
 pub struct Session {
-    pub target: Target,
+    pub routes: Routes,
     pub clock: Clock,
     pub history: Option<History>,
     pub keeps_certificates: bool,
@@ -82,13 +78,14 @@ impl Session {
     pub fn recorder(&self, region: usize) -> Recorder<'_> {
         Recorder {
             session: self,
-            region: &self.target.regions[region],
+            region: &self.routes.regions[region],
+            account: self.routes.account(region).filter(|_| self.routes.accounts().len() > 1),
             writer: self.history.as_ref().map(History::writer),
         }
     }
 
     pub fn errand_client(&self, route: &Route) -> Result<Client> {
-        Ok(Client::new(Config { patience: ERRAND_PATIENCE, ..self.target.config(0, route)? })?)
+        Ok(Client::new(Config { patience: ERRAND_PATIENCE, ..self.routes.config(0, route)? })?)
     }
 
     /// Sends operations that are no part of the load, `window` at a time. Each must succeed.
@@ -146,6 +143,7 @@ struct Lost {
 pub struct Recorder<'a> {
     session: &'a Session,
     region: &'a str,
+    account: Option<&'a str>,
     writer: Option<Writer>,
 }
 
@@ -153,16 +151,16 @@ impl Recorder<'_> {
     pub fn write<T>(&mut self, attempt: &mut Attempt<T>, tag: &str, due: Instant) {
         let Some(writer) = &mut self.writer else { return };
         let [due_ms, sent_ms, done_ms] = [due, attempt.sent, attempt.done].map(|time| self.session.clock.ms(time));
-        let (op, region) = (&attempt.call.json, self.region);
+        let (op, region, account) = (&attempt.call.json, self.region, self.account);
         match &mut attempt.result {
             Ok(outcome) => {
                 outcome.certificate.take_if(|_| !self.session.keeps_certificates);
-                writer.write(op, &Line { tag, region, due_ms, sent_ms, done_ms, outcome });
+                writer.write(op, &Line { tag, region, due_ms, sent_ms, done_ms, outcome, account, signer: None });
             }
             Err(error) => {
                 let unverified = matches!(error, Error::Unverified(_));
                 let outcome = Lost { status: Status::Pending, lost: error.to_string(), unverified };
-                writer.write(op, &Line { tag, region, due_ms, sent_ms, done_ms, outcome });
+                writer.write(op, &Line { tag, region, due_ms, sent_ms, done_ms, outcome, account, signer: None });
             }
         }
     }

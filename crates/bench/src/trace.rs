@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use chimera_ops::{Operation, Request};
 use serde::Deserialize;
 
+use crate::routes::Routes;
 use crate::source::{Lane, Route, Source, Tag};
-use crate::target::Target;
 
 /// Each tag has figures of its own.
 const TAGS_MAX: usize = 1_024;
@@ -41,7 +41,7 @@ impl Source for Replay {
 }
 
 /// Checks the whole file, and returns its lanes and its length.
-pub fn load(path: &Path, target: &Target) -> Result<(Vec<Lane>, Duration)> {
+pub fn load(path: &Path, routes: &Routes) -> Result<(Vec<Lane>, Duration)> {
     let file = std::fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let (mut tags, mut length) = (BTreeSet::new(), LENGTH_MIN);
@@ -52,13 +52,13 @@ pub fn load(path: &Path, target: &Target) -> Result<(Vec<Lane>, Duration)> {
         }
         let Line { at_ms, region, tag, request } = serde_json::from_str(text)?;
         ensure!((0.0..=AT_MS_MAX).contains(&at_ms), "at_ms must be from 0 to {AT_MS_MAX}");
-        let unknown = || format!("there is no gateway in that region, only in {}", target.regions.join(", "));
-        let region = region.map_or(Some(0), |name| target.regions.iter().position(|known| *known == name));
+        let unknown = || format!("there is no gateway in that region, only in {}", routes.regions.join(", "));
+        let region = region.map_or(Some(0), |name| routes.regions.iter().position(|known| *known == name));
         let (region, route) = (region.with_context(unknown)?, route_of(&request.op));
         let (due, tag) = (Duration::from_secs_f64(at_ms / 1e3), tag.unwrap_or_else(|| "untagged".into()));
         tags.insert(tag.clone());
         ensure!(tags.len() <= TAGS_MAX, "a trace has at most {TAGS_MAX} different tags");
-        target.config(region, &route)?;
+        routes.config(region, &route)?;
         length = length.max(due);
         lanes.entry((region, route, request.op.is_read())).or_default().push((due, request, Tag::from(tag)));
         Ok(())

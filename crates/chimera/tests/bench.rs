@@ -73,7 +73,7 @@ fn every_workload_runs_on_one_localnet_with_one_seed() {
 
 #[test]
 fn rush_confirms_expires_moves_and_repeats_with_a_sound_history() {
-    let net = Net::up(&[]);
+    let net = Net::up(&["--marketplaces", "3"]);
     net.run("bench --workload rush --rate 300 --seconds 7 --from 3", &OUTPUT).ok();
     let (report, history) = (report(&net, "report"), checked(&net));
     assert_eq!(
@@ -83,6 +83,7 @@ fn rush_confirms_expires_moves_and_repeats_with_a_sound_history() {
     for tag in ["hold", "confirm", "cancel", "mass-cancel", "sale", "retry", "move"] {
         assert!(report["by_tag"][tag]["committed_per_s"].as_f64() > Some(0.0), "{tag}");
     }
+    assert_eq!(BTreeSet::from_iter(history.iter().map(|line| line["account"].as_str().unwrap())).len(), 3);
     let refused = history.iter().filter(|line| line["outcome"]["reason"] == "sold_out");
     assert_eq!(BTreeSet::from_iter(refused.map(|line| line["tag"].as_str())), [Some("sale")].into());
     assert!(net.run("feed --partition hotel+rail", &[]).ok().out.contains("expired"));

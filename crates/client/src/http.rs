@@ -32,10 +32,52 @@ pub(crate) const STREAM_TYPE: &str = "application/jsonl";
 
 pub(crate) type Body = UnsyncBoxBody<Bytes, Infallible>;
 
+type Pool = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Body>;
+
+/// Makes single requests that nothing verifies or repeats, for tools that judge the answers themselves.
+#[derive(Clone)]
+pub struct Connections(Pool);
+
+impl Connections {
+    /// Without `ca_pem`, the system's certificate authorities are loaded if some URL `is_secure`.
+    pub fn new(ca_pem: Option<&[u8]>, is_secure: bool) -> Result<Connections, Error> {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_WAIT_MAX));
+        let tls = tls_config(ca_pem, is_secure)?;
+        let connector =
+            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp);
+        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(IDLE_MAX)
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        Ok(Connections(pool))
+    }
+
+    /// Posts `json`, and returns the answer's body whatever its status.
+    pub async fn post(&self, url: &str, path: &str, token: &str, json: Bytes, wait: Duration) -> Result<Bytes, Error> {
+        Ok(self.at(url, token)?.call(0, path, Some(json), wait).await?.body)
+    }
+
+    /// Fails unless the status is one of success.
+    pub async fn get(&self, url: &str, path: &str, token: &str, wait: Duration) -> Result<Bytes, Error> {
+        let Reply { status, body, .. } = self.at(url, token)?.call(0, path, None, wait).await?;
+        match status.is_success() {
+            true => Ok(body),
+            false => Err(Error::Rejected { status: status.as_u16(), message: String::from_utf8_lossy(&body).into() }),
+        }
+    }
+
+    fn at(&self, url: &str, token: &str) -> Result<Http, Error> {
+        Ok(Http { pool: self.0.clone(), urls: [base_url(url)?].into(), authorization: bearer(token)? })
+    }
+}
+
 /// The gateways of a client, by number, and its credentials for them.
 #[derive(Clone)]
 pub(crate) struct Http {
-    pool: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Body>,
+    pool: Pool,
     urls: Arc<[String]>,
     authorization: HeaderValue,
 }
@@ -52,17 +94,8 @@ impl Http {
         if urls.is_empty() {
             return Err(Error::Config("no gateway is given".into()));
         }
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_WAIT_MAX));
-        let tls = tls_config(config.ca_pem.as_deref(), urls.iter().any(|url| url.starts_with("https:")))?;
-        let connector =
-            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp);
-        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-            .pool_idle_timeout(IDLE_MAX)
-            .pool_timer(TokioTimer::new())
-            .build(connector);
+        let is_secure = urls.iter().any(|url| url.starts_with("https:"));
+        let Connections(pool) = Connections::new(config.ca_pem.as_deref(), is_secure)?;
         Ok(Http { pool, urls, authorization: bearer(&config.token)? })
     }
 

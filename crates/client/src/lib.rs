@@ -21,6 +21,7 @@ use chimera_ops::VerifyError;
 use chimera_types::Network;
 
 pub use client::Client;
+pub use http::Connections;
 pub use stream::{Attempt, Call, IN_FLIGHT_MAX, Stream};
 pub use tokens::ReadTokens;
 pub use verifier::Verifier;

@@ -70,7 +70,7 @@ async fn send_all(session: &Session, ops: Vec<Value>, rng: &mut Rng) -> Vec<(Val
             return (op, Value::Null);
         }
         if let Some(partition) = op["partition"].as_str().filter(|_| op["key"].is_null()) {
-            let outcome = session.attempt(&session.target().any_reader(partition, &mut rng), &op, "audit").await;
+            let outcome = session.attempt(&session.any_reader(partition, &mut rng), &op, "audit").await;
             if is_final(&outcome) {
                 return (op, outcome);
             }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_check::{History, Inventory, Scope};
-use chimera_types::Network;
 use clap::ValueEnum;
 use fastrand::Rng;
 use tokio::signal::unix::{SignalKind, signal};
@@ -92,8 +91,8 @@ struct Remote {
     token: Option<String>,
     /// One for each ledger
     #[arg(long = "operator-token", value_name = "LEDGER=TOKEN", env = "CHIMERA_OPERATOR_TOKENS")]
-    #[arg(value_delimiter = ',', hide_env_values = true)]
-    operator_tokens: Vec<String>,
+    #[arg(value_delimiter = ',', hide_env_values = true, value_parser = chimera_harness::pair)]
+    operator_tokens: Vec<(String, String)>,
     /// The certificates to trust for https, as PEM
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
@@ -101,24 +100,15 @@ struct Remote {
 
 impl Remote {
     fn connect(&self, history: &Path) -> Result<Arc<Session>> {
-        let read = |path: &PathBuf| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-        let genesis = serde_json::from_slice(&read(self.genesis.as_ref().context("--url needs --genesis")?)?)?;
-        let split = |pair: &String| pair.split_once('=').map(|(ledger, token)| (ledger.into(), token.into()));
         let target = Target {
+            genesis: self.genesis.clone().context("--url needs --genesis")?,
+            ca: self.ca.clone(),
             token: self.token.clone().unwrap_or_default(),
-            operator_tokens: self
-                .operator_tokens
-                .iter()
-                .map(split)
-                .collect::<Option<_>>()
-                .context("expected LEDGER=TOKEN")?,
+            operator_tokens: self.operator_tokens.iter().cloned().collect(),
             gateways: self.urls.iter().map(|url| Endpoint::at(url)).collect(),
             validators: self.validator_urls.iter().map(|url| Endpoint::at(url)).collect(),
-            victims: Vec::new(),
         };
-        let ca_pem = self.ca.as_ref().map(read).transpose()?.unwrap_or_default();
-        let session =
-            Session::new(Network::new(genesis).map_err(|problem| anyhow!(problem))?, target, &ca_pem, history)?;
+        let session = Session::new(target, history)?;
         if let Some(ledger) = session.ledgers().find(|ledger| !session.target().operator_tokens.contains_key(*ledger)) {
             bail!("--operator-token has no token for {ledger}");
         }
@@ -168,7 +158,7 @@ async fn record(args: &Args, out: &Path) -> Result<Summary> {
         }
         let cluster = cluster.insert(Cluster::open(&dir)?);
         let target = Target::from(&cluster.localnet.manifest()?);
-        drive(args, Session::new(cluster.localnet.network()?, target, &[], &history)?, Some(cluster)).await
+        drive(args, Session::new(target, &history)?, Some(cluster)).await
     };
     let summary = tokio::select! {
         summary = work => return summary,

@@ -146,8 +146,8 @@ impl Story {
             // A client that never comes back, whatever it was told.
             0 => self.once(&op).await,
             1 => {
-                let (target, session) = (self.session.target(), &self.session);
-                let (one, other) = (target.any_gateway(&mut self.rng), target.any_gateway(&mut self.rng));
+                let session = &self.session;
+                let (one, other) = (session.any_gateway(&mut self.rng), session.any_gateway(&mut self.rng));
                 tokio::join!(session.attempt(&one, &op, "twin"), session.attempt(&other, &op, "twin")).0
             }
             _ => self.insist(&op).await,
@@ -198,7 +198,7 @@ impl Story {
     /// A cancel races its own booking.
     async fn give_up(&mut self) {
         let op = self.scarce_booking();
-        let (session, gateway) = (self.session.clone(), self.session.target().any_gateway(&mut self.rng));
+        let (session, gateway) = (self.session.clone(), self.session.any_gateway(&mut self.rng));
         let (_, cancelled) = tokio::join!(session.attempt(&gateway, &op, "load"), self.amend("cancel", &op));
         self.read_booking(&op, &cancelled).await;
     }
@@ -307,7 +307,7 @@ impl Story {
             op["consistency"] = "local".into();
             op["after"] = Value::from_iter(after["token"].as_str().filter(|_| is_final(after)));
         }
-        let reader = self.session.target().any_reader(&self.partition, &mut self.rng);
+        let reader = self.session.any_reader(&self.partition, &mut self.rng);
         self.session.attempt(&reader, &op, "load").await
     }
 }

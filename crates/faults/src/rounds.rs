@@ -68,7 +68,7 @@ impl<'a, 'b> Scene<'a, 'b> {
         self.victims.extend(fault.victims.iter().cloned());
         self.restarting.extend(fault.victims.iter().filter(|_| fault.restarts).cloned());
         self.striker.strike(kind, fault, &mut self.rng).await?;
-        session.retarget(Target { victims: self.victims.clone(), ..Target::from(&cluster.localnet.manifest()?) });
+        session.retarget(Target::from(&cluster.localnet.manifest()?), &self.victims);
         Ok(())
     }
 

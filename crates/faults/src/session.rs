@@ -1,15 +1,14 @@
 //! Sends attempts, verifies their certificates, and records each in the history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
-use chimera_client::Verifier;
+use anyhow::Result;
+use chimera_client::{Connections, Verifier};
+use chimera_harness::{History, Line, Writer};
 use chimera_ops::{Outcome, Request};
 use chimera_types::Network;
 use fastrand::Rng;
@@ -41,15 +40,17 @@ pub struct Session {
     /// The account that the token stands for, if that is known.
     pub account: Option<String>,
     pub network: Arc<Network>,
-    http: reqwest::Client,
+    http: Connections,
     verifier: Verifier,
     started: Instant,
     keys: AtomicU64,
     target: Mutex<Arc<Target>>,
     /// The keys that are known to sign, by gateway and by the operator's ledger, or `None` for the account.
     signers: Mutex<BTreeMap<(String, Option<String>), String>>,
-
-    history: Arc<Mutex<io::Result<BufWriter<File>>>>,
+    /// The validators that the current fault hits, which get more than their share of reads.
+    victims: Mutex<Vec<String>>,
+    /// The writer comes first, since a history waits for that when it is dropped.
+    history: Arc<Mutex<Option<(Writer, History)>>>,
     samples: Mutex<Vec<Sample>>,
     /// By key: every write that may have taken effect, and whether its final, full answer is known.
     writes: Mutex<BTreeMap<String, (Value, bool)>>,
@@ -73,10 +74,8 @@ pub fn partition_of(book: &Value) -> String {
 }
 
 impl Session {
-    pub fn new(network: Arc<Network>, target: Target, ca_pem: &[u8], history: &Path) -> Result<Arc<Self>> {
-        let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
-        let roots = reqwest::Certificate::from_pem_bundle(ca_pem)?;
-        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    pub fn new(target: Target, history: &Path) -> Result<Arc<Self>> {
+        let (network, history) = (target.config()?.verifier.network().clone(), History::create(history, 0)?);
         let accounts: BTreeSet<_> =
             network.genesis().ledgers.iter().flat_map(|ledger| ledger.accounts.keys()).collect();
         Ok(Arc::new(Self {
@@ -84,13 +83,14 @@ impl Session {
             network: network.clone(),
             partitions: network.partitions().map(|partition| network.partition_name(partition).into()).collect(),
             run_id: format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()),
-            http: http.tls_certs_only(roots).timeout(PATIENCE).build()?,
+            http: target.connections()?,
             verifier: Verifier::new(network),
             started: Instant::now(),
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
             signers: Mutex::default(),
-            history: Arc::new(Mutex::new(Ok(BufWriter::new(file)))),
+            victims: Mutex::default(),
+            history: Arc::new(Mutex::new(Some((history.writer(), history)))),
             samples: Mutex::default(),
             writes: Mutex::default(),
         }))
@@ -109,6 +109,7 @@ impl Session {
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
             signers: Mutex::default(),
+            victims: Mutex::default(),
             history: self.history.clone(),
             samples: Mutex::default(),
             writes: Mutex::default(),
@@ -133,8 +134,23 @@ impl Session {
         lock(&self.target).clone()
     }
 
-    pub fn retarget(&self, target: Target) {
+    pub fn retarget(&self, target: Target, victims: &[String]) {
         *lock(&self.target) = Arc::new(target);
+        *lock(&self.victims) = victims.to_vec();
+    }
+
+    pub fn any_gateway(&self, rng: &mut Rng) -> Endpoint {
+        let target = self.target();
+        target.gateways[rng.usize(..target.gateways.len())].clone()
+    }
+
+    /// A validator of the partition, or now and then a gateway.
+    pub fn any_reader(&self, partition: &str, rng: &mut Rng) -> Endpoint {
+        let (target, victims, kind) = (self.target(), lock(&self.victims), rng.u8(..4));
+        let serving = target.validators.iter().filter(|validator| kind > 0 && validator.serves(partition));
+        let (hit, spared): (Vec<_>, Vec<_>) = serving.partition(|validator| victims.contains(&validator.name));
+        let among = if kind == 1 && !hit.is_empty() { hit } else { [hit, spared].concat() };
+        rng.choice(among).cloned().unwrap_or_else(|| self.any_gateway(rng))
     }
 
     pub fn samples(&self) -> MutexGuard<'_, Vec<Sample>> {
@@ -167,8 +183,7 @@ impl Session {
     }
 
     pub async fn get(&self, at: &Endpoint, path: &str) -> Result<Vec<u8>> {
-        let request = self.http.get(format!("{}{path}", at.url)).bearer_auth(&self.target().token);
-        Ok(request.send().await?.error_for_status()?.bytes().await?.into())
+        Ok(self.http.get(&at.url, path, &self.target().token, PATIENCE).await?.into())
     }
 
     pub async fn status(&self, at: &Endpoint) -> Result<Value> {
@@ -179,7 +194,7 @@ impl Session {
     pub async fn insist(&self, op: &Value, tag: &str, limit: Duration, rng: &mut Rng) -> Value {
         let deadline = Instant::now() + limit;
         for tries in 1.. {
-            let outcome = self.attempt(&self.target().any_gateway(rng), op, tag).await;
+            let outcome = self.attempt(&self.any_gateway(rng), op, tag).await;
             if is_final(&outcome) || outcome["error"]["code"] == "key_reused" || Instant::now() >= deadline {
                 return outcome;
             }
@@ -204,7 +219,7 @@ impl Session {
             && let Err(error) = self.verify(at, &op, &outcome).await
         {
             // A verifier that could fetch no validator sets has shown nothing against the certificate.
-            let unverified = !error.is::<reqwest::Error>();
+            let unverified = !error.is::<chimera_client::Error>();
             outcome =
                 json!({"status": "pending", "lost": format!("{error:#}"), "unverified": unverified, "got": outcome});
         }
@@ -212,8 +227,10 @@ impl Session {
             fields.remove("certificate");
         }
         self.remember(&op, &outcome, sent_ms, done_ms);
-        self.record(&json!({"op": op, "tag": tag, "region": at.name, "due_ms": sent_ms, "sent_ms": sent_ms,
-                            "done_ms": done_ms, "outcome": outcome, "account": self.account, "signer": signer}));
+        let (region, account, signer) = (&at.name, self.account.as_deref(), signer.as_deref());
+        let line = Line { tag, region, due_ms: sent_ms, sent_ms, done_ms, outcome: &outcome, account, signer };
+        let op = op.to_string();
+        lock(&self.history).iter_mut().for_each(|(writer, _)| writer.write(op.as_bytes(), &line));
         outcome
     }
 
@@ -221,8 +238,7 @@ impl Session {
         let target = self.target();
         let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || op["op"] == "feed");
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
-        let request = self.http.post(format!("{}/v1/ops", at.url)).header("content-type", "application/json");
-        let body = request.bearer_auth(token).body(op.to_string()).send().await?.bytes().await?;
+        let body = self.http.post(&at.url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;
         let outcome: Value = serde_json::from_slice(&body)?;
         anyhow::ensure!(outcome["status"].is_string(), "the answer is no outcome");
         Ok(outcome)
@@ -256,19 +272,10 @@ impl Session {
         }
     }
 
-    fn record(&self, line: &Value) {
-        let text = line.to_string();
-        let mut history = lock(&self.history);
-        if let Ok(file) = &mut *history
-            && let Err(error) = writeln!(file, "{text}")
-        {
-            *history = Err(error);
-        }
-    }
-
     /// Fails if any line could not be written.
     pub fn close_history(&self) -> Result<()> {
-        let history = std::mem::replace(&mut *lock(&self.history), Err(io::Error::other("it is closed")));
-        history.and_then(|mut file| file.flush()).context("cannot write the history")
+        let Some((writer, history)) = lock(&self.history).take() else { return Ok(()) };
+        drop(writer);
+        history.finish()
     }
 }

@@ -16,6 +16,9 @@ pub struct Manifest {
     /// By ledger.
     pub operator_tokens: BTreeMap<String, String>,
     pub gateways: Vec<GatewayEntry>,
+    /// Those of further marketplaces, which take the same tokens.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_gateways: Vec<GatewayEntry>,
     pub validators: Vec<ValidatorEntry>,
     /// By ledger, the number of the validator set that the weights are from.
     pub epochs: BTreeMap<String, u32>,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chimera_bench::args::{Shape, TargetArgs};
-use chimera_bench::target::{Route, Target};
+use chimera_bench::routes::{Route, Routes};
 use chimera_client::Client;
 use clap::{Parser, ValueEnum};
 use serde_json::{Value, json};
@@ -53,7 +53,7 @@ struct Ending<'a> {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let target = Target::new(&args.target, PATIENCE)?;
+    let target = Routes::new(&args.target, PATIENCE)?;
     let mut workload = Workload::new(args.traffic, &args.shape, target.regions.len())?;
     if args.protocol != Protocol::Bundle {
         workload.keep_stock_on_base_chains();
@@ -85,7 +85,7 @@ fn runtime() -> Result<Runtime> {
 /// Starts each of a region's trips when it is due, whatever became of the earlier ones.
 async fn offer<'a>(
     args: &Args,
-    target: &Target,
+    target: &Routes,
     region: usize,
     trips: &'a [Trip],
     start: Instant,

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use chimera_bench::target::{Route, Target};
+use chimera_bench::routes::{Route, Routes};
 use chimera_client::Client;
 use chimera_ops::{Book, Operation, Outcome, ReadPool, Status, Stock};
 
 const STOCKINGS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 4_096;
 
-async fn send_all(target: &Target, route: Route, ops: Vec<Operation>, window: usize) -> Result<Vec<Outcome>> {
+async fn send_all(target: &Routes, route: Route, ops: Vec<Operation>, window: usize) -> Result<Vec<Outcome>> {
     let mut results = BTreeMap::new();
     let client = Client::new(target.config(0, &route)?)?;
     client.send_all(ops, window, |position, result| drop(results.insert(position, result))).await;
@@ -22,7 +22,7 @@ async fn send_all(target: &Target, route: Route, ops: Vec<Operation>, window: us
     results.into_values().map(check).collect()
 }
 
-pub async fn stock(target: &Target, stock: &[Stock]) -> Result<()> {
+pub async fn stock(target: &Routes, stock: &[Stock]) -> Result<()> {
     let ledgers: BTreeSet<_> = stock.iter().map(|stock| &stock.ledger).collect();
     let stock_ledger = |ledger: &String| {
         let ops = stock.iter().filter(|stock| stock.ledger == *ledger).cloned().map(Operation::Stock).collect();
@@ -32,7 +32,7 @@ pub async fn stock(target: &Target, stock: &[Stock]) -> Result<()> {
 }
 
 /// The committed trips' units must be booked, and nothing else: no leg of an aborted trip, and no lock.
-pub async fn audit(target: &Target, stock: &[Stock], committed: impl Iterator<Item = &Book>) -> Result<()> {
+pub async fn audit(target: &Routes, stock: &[Stock], committed: impl Iterator<Item = &Book>) -> Result<()> {
     let places =
         stock.iter().flat_map(|stock| stock.pools.iter().map(move |pool| (&stock.ledger, pool, &stock.partition)));
     let places: BTreeSet<_> = places.collect();

@@ -141,6 +141,7 @@ pub struct Report {
     pub format: u32,
     pub workload: String,
     pub seconds: f64,
+    pub marketplaces: usize,
     #[serde(flatten)]
     pub bookings: RegionalFigures,
     pub by_tag: BTreeMap<String, Figures>,
@@ -171,6 +172,7 @@ impl Report {
             format: REPORT_FORMAT,
             workload: run.workload.clone(),
             seconds: run.seconds,
+            marketplaces: run.accounts.len().max(1),
             bookings: RegionalFigures::of(&run.bookings, &run),
             by_tag: run.by_tag.iter().map(|(tag, tally)| (tag.clone(), Figures::of(tally, &run, None))).collect(),
             by_minute: run.by_time.by_minute.iter().map(PeriodFigures::of).collect(),
@@ -261,6 +263,9 @@ impl fmt::Display for Report {
         }
         for Change { at_s, ledger, what, margin_percent, .. } in &self.validator_changes {
             writeln!(f, "At {at_s:.1} s, {ledger}: {what}. The hotel's margin toward rail is {margin_percent:.1}%.")?;
+        }
+        if self.marketplaces > 1 {
+            writeln!(f, "The load came from {} marketplaces.", self.marketplaces)?;
         }
         if let Some(validators) = self.bookings.all.validator_cpu_s {
             writeln!(f, "Validators used {validators:.1} CPU-s, and gateways {}.", shown(self.gateway_cpu_s))?;

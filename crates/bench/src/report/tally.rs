@@ -1,6 +1,6 @@
 //! Counts and waits in a form that adds up, across threads and across generators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_types::PartitionId;
 use serde::{Deserialize, Serialize};
@@ -125,6 +125,9 @@ pub struct Measurements {
     pub gateway_cpu_s: Option<f64>,
     pub generators: Vec<Effort>,
     pub changes: Vec<Change>,
+    /// The marketplaces that the gateways act for.
+    #[serde(default)]
+    pub accounts: BTreeSet<String>,
 }
 
 /// One change of validators that the `churn` workload made.
@@ -170,6 +173,7 @@ impl Measurements {
             (self.validator_cpu_s, self.gateway_cpu_s) = (other.validator_cpu_s.clone(), other.gateway_cpu_s);
         }
         self.generators.extend_from_slice(&other.generators);
+        self.accounts.extend(other.accounts.iter().cloned());
         self.changes.extend_from_slice(&other.changes);
     }
 }

@@ -65,6 +65,9 @@ pub struct Up {
     /// CSV with the columns ledger, pool, units and partition, to stock before the network counts as ready
     #[arg(long, value_name = "FILE")]
     inventory: Option<PathBuf>,
+    /// Deals the regions' gateways among this many accounts, for `chimera bench`. Other commands act for the first
+    #[arg(long, value_name = "N")]
+    marketplaces: Option<std::num::NonZeroUsize>,
     /// Leaves a process down when it dies
     #[arg(long)]
     no_restart: bool,
@@ -157,7 +160,7 @@ impl Up {
             loss_percent: self.loss.unwrap_or(0.0),
             block_interval_ms: self.block_interval_ms(&topology),
         };
-        Site::create(layout, &topology, trips, &self.policy, tuning)
+        Site::create(layout, &topology, trips, &self.policy, self.marketplaces.map_or(1, usize::from), tuning)
     }
 
     /// Keeps the earlier tuning, apart from what the flags ask for.
@@ -173,6 +176,9 @@ impl Up {
             let same = parse_round_trips(&source, &regions)? == *trips;
             ensure!(same, "the network in {dir} was made with other round trips, which are part of its genesis");
         }
+        let accounts = site.network.genesis().ledgers[0].accounts.len();
+        let is_as_asked = self.marketplaces.is_none_or(|count| count.get() == accounts);
+        ensure!(is_as_asked, "the network in {dir} was made with another number of marketplaces: {accounts}");
         let set = |name: &str| site.network.ledger_named(name).map(|id| &site.network.ledger(id).set);
         let same_policy =
             self.policy.min_margin.iter().all(|(l, margin)| set(l).is_some_and(|s| s.min_margin == *margin))

@@ -92,6 +92,9 @@ pub struct Member {
     /// Where a validator listens for peers. A gateway has none.
     pub peer: Option<SocketAddr>,
     pub api: SocketAddr,
+    /// For a gateway of another marketplace than the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
 }
 
 /// The contents of `plan.json`.
@@ -122,6 +125,7 @@ impl Site {
         topology: &Topology,
         trips: RoundTrips,
         policy: &Policy,
+        marketplaces: usize,
         tuning: Tuning,
     ) -> Result<Site> {
         clear_unfinished(&layout)?;
@@ -135,11 +139,17 @@ impl Site {
         // Commands try the gateways in this order, so the most central comes first.
         let mut regions: Vec<_> = topology.regions().into_iter().collect();
         regions.sort_by_key(|region| trips.get(*region).map(|trips| trips.values().sum::<u32>()));
-        for region in regions {
+        ensure!(marketplaces <= regions.len(), "each marketplace needs a region, and there are {}", regions.len());
+        let others: Vec<_> = (2..=marketplaces).map(|number| format!("{ACCOUNT}-{number}")).collect();
+        for name in others.iter().cloned() {
+            keygen::generate(&Holder::Account { name }, &layout.keys())?;
+        }
+        for (nth, region) in regions.into_iter().enumerate() {
+            let account = (nth % marketplaces).checked_sub(1).map(|other| others[other].clone());
             let name = format!("gateway-{region}");
             ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
             let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
-            members.push(Member { name, region: region.into(), identity, peer: None, api: ports.take()? });
+            members.push(Member { name, region: region.into(), identity, peer: None, api: ports.take()?, account });
         }
         keygen::generate(&Holder::Account { name: ACCOUNT.into() }, &layout.keys())?;
         tokens::add(&layout.tokens(), None)?;
@@ -237,13 +247,14 @@ impl Site {
 
     fn configure(&self, member: &Member) -> Result<()> {
         let Site { layout, plan, network, .. } = self;
+        let account = member.account.as_deref().unwrap_or(ACCOUNT);
         let common = Common {
             genesis: layout.genesis(),
             key: layout.key(&member.peer.map_or_else(|| format!("{}.gateway", member.name), |_| member.name.clone())),
             data_dir: layout.data(&member.name),
             api: member.api,
             tokens: layout.tokens(),
-            account: Some(ACCOUNT.into()),
+            account: Some(account.into()),
             tls_certificate: None,
             tls_key: None,
             block_interval_ms: Some(plan.tuning.block_interval_ms),
@@ -258,7 +269,7 @@ impl Site {
             None => {
                 let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
                 let operator_key = network.genesis().ledgers.iter().map(|ledger| key(&ledger.name)).collect();
-                let account_key = Some(layout.key(&format!("{ACCOUNT}.account")));
+                let account_key = Some(layout.key(&format!("{account}.account")));
                 Role::Gateway { common, region: member.region.clone(), account_key, traveler_key: None, operator_key }
             }
         };
@@ -274,7 +285,7 @@ fn make_validator_key(layout: &Layout, ports: &mut Ports, name: &str, region: &s
     let (peer, api) = (ports.take()?, ports.take()?);
     let holder = Holder::Validator { name: name.into(), region: region.into(), address: peer.to_string() };
     let identity = keygen::generate(&holder, &layout.keys())?.identity();
-    Ok(Member { name: name.into(), region: region.into(), identity, peer: Some(peer), api })
+    Ok(Member { name: name.into(), region: region.into(), identity, peer: Some(peer), api, account: None })
 }
 
 /// Removes what an interrupted set-up left, and refuses to touch anything else.

@@ -1,17 +1,14 @@
 //! Runs a localnet's processes, and keeps `localnet.json` true.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_client::Client;
+use chimera_client::{Client, Connections};
 use chimera_localnet::{GatewayEntry, MANIFEST_FILE, Manifest, Request, ValidatorEntry};
 use chimera_types::{Card, ValidatorSet};
 use rustix::process::Signal;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 use super::control::{self, Call};
@@ -52,6 +49,7 @@ impl Supervisor {
             token,
             operator_tokens: tokens.operators.into_iter().filter_map(first).collect(),
             gateways: Vec::new(),
+            other_gateways: Vec::new(),
             validators: Vec::new(),
             epochs: BTreeMap::new(),
             control,
@@ -108,7 +106,8 @@ impl Supervisor {
     }
 
     async fn wait_for(&mut self, member: &Member, deadline: Instant, bar: &Progress) -> Result<()> {
-        while !matches!(tokio::time::timeout(PROBE_WAIT_MAX, is_ready(member.api)).await, Ok(Ok(true))) {
+        let connections = Connections::new(None, false)?;
+        while connections.get(&url(member), "/readyz", &self.manifest.token, PROBE_WAIT_MAX).await.is_err() {
             for (member, process) in self.site.plan.members.iter().zip(&mut self.processes) {
                 if let Some(status) = process.reap() {
                     let (log, words) = (process.log.display(), process.last_words());
@@ -219,12 +218,14 @@ impl Supervisor {
     fn current_manifest(&self) -> Manifest {
         let epoch = |set: &Arc<ValidatorSet>| (self.site.network.ledger(set.id.ledger).name.clone(), set.id.epoch);
         let epochs = self.sets.iter().map(epoch).collect();
-        let mut manifest = Manifest { gateways: Vec::new(), validators: Vec::new(), epochs, ..self.manifest.clone() };
+        let mut manifest = Manifest { epochs, ..self.manifest.clone() };
+        (manifest.gateways, manifest.other_gateways, manifest.validators) = Default::default();
         for (member, process) in self.site.plan.members.iter().zip(&self.processes) {
             let (name, region, url) = (member.name.clone(), member.region.clone(), url(member));
             let (pid, command) = (process.pid, process.command.clone());
             if member.peer.is_none() {
-                manifest.gateways.push(GatewayEntry { name, region, url, pid, command });
+                let list = if member.account.is_none() { &mut manifest.gateways } else { &mut manifest.other_gateways };
+                list.push(GatewayEntry { name, region, url, pid, command });
                 continue;
             }
             let (weights, data_dir) = (self.weights_of(&name), self.site.layout.data(&name));
@@ -250,13 +251,6 @@ impl Drop for Supervisor {
 
 fn url(member: &Member) -> String {
     format!("http://{}", member.api)
-}
-
-async fn is_ready(api: SocketAddr) -> std::io::Result<bool> {
-    let (mut stream, mut status_line) = (TcpStream::connect(api).await?, [0; b"HTTP/1.0 200".len()]);
-    stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").await?;
-    stream.read_exact(&mut status_line).await?;
-    Ok(status_line.ends_with(b"200"))
 }
 
 /// The newest set of each ledger that the gateway answers for. Unlike a status, this asks no validator.

@@ -93,7 +93,7 @@ fn tally(scene: &mut Scene, bundles: &[Bundle]) -> Result<()> {
 async fn book(session: Arc<Session>, partition: String, is_over: Arc<AtomicBool>, mut rng: Rng) -> Answer {
     let mut op = ample_booking(&session, &partition);
     op["assurance"] = "overlap".into();
-    let gateway = session.target().any_gateway(&mut rng);
+    let gateway = session.any_gateway(&mut rng);
     let mut answer = Answer::TurnedAway;
     while !is_over.load(Ordering::Relaxed) {
         let outcome = session.attempt(&gateway, &op, "rush").await;

@@ -28,7 +28,7 @@ pub async fn run(scene: &mut Scene<'_, '_>, drill: Drill, ledger: &str) -> Resul
     let stock = json!({"op": "stock", "ledger": ledger, "pool": pool, "units": units, "partition": from});
     probes::decree(session, stock, &mut scene.rng).await?;
 
-    let gateway = session.target().any_gateway(&mut scene.rng);
+    let gateway = session.any_gateway(&mut scene.rng);
     let aim = if drill == Drill::KillSource { from } else { to };
     let (kind, victim) = match drill {
         Drill::KillMover => (Kind::KillGateway, gateway.name.clone()),

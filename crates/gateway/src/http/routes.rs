@@ -193,7 +193,9 @@ async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
 
 #[derive(Serialize, ToSchema)]
 struct Me {
-    /// Whether the token acts for this node's account.
+    /// The account that this node acts for, if any.
+    account: Option<String>,
+    /// Whether the token acts for that account.
     books: bool,
     /// The ledgers for whose operators it acts.
     operates: Vec<String>,
@@ -206,7 +208,7 @@ struct Me {
 ))]
 async fn get_me(State(api): State<Arc<Api>>, Caller { roles, .. }: Caller) -> Json<Me> {
     let operates = roles.operator_of.iter().map(|&ledger| api.office.network.ledger(ledger).name.clone());
-    Json(Me { books: roles.account, operates: operates.collect() })
+    Json(Me { account: api.office.authority.account.clone(), books: roles.account, operates: operates.collect() })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,5 +1,4 @@
-//! The history file. Lines wait in memory, compressed, until the load is over: written at once, their tens of
-//! megabytes a second would delay the syncs of validators that share the disk.
+//! The history file, which a thread of its own writes.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -13,34 +12,49 @@ use serde::Serialize;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNKS_QUEUED_MAX: usize = 1_024;
-/// Past this many compressed bytes the oldest lines go to the file during the run.
-const HELD_BYTES_MAX: usize = 2 << 30;
 
+/// Dropping it waits for its writers to be dropped, and completes the file.
 pub struct History {
     chunks: SyncSender<Vec<u8>>,
-    keeper: JoinHandle<io::Result<()>>,
+    keeper: Keeper,
 }
 
+struct Keeper(Option<JoinHandle<io::Result<()>>>);
+
 impl History {
-    pub fn create(path: &Path) -> anyhow::Result<History> {
+    /// Lines wait in memory, compressed, until they take `held_bytes_max` or the history is finished.
+    pub fn create(path: &Path, held_bytes_max: usize) -> anyhow::Result<History> {
         let file = File::create(path).with_context(|| format!("cannot write the history to {}", path.display()))?;
         let (chunks, received) = sync_channel(CHUNKS_QUEUED_MAX);
-        let keeper = std::thread::Builder::new().name("history".into()).spawn(move || keep(received.iter(), file))?;
-        Ok(History { chunks, keeper })
+        let thread = std::thread::Builder::new().name("history".into());
+        let keeper = thread.spawn(move || keep(received.iter(), file, held_bytes_max))?;
+        Ok(History { chunks, keeper: Keeper(Some(keeper)) })
     }
 
     pub fn writer(&self) -> Writer {
         Writer { chunk: Vec::new(), chunks: self.chunks.clone() }
     }
 
-    /// Completes the file, once every writer is dropped.
-    pub fn finish(self) -> anyhow::Result<()> {
+    /// Like dropping it, but fails if any line could not be written.
+    pub fn finish(mut self) -> anyhow::Result<()> {
         drop(self.chunks);
-        self.keeper.join().expect("the history thread does not panic").context("cannot write the history")
+        self.keeper.join().context("cannot write the history")
     }
 }
 
-fn keep(chunks: impl Iterator<Item = Vec<u8>>, mut file: File) -> io::Result<()> {
+impl Keeper {
+    fn join(&mut self) -> io::Result<()> {
+        self.0.take().map_or(Ok(()), |thread| thread.join().expect("the history thread does not panic"))
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        let _ = self.join();
+    }
+}
+
+fn keep(chunks: impl Iterator<Item = Vec<u8>>, mut file: File, held_bytes_max: usize) -> io::Result<()> {
     let mut write = |packed: Vec<u8>| {
         file.write_all(&lz4_flex::block::decompress_size_prepended(&packed).map_err(io::Error::other)?)
     };
@@ -50,7 +64,7 @@ fn keep(chunks: impl Iterator<Item = Vec<u8>>, mut file: File) -> io::Result<()>
         packed.shrink_to_fit();
         held_bytes += packed.len();
         held.push_back(packed);
-        while held_bytes > HELD_BYTES_MAX
+        while held_bytes > held_bytes_max
             && let Some(oldest) = held.pop_front()
         {
             held_bytes -= oldest.len();
@@ -69,6 +83,11 @@ pub struct Line<'a, O> {
     pub sent_ms: f64,
     pub done_ms: f64,
     pub outcome: O,
+    /// The account that the client's token stands for, and the key that signs for it, where those matter and are known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signer: Option<&'a str>,
 }
 
 /// One thread's way into the history.
