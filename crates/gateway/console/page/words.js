@@ -7,6 +7,7 @@ export const NO_ANSWER = "This node does not answer.";
 
 const ERRORS = new Map([
   ["unauthorized", "This token or this gateway may not do that."],
+  ["account_full", "The ledgers keep no more of this account's bookings. It may be suspended."],
   ["too_large", "The request is too large."],
   ["key_reused", "This key was already used for something else. Find it under Bookings, or enter another key."],
   ["overloaded", "The gateway is busy. Try again in a moment."],
@@ -34,6 +35,7 @@ const REASONS = new Map([
   ["insufficient_overlap", "the ledgers share too few validators at the moment"],
   ["already_stocked", "the ledger already has some of those units"],
   ["retired", "the pool is retired"],
+  ["too_complex", "its legs compete for the same pools in too many ways"],
   ["unsettled", "those units await a verdict, so try again later"],
 ]);
 

@@ -127,6 +127,31 @@ fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
     eventually("the confirmation is refused", || cluster.send(&confirm).reason == Some(Reason::Expired));
 }
 
+#[test]
+fn a_solo_partition_says_at_once_that_a_cancelled_room_awaits_its_verdict() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-99");
+    cluster.set_round_trip_to_r(350.0);
+    let (mut attempts, mut room) = (0, json!([]));
+    eventually("only the hotel has decided a cancellation", || {
+        attempts += 1;
+        let key = format!("b-{attempts}");
+        room = at(&cluster.commit(ACCOUNT, &bundle(&key)), "/holds/1/units");
+        let cancel = json!({"op": "cancel", "key": format!("undo-{key}"), "partition": SHARED, "booking": key, "assurance": "overlap"});
+        cluster.send(&cancel).assurance == Some(Assurance::Overlap)
+    });
+    cluster.stop("r");
+
+    let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "units": room, "from": SHARED, "to": "hotel"});
+    let answer = cluster.post("gateway", HOTEL, &home);
+    // Rail's vote may have left before it stopped, and then the room can go.
+    let (status, reason) = (at(&answer, "/status"), answer.reason);
+    assert!(status == "committed" || (status == "pending" && reason == Some(Reason::Unsettled)), "{answer:?}");
+    cluster.start_validator("r");
+    eventually("the same request is answered", || cluster.post("gateway", HOTEL, &home).is_final());
+    assert_eq!(at(&cluster.commit(HOTEL, &home), "/holds/0/units"), room);
+}
+
 /// Books until an answer comes that has only the hotel's quorum, which takes a slow rail.
 fn book_on_overlap(cluster: &Cluster) -> (Value, Outcome) {
     let (mut attempts, mut found) = (0, None);
