@@ -241,7 +241,9 @@ fn the_deployment_script_gives_a_network_that_books() {
     chimera(&format!("pool p --ledger hotel {desk}")).ok();
     assert!(chimera(&format!("status --stop c {desk}")).exits(3).out.contains("rail would be left with"));
     chimera(&format!("validators set --ledger hotel d=1 {desk}")).fails_with("give its card");
-    let joined = chimera(&format!("validators set --ledger hotel c=1 {desk}")).ok();
+    // The config of c doesn't have the hotel, which must not come to need it.
+    chimera(&format!("validators set --ledger hotel c=1 {desk}")).exits(3);
+    let joined = chimera(&format!("validators set --ledger hotel a=2 b=2 c=1 {desk}")).ok();
     assert!(joined.out.contains("now has validator set 1"), "{joined:?}");
 
     std::fs::write(out.join("new.token"), chimera("token add --file localhost/tokens.toml").ok().out).unwrap();

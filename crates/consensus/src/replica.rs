@@ -132,8 +132,6 @@ struct Peer {
     forgiven_at: Duration,
     /// Since when a question for reads has had no useful answer.
     unanswered_since: Option<Duration>,
-    /// When it last answered such a question as a voter of each ledger.
-    answered_at: BTreeMap<LedgerId, Duration>,
     /// It was sent this follower's credentials.
     introduced: bool,
 }

@@ -10,6 +10,7 @@ mod config;
 mod console;
 mod desk;
 mod drain;
+mod health;
 mod http;
 mod inbox;
 mod job;

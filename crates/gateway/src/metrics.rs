@@ -11,8 +11,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use crate::office::Office;
 use crate::reply::Certified;
-use crate::status::{self, Mode};
+use crate::status::{self, Mode, TroubleKind};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
 const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
@@ -98,7 +99,7 @@ impl Metrics {
 }
 
 /// The text of `/metrics`: the registry's series, and gauges from the status.
-pub fn exposition(registry: &Registry, status: &status::Status) -> Result<String, std::fmt::Error> {
+pub fn exposition(registry: &Registry, status: &status::Status, office: &Office) -> Result<String, std::fmt::Error> {
     type Labels = Vec<(&'static str, String)>;
     let mut gauges = Registry::with_prefix("chimera_status");
     let mut family = |name: &str, help: &str| {
@@ -128,6 +129,18 @@ pub fn exposition(registry: &Registry, status: &status::Status) -> Result<String
     }
     let spare = family("spare_weight", "A ledger's reachable weight, less its quorum");
     let missing = family("missing_validators", "A ledger's validators that are not reachable");
+    let trouble = family("trouble", "1 while this node has the trouble");
+    let has = |kind| status.troubles.iter().any(|trouble| trouble.kind == kind);
+    for kind in TroubleKind::ALL {
+        let name = serde_json::to_value(kind).map_err(|_| std::fmt::Error)?;
+        trouble(&[("kind", name.as_str().unwrap_or_default())], has(kind).into());
+    }
+    // Without a roll call, as on a validator, the leaders' counts serve.
+    for (ledger, counted) in office.health.attendance().into_iter().filter(|_| !has(TroubleKind::CutOff)) {
+        let labels = [("ledger", office.network.ledger(ledger).name.as_str())];
+        spare(&labels, counted.spare_weight as f64);
+        missing(&labels, counted.missing.into());
+    }
     for ledger in &status.ledgers {
         if let Some(reachable) = ledger.reachable_weight {
             spare(&[("ledger", &ledger.name)], reachable as f64 - ledger.quorum as f64);

@@ -7,21 +7,24 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_node::{Connected, Handle, Refused, SharedReplica};
 use chimera_ops::OpError;
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
 
 use crate::admission::{BULKY_WORK_IN_FLIGHT_MAX, Gate};
 use crate::authority::Authority;
 use crate::desk::{Step, Vantage};
 use crate::drain::Drain;
+use crate::health::{self, Health};
 use crate::inbox::Inbox;
 use crate::job::{self, Job, Query};
 use crate::reply::Outbox;
+use crate::status::Role;
 
 pub struct Office {
     pub network: Arc<Network>,
     pub authority: Authority,
     pub drain: Drain,
+    pub health: Health,
     doors: Vec<Door>,
     node: OnceLock<Handle<()>>,
 }
@@ -37,6 +40,7 @@ pub struct Door {
     pub lagging: AtomicBool,
     /// This validator has left the partition, and may never catch up with it.
     pub closed: AtomicBool,
+    pub leads: AtomicBool,
     pub inbox: Inbox,
     pub replica: RwLock<Option<SharedReplica>>,
 }
@@ -58,17 +62,26 @@ impl Default for Counter {
 }
 
 impl Office {
-    pub fn new(network: Arc<Network>, authority: Authority) -> Office {
+    pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Office> {
         let door = |partition| {
             let owners = network.ledgers_of(partition).iter().copied().map(Some).chain([None]);
             Door { counters: owners.map(|owner| (owner, Counter::default())).collect(), ..Door::default() }
         };
         let doors = network.partitions().map(door).collect();
-        Office { doors, network, authority, drain: Drain::default(), node: OnceLock::new() }
+        Ok(Office { doors, network, authority, drain: Drain::default(), health: Health::new()?, node: OnceLock::new() })
     }
 
     pub fn connect(&self, node: Handle<()>) {
         self.node.get_or_init(|| node);
+    }
+
+    /// This process's own, once its node has started.
+    pub fn identity(&self) -> Option<Identity> {
+        self.node.get().map(Handle::identity)
+    }
+
+    pub fn role(&self) -> Role {
+        if self.authority.is_gateway() { Role::Gateway } else { Role::Validator }
     }
 
     pub fn door(&self, partition: PartitionId) -> &Door {
@@ -124,6 +137,9 @@ impl Office {
 
     /// Why a partition that isn't ready can't be served here.
     pub fn not_ready(&self, partition: PartitionId) -> OpError {
+        if self.health.is_unknown_in(partition) {
+            return OpError::new(chimera_ops::ErrorCode::PartitionUnavailable, health::not_admitted(self, partition));
+        }
         if self.running().contains(&partition) {
             return job::behind();
         }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -20,13 +21,14 @@ use crate::http::{Api, routes};
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::tokens::Keyring;
-use crate::{ApiConfig, GatewayConfig, ValidatorConfig};
+use crate::{ApiConfig, GatewayConfig, ValidatorConfig, health};
 
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
 /// Together these stay under the 10 s after which Docker kills a process.
 const DRAIN_MAX: Duration = Duration::from_secs(5);
 const CLOSE_MAX: Duration = Duration::from_secs(2);
+const HANDOFF_MAX: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 const BACKLOG: u32 = 4_096;
 
@@ -47,13 +49,13 @@ impl Server {
         ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
         let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
         let workers = std::thread::available_parallelism().map_or(1, usize::from).min(GATEWAY_WORKERS_MAX);
-        Server::start(&config.node, role, &config.api, workers, Office::new(network, authority))
+        Server::start(&config.node, role, &config.api, workers, Office::new(network, authority)?)
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {
         let network = read_genesis(&config.node.genesis)?;
         let authority = Authority::of_validator(config, &network);
-        Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Office::new(network, authority))
+        Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Office::new(network, authority)?)
     }
 
     fn start(
@@ -77,8 +79,11 @@ impl Server {
         }
 
         let shared = office.clone();
+        let data_dir = &node.data_dir;
         let node = Node::start(node, role, move |partition, replica: &mut _| Desk::new(&shared, partition, replica))?;
         office.connect(node.handle());
+        health::probe_disk(Arc::downgrade(&office), data_dir)?;
+        workers[0].spawn(health::log_changes(office.clone()));
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);
@@ -120,15 +125,20 @@ impl Server {
     }
 }
 
-/// Returns once every client has its answers, or has had its time to take them.
+/// Returns once others lead in this validator's place and every client has its answers, or each has had its time.
 async fn drain(office: &Office, seats: &Seats) {
     tracing::info!("stopping: answering what was accepted");
-    for (phase, time_max) in [(Phase::Draining, DRAIN_MAX), (Phase::Closing, CLOSE_MAX)] {
-        office.drain.enter(phase);
-        let start = Instant::now();
-        while seats.has_clients() && start.elapsed() < time_max {
-            tokio::time::sleep(DRAIN_POLL).await;
-        }
+    let leads = || office.running().into_iter().any(|partition| office.door(partition).leads.load(Relaxed));
+    office.drain.enter(Phase::Draining);
+    tokio::join!(wait_while(leads, HANDOFF_MAX), wait_while(|| seats.has_clients(), DRAIN_MAX));
+    office.drain.enter(Phase::Closing);
+    wait_while(|| seats.has_clients(), CLOSE_MAX).await;
+}
+
+async fn wait_while(holds: impl Fn() -> bool, time_max: Duration) {
+    let start = Instant::now();
+    while holds() && start.elapsed() < time_max {
+        tokio::time::sleep(DRAIN_POLL).await;
     }
 }
 

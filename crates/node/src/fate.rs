@@ -5,11 +5,12 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 
 use anyhow::{Result, anyhow};
+use chimera_consensus::OpenError;
 use chimera_net::Waker;
 use chimera_store::StoreError;
 use chimera_types::PartitionId;
 
-/// The error of a node that ended because its disk failed. Somebody should check that disk before the next start.
+/// The error of a node that ended because its disk failed, or holds a log that it can't replay. Another start won't help.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct DiskFailure(String);
@@ -57,7 +58,9 @@ impl Fate {
         let mut state = self.state();
         if !matches!(state.end, Some(Err(_))) {
             state.end = Some(outcome.map_err(|error| {
-                let of_disk = error.chain().any(|cause| matches!(cause.downcast_ref(), Some(StoreError::Io { .. })));
+                let of_disk = error.chain().any(|cause| {
+                    cause.is::<OpenError>() || matches!(cause.downcast_ref(), Some(StoreError::Io { .. }))
+                });
                 let text = format!("{error:#}");
                 tracing::error!(error = text, "the node has failed");
                 Failure { text, of_disk }

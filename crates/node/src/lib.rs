@@ -20,6 +20,7 @@ mod partition;
 mod peers;
 mod rations;
 mod report;
+pub mod roll;
 mod storage;
 
 pub use census::Connected;

@@ -44,7 +44,7 @@ pub(crate) struct Partition<H: Hook> {
     own_messages: Vec<Message>,
 }
 
-fn read_clocks(started: Instant) -> Now {
+pub(crate) fn read_clocks(started: Instant) -> Now {
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Now { monotonic: started.elapsed(), wall_ms: wall.as_millis() as u64 }
 }

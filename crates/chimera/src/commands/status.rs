@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use chimera_gateway::status::{LedgerStatus, Mode, PartitionStatus, Status};
-use chimera_types::{Card, SetId};
+use chimera_types::{Card, Epoch, LedgerId, Network, SetId, ValidatorSet};
 use serde_json::json;
 
 use super::output::{EXIT_REFUSED, print_json, print_table, printable, words};
@@ -48,7 +48,11 @@ pub async fn run(Args { stop, retired, target }: Args) -> Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     };
-    objections.extend((!status.ready).then(|| "the node that answered is still catching up".into()));
+    if !status.ready {
+        let trouble = status.troubles.iter().find(|trouble| trouble.kind.disables(status.role));
+        let why = trouble.map_or("it is still catching up", |trouble| &trouble.text);
+        objections.push(format!("the node that answered isn't ready: {}", printable(why)));
+    }
     match (target.json, objections.is_empty()) {
         (true, verdict) => print_json(&json!({ "validator": name, field: verdict, "reasons": objections }))?,
         (false, true) => println!("{yes}"),
@@ -57,53 +61,78 @@ pub async fn run(Args { stop, retired, target }: Args) -> Result<ExitCode> {
     Ok(if objections.is_empty() { ExitCode::SUCCESS } else { EXIT_REFUSED.into() })
 }
 
+/// A ledger's objection if it has no quorum without the validator. One that has left may hold the only copy of the data
+/// until a quorum of its successors has caught up.
+fn lacks_quorum(ledger: &LedgerStatus, leaving: Option<&str>) -> Option<String> {
+    let own = ledger.validators.iter().find(|validator| Some(&*validator.name) == leaving && validator.reachable);
+    let left = ledger.reachable_weight.unwrap_or(0).saturating_sub(own.map_or(0, |own| own.weight.into()));
+    let absent = ledger.validators.iter().filter_map(|v| Some(format!("; {} {}", v.name, v.absence?.words())));
+    let (LedgerStatus { name, weight, quorum, .. }, why) = (ledger, printable(&absent.collect::<String>()));
+    (left < *quorum).then(|| format!("{name} would be left with weight {left} of {weight}, and needs {quorum}{why}"))
+}
+
 async fn against_stopping(connection: &Connection, status: &Status, name: &str) -> Result<Vec<String>> {
-    let lacks_quorum = |ledger: &LedgerStatus| {
-        let validator = ledger.validators.iter().find(|validator| validator.name == name)?;
-        let own = if validator.reachable { validator.weight.into() } else { 0 };
-        let left = ledger.reachable_weight.unwrap_or(0).saturating_sub(own);
-        let LedgerStatus { name, weight, quorum, .. } = ledger;
-        (left < *quorum).then(|| format!("{name} would be left with weight {left} of {weight}, and needs {quorum}"))
-    };
-    let objections = objections(connection, status, |card| card.name == name, lacks_quorum).await?;
+    let against = |ledger: &LedgerStatus, _| lacks_quorum(ledger, Some(name)).into_iter().collect();
+    let objections = objections(connection, status, |card| card.name == name, against).await?;
     objections.with_context(|| format!("no ledger has ever had a validator named {name:?}"))
 }
 
 async fn against_retiring(connection: &Connection, status: &Status, old: &Card) -> Result<Vec<String>> {
-    let in_use = |ledger: &LedgerStatus| match ledger.set.weight_of(&old.identity) {
-        0 => ledger.missing.contains(&old.name).then(|| format!("its new key doesn't vote in {} yet", ledger.name)),
-        weight => Some(format!("it has weight {weight} in {}", ledger.name)),
+    let against = |ledger: &LedgerStatus, last_epoch| {
+        let name = &ledger.name;
+        if let weight @ 1.. = ledger.set.weight_of(&old.identity) {
+            return vec![format!("it has weight {weight} in {name}")];
+        }
+        let successor = ledger.missing.contains(&old.name).then(|| format!("its new key doesn't vote in {name} yet"));
+        let trusting =
+            status.unrecorded_handovers.iter().filter(|late| late.ledger == *name && late.epoch <= last_epoch);
+        let trusting = trusting.map(|late| format!("{} has yet to record {name}'s new set in {}", late.to, late.from));
+        successor.into_iter().chain(lacks_quorum(ledger, None)).chain(trusting).collect()
     };
-    let objections = objections(connection, status, |card| card.identity == old.identity, in_use).await?;
+    let objections = objections(connection, status, |card| card.identity == old.identity, against).await?;
     objections.context("no ledger has ever had that key")
 }
 
-/// Each ledger's objection and its unfinished handovers, or `None` if there was never such a validator. Whatever can't
-/// be seen from here is an objection too.
+/// The objections of each ledger that has or had the validator, given the last epoch in which it served there, or `None`
+/// if there was never such a validator. Unfinished handovers, and whatever can't be seen from here, are objections too.
 async fn objections(
     connection: &Connection,
     status: &Status,
     is_meant: impl Fn(&Card) -> bool,
-    objection: impl Fn(&LedgerStatus) -> Option<String>,
+    against: impl Fn(&LedgerStatus, Epoch) -> Vec<String>,
 ) -> Result<Option<Vec<String>>> {
-    let (mut objections, mut known) = (Vec::new(), false);
-    for (ledger, id) in connection.network.genesis().ledgers.iter().zip(0..) {
+    let (network, mut objections, mut known) = (&connection.network, Vec::new(), false);
+    for (ledger, id) in network.genesis().ledgers.iter().zip(0..) {
         let seen = status.ledgers.iter().find(|seen| seen.name == ledger.name);
         let Some((seen, sets)) = seen.zip(connection.sets_with(id, status).await?) else {
             objections.push(format!("this node doesn't follow {}; ask one that does", ledger.name));
             continue;
         };
-        let served_since = |epoch| {
-            let later = (epoch..).map_while(|epoch| sets.get(SetId { ledger: id, epoch }));
-            later.flat_map(|set| &set.validators).any(|validator| is_meant(&validator.card))
-        };
-        known |= served_since(0);
-        objections.extend(objection(seen));
-        for handover in status.handovers.iter().filter(|late| late.ledger == ledger.name && served_since(late.epoch)) {
+        let has_it = |set: &ValidatorSet| set.validators.iter().any(|validator| is_meant(&validator.card));
+        let served = |&epoch: &Epoch| sets.get(SetId { ledger: id, epoch }).is_some_and(|set| has_it(set));
+        let Some(last_epoch) = (0..=sets.latest(id).id.epoch).rev().find(served) else { continue };
+        known = true;
+        objections.extend(against(seen, last_epoch));
+        for handover in status.handovers.iter().filter(|late| late.ledger == ledger.name) {
             objections.push(format!("{} has yet to hand over to {}'s newest set", handover.partition, ledger.name));
         }
+        if sets.latest(id).id != seen.set.id {
+            objections.push(format!("{} has changed its validators just now", ledger.name));
+        }
+        let unseen = unseen_partitions(network, id, status);
+        objections.extend(unseen.map(|name| format!("this node has no word of {name}; ask one that follows it")));
     }
     Ok((known || !objections.is_empty()).then_some(objections))
+}
+
+pub fn unseen_partitions<'a>(
+    network: &'a Network,
+    ledger: LedgerId,
+    status: &'a Status,
+) -> impl Iterator<Item = &'a str> {
+    let own = network.partitions().filter(move |&partition| network.ledgers_of(partition).contains(&ledger));
+    let names = own.map(|partition| network.partition_name(partition));
+    names.filter(|name| status.partitions.iter().all(|seen| seen.name != *name))
 }
 
 fn print(status: &Status) {

@@ -3,6 +3,8 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::common::*;
 use crate::site::*;
 
@@ -83,7 +85,7 @@ fn the_start_script_fails_if_a_process_dies_at_once() {
     start(&["--first", "a"]).ok();
     let pid = site.read("a.pid");
     let again = start(&["a"]);
-    signal(pid.trim().parse().unwrap(), rustix::process::Signal::KILL);
+    signal(pid.trim().parse().unwrap(), Signal::KILL);
     again.fails_with("a has stopped");
     assert_eq!(site.read("a.pid"), pid);
 }
@@ -123,4 +125,31 @@ fn a_partitions_folder_of_another_network_partition_or_key_is_refused() {
     assert!(start_on("data/a/hotel.store", Some("")).contains("belongs to another network or partition"));
     assert_eq!(start_on("own", Some("")), "ready\n");
     site.run("account", "booking here --partition hotel+rail").ok();
+}
+
+#[test]
+fn hosts_that_are_set_up_again_with_copies_of_their_passes_count_as_old_disks() {
+    let mut site = Site::generate(&FOUR);
+    ["a", "b", "c"].iter().for_each(|name| copy(&site, &format!("{name}.key.unused"), &format!("{name}.pass")));
+    site.first_start();
+    site.run("account", "book --key first hotel:home").ok();
+    for name in ["a", "b", "c"] {
+        site.kill(name);
+        std::fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+        copy(&site, &format!("{name}.pass"), &format!("{name}.key.unused"));
+        site.local(&format!("validator init --config {name}.validator.toml")).ok();
+    }
+    // The three are a quorum, and the only witness is slow.
+    site.kill(GATEWAY);
+    site.signal("d", Signal::STOP);
+    ["a", "b", "c"].iter().for_each(|name| site.start(name));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let ready =
+        |site: &Site| ["a", "b", "c"].map(|name| site.get(name, "/readyz").is_some_and(|answer| answer.0 == 200));
+    assert_eq!(ready(&site), [false; 3]);
+    site.signal("d", Signal::CONT);
+    let log = |name: &str| site.read(&format!("{name}.log"));
+    let caught = || ["a", "b", "c"].iter().filter(|name| log(name).contains("the disk is older than a vote")).count();
+    eventually("the witness to show their votes", || (caught() >= 2).then_some(()));
+    assert_eq!(ready(&site), [false; 3]);
 }

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod first_start;
+mod health;
 mod operators;
 mod processes;
 mod site;

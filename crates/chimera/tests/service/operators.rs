@@ -41,3 +41,48 @@ fn a_gateway_that_slept_through_a_change_of_all_validators_needs_a_seed_in_only_
     site.await_ready("sleeper");
     site.run_at(site.api("sleeper"), "account", "pool seat --ledger rail --partition rail").ok();
 }
+
+#[test]
+fn a_change_that_leaves_no_running_quorum_is_refused() {
+    let mut site = Site::up(&FOUR);
+    site.configure_validator("absent", "hotel");
+    site.add_validator("lost", "hotel", false);
+    site.add_validator("unwilling", "rail", true);
+    site.add_validator("sound", "hotel", true);
+    let set = |site: &Site, name: &str, weight| {
+        site.run("hotel", &format!("validators set --ledger hotel {name}={weight} --card {name}.card.json"))
+    };
+    for (name, why) in
+        [("absent", "doesn't answer"), ("lost", "started without `init`"), ("unwilling", "doesn't answer")]
+    {
+        let refused = set(&site, name, 2).exits(3);
+        assert!(refused.out.contains(&format!("{name} {why}")), "{refused:?}");
+    }
+    site.kill("d");
+    site.run("hotel", "validators set --ledger hotel c=0").exits(3);
+    site.run("hotel", "validators set --ledger hotel d=2").exits(3);
+    site.local("keygen validator c --region eu --address localhost:1 --out next").ok();
+    site.run("hotel", "validators rotate --ledger hotel --card next/c.card.json").exits(3);
+    assert!(set(&site, "sound", 9).ok().out.contains("now has validator set 1"));
+    site.book("b");
+}
+
+#[test]
+fn old_validators_are_needed_until_their_successors_have_the_data() {
+    let mut site = Site::up(&["a"]);
+    let booked = site.book("b");
+    site.configure_validator("next", "hotel,rail");
+    site.local("validator init --config next.validator.toml").ok();
+    for ledger in ["hotel", "rail"] {
+        site.run(ledger, &format!("validators set --ledger {ledger} a=0 next=1 --card next.card.json --force")).ok();
+    }
+    let retired = "status --retired ../keys/a.card.json";
+    for question in [retired, "status --stop a"] {
+        site.run("hotel", question).exits(3);
+    }
+    site.start("next");
+    site.await_command(retired, 0, "is retired");
+    site.kill("a");
+    let read = site.run_at(site.api("next"), "account", "booking b --partition hotel+rail --json").ok().json();
+    assert_eq!(read["booking"]["holds"], booked["holds"]);
+}

@@ -125,3 +125,22 @@ fn sigterm_answers_pending_where_no_outcome_comes() {
     assert_eq!(answer(waiting).unwrap().0, 202);
     assert!(site.await_exit(GATEWAY).success());
 }
+
+#[test]
+fn a_leader_hands_off_before_it_stops() {
+    let mut site = Site::up(&FOUR);
+    let leader_at = |site: &Site, name: &str| {
+        let status: Value = serde_json::from_str(&site.get(name, "/v1/status").unwrap().1).unwrap();
+        status["partitions"][2]["leader"].as_str().unwrap().to_owned()
+    };
+    let leader = leader_at(&site, GATEWAY);
+    site.write(&format!("{leader}.log"), "");
+    site.signal(&leader, Signal::TERM);
+    assert!(site.await_exit(&leader).success());
+    let log = site.read(&format!("{leader}.log"));
+    let names_another = |line: &str| {
+        line.contains("hotel+rail") && line.contains("leader=") && !line.contains(&format!("\"{leader}\""))
+    };
+    assert!(log.lines().any(names_another), "{log}");
+    site.book("b");
+}

@@ -17,6 +17,7 @@ use crate::common::*;
 
 pub const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 pub const GATEWAY: &str = "gateway";
+pub const FOUR: [&str; 4] = ["a", "b", "c", "d"];
 const FIRST_API_PORT: u16 = 18_400;
 
 static SITES: AtomicU32 = AtomicU32::new(0);
@@ -151,7 +152,7 @@ impl Site {
 
     /// `before` is for the shell that starts the process.
     pub fn process(&self, name: &str, before: &str) -> Command {
-        let role = if self.path(&format!("{name}.gateway.toml")).exists() { "gateway" } else { "validator" };
+        let role = self.role(name);
         let mut process = self.shell(name, &format!("{before}\nexec \"$0\" {role} --config {name}.{role}.toml"));
         let log = std::fs::File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
         process.stderr(log.unwrap());
@@ -188,6 +189,51 @@ impl Site {
         eventually(&format!("{name} to log {text:?}"), || {
             self.read(&format!("{name}.log")).contains(text).then_some(())
         });
+    }
+
+    #[track_caller]
+    pub fn await_unready(&self, name: &str, why: &str) {
+        let says_so = |answer: &(u16, String)| answer.0 == 503 && answer.1.contains(why);
+        eventually(&format!("{name} to say {why:?}"), || self.get(name, "/readyz").filter(says_so));
+    }
+
+    /// Repeats a command of the hotel's operator until it exits with `code` and prints `text`.
+    #[track_caller]
+    pub fn await_command(&self, words: &str, code: i32, text: &str) {
+        let what = format!("`{words}` to print {text:?}");
+        eventually(&what, || Some(self.run("hotel", words)).filter(|ran| ran.code == code && ran.out.contains(text)));
+    }
+
+    /// Breaks the links between one process and some others. Each must have been started after `watch_links`.
+    pub fn cut(&self, one: &str, others: &[&str]) {
+        for (name, cut) in others.iter().map(|&other| (other, vec![one])).chain([(one, others.to_vec())]) {
+            self.write_links(name, &cut);
+        }
+    }
+
+    pub fn watch_links(&self, names: &[&str]) {
+        for name in names {
+            let config = format!("{name}.{}.toml", self.role(name));
+            self.write(&config, self.read(&config).replace("[node]", &format!("[node]\nconditions = '{name}.links'")));
+            self.write_links(name, &[]);
+        }
+    }
+
+    pub fn write_links(&self, name: &str, cut: &[&str]) {
+        let mut conditions = chimera_net::Conditions::default();
+        for &peer in cut {
+            let config: toml::Table = self.read(&format!("{peer}.{}.toml", self.role(peer))).parse().unwrap();
+            let key = chimera_node::read_key(&self.path(config["node"]["key"].as_str().unwrap())).unwrap();
+            conditions
+                .processes
+                .insert(key.identity(), chimera_net::Process { name: peer.into(), region: "eu".into() });
+            conditions.cut.extend([peer.into()]);
+        }
+        conditions.write(&self.path(&format!("{name}.links"))).unwrap();
+    }
+
+    fn role(&self, name: &str) -> &'static str {
+        if self.path(&format!("{name}.gateway.toml")).exists() { "gateway" } else { "validator" }
     }
 
     /// A command that needs no gateway.

@@ -45,7 +45,6 @@ pub(super) struct Reads {
     asked: u64,
     needed: u64,
     asked_at: Duration,
-    roll_call: bool,
     widened_at: Duration,
     recalled_at: Duration,
     begun_at: Option<Duration>,
@@ -100,19 +99,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Begins a read that asks every validator, so that [`Replica::last_answer_of`] tells who could vote.
-    pub fn call_roll(&mut self) -> u64 {
-        self.reads.roll_call = true;
-        self.begin_read()
-    }
-
-    /// How long ago a validator answered a read for the ledger, unless its connection has broken since. One that is
-    /// still recovering is heard from, but gives no such answer.
-    pub fn last_answer_of(&self, validator: &Identity, ledger: LedgerId) -> Option<Duration> {
-        let peer = self.peers.get(validator).filter(|_| self.detector.heard_at(validator).is_some())?;
-        peer.answered_at.get(&ledger).map(|&at| self.cx.now.monotonic.saturating_sub(at))
-    }
-
     /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
     pub fn read_is_fresh(&self, id: u64, ledger: LedgerId) -> bool {
         self.reads.fresh.get(&ledger).is_some_and(|&fresh| fresh >= id)
@@ -162,9 +148,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// if those who answer aren't enough or a round is repeated.
     fn whom_to_ask(&mut self) -> Vec<Identity> {
         let (everyone, now) = (self.cx.members.everyone().clone(), self.cx.now.monotonic);
-        if std::mem::take(&mut self.reads.roll_call) {
-            return everyone.members().collect();
-        }
         let (committee, responsive) = (&everyone.committee, self.responsive());
         let repeated = self.reads.needed <= self.reads.asked;
         let may_widen = now >= self.reads.widened_at + WIDEN_TIMEOUTS * self.patience();
@@ -282,9 +265,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             self.peers.entry(from).or_default().unanswered_since = None;
         }
-        let answered = self.cx.ledgers().iter().filter(|ledger| heights.iter().any(|(of, _)| of == *ledger));
-        self.peers.entry(from).or_default().answered_at =
-            answered.map(|&ledger| (ledger, self.cx.now.monotonic)).collect();
         let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };
         if !round.answered.insert(from) {
             return;

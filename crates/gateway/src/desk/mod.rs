@@ -5,6 +5,7 @@ mod lane;
 mod queries;
 mod read;
 mod report;
+mod roll;
 mod survey;
 mod vantage;
 
@@ -15,14 +16,16 @@ use std::time::Duration;
 use chimera_consensus::{Now, Output};
 use chimera_node::{Hook, Replica, SharedReplica};
 use chimera_ops::limits::WAIT_MS_MAX;
-use chimera_types::{Height, LedgerId, PartitionId};
+use chimera_types::{Height, Identity, LedgerId, PartitionId};
 
 pub use self::arrival::Arrival;
 use self::lane::Lane;
 use self::queries::Queries;
 pub use self::read::{Read, Source};
+pub use self::report::Report;
 use self::report::Reporter;
-pub use self::report::{Report, Roll};
+pub use self::roll::Roll;
+use self::roll::Roster;
 pub use self::survey::Survey;
 pub use self::vantage::{Step, Vantage};
 use crate::drain::Phase;
@@ -42,6 +45,7 @@ pub struct Desk {
     lanes: Vec<Lane>,
     queries: Queries,
     reporter: Reporter,
+    roster: Roster,
     common: Common,
     era: Height,
     signs_due_ms: u64,
@@ -66,6 +70,7 @@ struct Context<'a> {
     partition: PartitionId,
     replica: &'a mut Replica,
     now_ms: u64,
+    wall_ms: u64,
     common: &'a mut Common,
 }
 
@@ -79,7 +84,8 @@ impl<'a> Context<'a> {
     ) -> Context<'a> {
         // Every wait runs out at once when the process is about to end.
         let skipped_ms = if office.drain.has_reached(Phase::Closing) { WAIT_MS_MAX } else { 0 };
-        Context { office, partition, replica, now_ms: now.monotonic.as_millis() as u64 + skipped_ms, common }
+        let (now_ms, wall_ms) = (now.monotonic.as_millis() as u64 + skipped_ms, now.wall_ms);
+        Context { office, partition, replica, now_ms, wall_ms, common }
     }
 
     fn ledgers(&self) -> &'a [LedgerId] {
@@ -108,7 +114,11 @@ impl<'a> Context<'a> {
         for (&side, counter) in &door.counters {
             counter.ready.store(validating || self.vantage().is_ready(side), Relaxed);
         }
-        door.closed.store(!self.vantage().is_ready(None) && self.replica.has_left(), Relaxed);
+        door.closed.store(self.replica.has_left(), Relaxed);
+        if self.office.drain.has_reached(Phase::Draining) {
+            self.replica.step_down();
+        }
+        door.leads.store(self.replica.is_leader(), Relaxed);
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.common.behind_since_ms.unwrap_or(self.now_ms);
         self.common.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
@@ -131,6 +141,7 @@ impl Desk {
             lanes,
             queries,
             reporter,
+            roster: Roster::default(),
             common,
             era,
             signs_due_ms,
@@ -145,6 +156,7 @@ impl Drop for Desk {
         let door = self.office.door(self.partition);
         door.inbox.watch(false);
         *door.replica.write() = None;
+        self.office.health.update(self.partition, None);
     }
 }
 
@@ -175,8 +187,15 @@ impl Hook for Desk {
         self.jobs.shrink_to(JOBS_ROOM_KEPT_MAX);
     }
 
+    fn peer_down(&mut self, peer: &Identity) {
+        self.roster.peer_down(peer);
+    }
+
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now) {
         let mut context = Context::new(&self.office, self.partition, replica, &mut self.common, now);
+        if let Output::RollCall { from, bytes } = output {
+            return self.roster.receive(*from, bytes, &mut context);
+        }
         self.lanes.iter_mut().for_each(|lane| lane.observe(output, &mut context));
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             self.queries.unblock();
@@ -194,6 +213,7 @@ impl Hook for Desk {
         if context.now_ms >= self.signs_due_ms {
             self.signs_due_ms = context.now_ms + SIGNS_INTERVAL_MS;
             context.update_signs();
+            self.reporter.publish_vitals(&self.roster, &mut context);
         }
         let era = context.replica.app().era();
         for lane in &mut self.lanes {
@@ -204,7 +224,8 @@ impl Hook for Desk {
         }
         self.era = era;
         self.queries.turn(&mut context);
-        self.reporter.turn(&self.lanes, &mut context);
+        self.roster.turn(&mut context);
+        self.reporter.turn(&self.lanes, &mut self.roster, &mut context);
 
         let Common { outbox, forwarded, .. } = &mut self.common;
         while let Some(&(partition, _)) = forwarded.first() {
@@ -216,7 +237,12 @@ impl Hook for Desk {
     }
 
     fn deadline(&self) -> Option<Duration> {
-        let others = [self.queries.deadline_ms(), self.reporter.deadline_ms(), self.overlooked.then_some(0)];
+        let others = [
+            self.queries.deadline_ms(),
+            self.reporter.deadline_ms(),
+            self.roster.deadline_ms(),
+            self.overlooked.then_some(0),
+        ];
         self.lanes.iter().map(Lane::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)
     }
 }

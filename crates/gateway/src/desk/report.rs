@@ -2,26 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use chimera_consensus::PartitionStatus;
 use chimera_inventory::Counts;
-use chimera_types::{Identity, LedgerId, PartitionId, Sets, ValidatorSet};
+use chimera_types::{CLOCK_TOLERANCE_MS, LedgerId, PartitionId, Secret, Sets, ValidatorSet};
 use tokio::sync::oneshot;
 
 use super::Context;
 use super::lane::Lane;
+use super::roll::{Roll, Roster};
+use crate::health::Vitals;
 
-/// How long a roll call waits for validators that haven't answered.
-const ROLL_CALL_WAIT_MS: u64 = 1_000;
 const ROLL_CALL_POLL_MS: u64 = 20;
-/// How long its result is used.
-const ROLL_CALL_LIFE_MS: u64 = 3_000;
 /// Further requests for a report get none.
 const WAITING_MAX: usize = 1_024;
-
-/// Whether each validator of each ledger answered as one that can vote.
-pub type Roll = BTreeMap<(LedgerId, Identity), bool>;
 
 pub struct Report {
     pub status: PartitionStatus,
@@ -37,7 +32,8 @@ pub struct Report {
 pub(super) struct Reporter {
     /// With whether each needs a roll call.
     waiting: Vec<(oneshot::Sender<Report>, bool)>,
-    called_ms: Option<u64>,
+    /// The last write that the log had finished, and since when others have waited behind it.
+    unwritten: Option<(u64, Instant)>,
     next_poll_ms: u64,
 }
 
@@ -60,12 +56,12 @@ impl Reporter {
         (!self.waiting.is_empty()).then_some(self.next_poll_ms)
     }
 
-    pub fn turn(&mut self, lanes: &[Lane], context: &mut Context) {
+    pub fn turn(&mut self, lanes: &[Lane], roster: &mut Roster, context: &mut Context) {
         if self.deadline_ms().is_none_or(|due_ms| context.now_ms < due_ms) {
             return;
         }
         self.next_poll_ms = context.now_ms + ROLL_CALL_POLL_MS;
-        let roll = self.waiting.iter().any(|(_, roll_call)| *roll_call).then(|| self.call_roll(context)).flatten();
+        let roll = self.waiting.iter().any(|(_, roll_call)| *roll_call).then(|| roster.roll(context)).flatten();
         for (sender, roll_call) in self.waiting.extract_if(.., |(_, roll_call)| !*roll_call || roll.is_some()) {
             let reachable = roll.as_ref().filter(|_| roll_call).cloned().unwrap_or_default();
             // The client may have left.
@@ -73,22 +69,24 @@ impl Reporter {
         }
     }
 
-    /// Who is reachable, once that is known. An idle partition is silent, but a read asks every validator.
-    fn call_roll(&mut self, context: &mut Context) -> Option<Roll> {
-        let now_ms = context.now_ms;
-        self.called_ms.take_if(|called_ms| now_ms >= *called_ms + ROLL_CALL_LIFE_MS);
-        let called_ms = *self.called_ms.get_or_insert_with(|| {
-            context.replica.call_roll();
-            now_ms
-        });
-        let (replica, since) = (&*context.replica, Duration::from_millis(now_ms - called_ms + 1));
-        let sets = context.ledgers().iter().map(|&ledger| replica.sets().latest(ledger));
-        let members = sets.flat_map(|set| set.validators.iter().map(|v| (set.id.ledger, v.card.identity)));
-        let heard = |(ledger, member)| {
-            ((ledger, member), replica.last_answer_of(&member, ledger).is_some_and(|age| age <= since))
+    pub fn publish_vitals(&mut self, roster: &Roster, context: &mut Context) {
+        let (at, log) = (Instant::now(), context.replica.disk_mut());
+        let since = self.unwritten.filter(|&(completed, _)| completed == log.completed());
+        self.unwritten = (log.ticket() > log.completed()).then(|| since.unwrap_or((log.completed(), at)));
+        let replica = &*context.replica;
+        let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
+        let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
+        let refused = |(author, secret): &(_, Secret)| !replica.app().may_sign(author, &secret.identity());
+        let vitals = Vitals {
+            at,
+            findings: roster.findings,
+            unwritten_since: self.unwritten.map(|(_, since)| since),
+            time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),
+            account_is_refused: context.vantage().is_ready(None)
+                && context.office.authority.signers.get(&None).is_some_and(refused),
+            repairs: replica.repairs(),
         };
-        let roll: Roll = members.map(heard).collect();
-        (now_ms >= called_ms + ROLL_CALL_WAIT_MS || roll.values().all(|&heard| heard)).then_some(roll)
+        context.office.health.update(context.partition, Some(vitals));
     }
 }
 

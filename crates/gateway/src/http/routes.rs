@@ -25,7 +25,7 @@ use super::seats::Seat;
 use super::{Api, stream};
 use crate::metrics::{Class, exposition};
 use crate::reply::Mailbox;
-use crate::status::{self, Status};
+use crate::status::{self, Status, TroubleKind};
 use crate::tokens::{Credential, Roles};
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -244,14 +244,15 @@ async fn healthz() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node has caught up with every partition that it replicates.
+/// Whether the node is able to serve every partition that it replicates.
 #[utoipa::path(get, path = "/readyz", responses(
     (status = 200, description = "Ready", body = String),
-    (status = 503, description = "Catching up", body = String),
+    (status = 503, description = "Why it is not", body = String),
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
-    if api.office.drain.admit().is_err() {
-        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
+    let troubles = crate::health::troubles(&api.office);
+    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables(api.office.role())) {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
     }
     let running = api.office.running();
     let behind = running.iter().filter(|&&partition| api.office.counter(partition, None).is_err());
@@ -259,7 +260,10 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
     match (running.is_empty(), names.is_empty()) {
         (false, true) => (StatusCode::OK, "ready\n".into()),
         (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "replicating no partition yet\n".into()),
-        (false, false) => (StatusCode::SERVICE_UNAVAILABLE, format!("catching up with {}\n", names.join(", "))),
+        (false, false) => match troubles.iter().find(|trouble| trouble.kind == TroubleKind::NotAdmitted) {
+            Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text)),
+            None => (StatusCode::SERVICE_UNAVAILABLE, format!("catching up with {}\n", names.join(", "))),
+        },
     }
 }
 
@@ -270,7 +274,7 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
 async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
     // If every validator called the roll at every scrape, each would have to connect to all the others.
     let status = status::gather(&api.office, api.office.authority.is_gateway()).await;
-    let text = exposition(&api.registry, &status);
+    let text = exposition(&api.registry, &status, &api.office);
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
 }
 

@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::*;
 use crate::desk::{Report, Roll};
+use crate::health;
 use crate::job::Job;
 use crate::office::Office;
 use crate::reply::Outbox;
@@ -49,24 +50,42 @@ pub async fn handovers(office: &Office, only: Option<PartitionId>) -> Result<Set
 pub async fn gather(office: &Office, roll_call: bool) -> Status {
     let running = office.running();
     let reports = reports(office, &running, roll_call).await;
-    let picture = Picture::new(&office.network, &reports);
+    let mut troubles = health::troubles(office);
+    if roll_call && !reports.is_empty() {
+        troubles.retain(|trouble| trouble.kind != TroubleKind::CutOff);
+        troubles.extend(hears_nobody(office, &reports).then(health::cut_off));
+    }
+    let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
+    let picture = Picture::new(&office.network, &reports, is_cut_off);
+    let caught_up = !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready));
     let connected = office.connected();
     let mut status = Status {
-        role: if office.authority.is_gateway() { Role::Gateway } else { Role::Validator },
+        role: office.role(),
         version: chimera_node::VERSION.into(),
         peer_versions: connected.versions(),
         peers_without_udp: connected.without_udp(),
-        ready: !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready)),
+        ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables(office.role())),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, office)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
         moves: picture.moves(),
         handovers: picture.handovers(),
+        unrecorded_handovers: picture.unrecorded_handovers(),
+        troubles,
         warnings: Vec::new(),
     };
     let silent = running.iter().filter(|id| !reports.contains_key(id));
     let busy = silent.map(|&id| format!("{} is too busy on this node to report", office.network.partition_name(id)));
     status.warnings = busy.chain(warnings(&status)).collect();
     status
+}
+
+/// Whether this node needs other validators, and none has answered its roll calls.
+fn hears_nobody(office: &Office, reports: &Reports) -> bool {
+    let me = office.identity();
+    let is_quorum_alone = |set: &Arc<ValidatorSet>| me.is_some_and(|me| u64::from(set.weight_of(&me)) >= quorum(set));
+    let mut seats = reports.values().flat_map(|report| &report.reachable);
+    !seats.any(|((_, validator), absence)| Some(*validator) != me && *absence != Some(Absence::Silent))
+        && !reports.values().flat_map(Report::serving).any(is_quorum_alone)
 }
 
 /// What the reports show together.
@@ -81,9 +100,10 @@ struct Picture<'a> {
 }
 
 impl<'a> Picture<'a> {
-    fn new(network: &'a Network, reports: &'a Reports) -> Picture<'a> {
+    fn new(network: &'a Network, reports: &'a Reports, is_cut_off: bool) -> Picture<'a> {
         let (latest, needed) = Default::default();
-        let mut picture = Picture { network, reports, latest, reachable: merge_rolls(reports), needed };
+        let reachable = if is_cut_off { Roll::new() } else { merge_rolls(reports) };
+        let mut picture = Picture { network, reports, latest, reachable, needed };
         let serving: BTreeMap<_, _> = reports.values().flat_map(Report::serving).map(|set| (set.id, set)).collect();
         for set in serving.into_values() {
             picture.latest.insert(set.id.ledger, set);
@@ -96,7 +116,7 @@ impl<'a> Picture<'a> {
     }
 
     fn reaches(&self, set: &ValidatorSet, validator: &Validator) -> Option<bool> {
-        self.reachable.get(&(set.id.ledger, validator.card.identity)).copied()
+        self.reachable.get(&(set.id.ledger, validator.card.identity)).map(Option::is_none)
     }
 
     fn weight_if_reachable(&self, set: &ValidatorSet, validator: &Validator) -> u64 {
@@ -152,6 +172,7 @@ impl<'a> Picture<'a> {
             region: validator.card.region.clone(),
             weight: validator.weight,
             reachable: self.reaches(set, validator) == Some(true),
+            absence: self.reachable.get(&(set.id.ledger, validator.card.identity)).copied().flatten(),
             safe_to_stop: !self.needed.contains(&validator.card.identity),
         };
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
@@ -194,18 +215,27 @@ impl<'a> Picture<'a> {
         });
         sides.filter(|side| side.epoch < side.latest_epoch).collect()
     }
+
+    fn unrecorded_handovers(&self) -> Vec<UnrecordedHandover> {
+        let name = |partition| self.network.partition_name(partition).into();
+        let ends = self.reports.iter().flat_map(|(&to, report)| report.channels.iter().map(move |end| (to, end)));
+        let late = ends.filter(|(_, ((ledger, _), counts))| counts.peer_epoch < self.latest[ledger].id.epoch);
+        late.map(|(to, (&(ledger, from), counts))| UnrecordedHandover {
+            ledger: self.name(ledger),
+            from: name(from),
+            to: name(to),
+            epoch: counts.peer_epoch,
+        })
+        .collect()
+    }
 }
 
-/// A partition in which nobody answers, perhaps because it doesn't admit this node, says nothing against anyone.
+/// A validator counts only if it can vote in every partition. Of several reasons, the most telling is kept.
 fn merge_rolls(reports: &Reports) -> Roll {
-    let rolls = reports.values().map(|report| &report.reachable);
-    let (answered, silent): (Vec<_>, Vec<_>) = rolls.partition(|roll| roll.values().any(|&reached| reached));
     let mut merged = Roll::new();
-    for (&seat, &reached) in answered.into_iter().flatten() {
-        *merged.entry(seat).or_insert(true) &= reached;
-    }
-    for &seat in silent.into_iter().flat_map(Roll::keys) {
-        merged.entry(seat).or_insert(false);
+    for (&seat, &absence) in reports.values().flat_map(|report| &report.reachable) {
+        let worst = merged.entry(seat).or_default();
+        *worst = absence.max(*worst);
     }
     merged
 }
@@ -223,7 +253,7 @@ fn percent(hundredths: u32) -> f64 {
 }
 
 fn warnings(status: &Status) -> Vec<String> {
-    let mut warnings = Vec::new();
+    let mut warnings: Vec<_> = status.troubles.iter().map(|trouble| trouble.text.clone()).collect();
     for LedgerStatus { name, reachable_weight, weight, quorum, missing, .. } in &status.ledgers {
         match reachable_weight {
             Some(reachable) if reachable < quorum => warnings.push(format!(
@@ -237,10 +267,15 @@ fn warnings(status: &Status) -> Vec<String> {
     if let count @ 1.. = status.peers_without_udp {
         warnings.push(format!("UDP doesn't reach {count} of this node's peers, so loss will delay their messages"));
     }
+    let validators = status.ledgers.iter().flat_map(|ledger| &ledger.validators);
+    let reasons = validators.filter_map(|v| Some((&v.name, v.absence.filter(|&why| why != Absence::Silent)?)));
+    warnings.extend(BTreeSet::from_iter(reasons).into_iter().map(|(name, why)| format!("{name} {}", why.words())));
     let mut apart = BTreeSet::new();
     for partition in &status.partitions {
         let name = &partition.name;
-        if !partition.ready {
+        let is_refused =
+            |trouble: &Trouble| trouble.kind == TroubleKind::NotAdmitted && trouble.partition.as_ref() == Some(name);
+        if !partition.ready && !status.troubles.iter().any(is_refused) {
             warnings.push(format!("this node is catching up with {name}"));
         }
         if partition.mode == Mode::Solo {

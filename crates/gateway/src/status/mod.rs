@@ -5,10 +5,13 @@ mod gather;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Epoch, Height, ValidatorSet};
+use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Height, ValidatorSet};
 pub(crate) use gather::{gather, handovers};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+/// A clock further than this from its ledger's is wrong. Any two that aren't agree well enough to vote together.
+pub const CLOCK_ERROR_MAX_MS: u64 = CLOCK_TOLERANCE_MS / 2;
 
 /// The network as one node sees it. A validator sees only the partitions of its ledgers.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -21,14 +24,84 @@ pub struct Status {
     pub peer_versions: BTreeMap<String, u32>,
     /// How many of them UDP doesn't reach, so that their messages go by TCP.
     pub peers_without_udp: usize,
-    /// Whether the node has caught up with all its partitions.
+    /// Whether the node is able to serve all its partitions, as `/readyz` says.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,
     pub ledgers: Vec<LedgerStatus>,
     pub moves: Vec<UnfinishedMoves>,
     pub handovers: Vec<UnfinishedHandover>,
+    pub unrecorded_handovers: Vec<UnrecordedHandover>,
+    /// What is wrong with this node itself.
+    pub troubles: Vec<Trouble>,
     /// What deserves attention, in words.
     pub warnings: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Trouble {
+    pub kind: TroubleKind,
+    pub partition: Option<String>,
+    pub text: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TroubleKind {
+    Stopping,
+    /// No other validator answers it.
+    CutOff,
+    StuckDisk,
+    /// A partition's thread has stood still.
+    Stalled,
+    WrongClock,
+    /// Another process has the same key.
+    SharedKey,
+    /// A partition's blocks are dated in the future.
+    TimeAhead,
+    NotAdmitted,
+    /// Its disk or its state is damaged, and it is repairing that from its peers.
+    Damaged,
+}
+
+impl TroubleKind {
+    pub const ALL: [TroubleKind; 9] = {
+        use TroubleKind::*;
+        [Stopping, CutOff, StuckDisk, Stalled, WrongClock, SharedKey, TimeAhead, NotAdmitted, Damaged]
+    };
+
+    /// Whether a node with this trouble is unfit to serve. Those that one faulty validator could feign don't count.
+    pub fn disables(self, role: Role) -> bool {
+        use TroubleKind::*;
+        matches!((self, role), (Stopping | CutOff | StuckDisk | Stalled, _) | (WrongClock, Role::Validator))
+    }
+}
+
+/// Why a validator's votes don't arrive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Absence {
+    /// It doesn't answer.
+    Silent,
+    CatchingUp,
+    /// It answers this node, but doesn't reach the others' leader.
+    CutOff,
+    /// Its disk is empty, damaged or old, and it waits for its ledger to decide a block without it.
+    LostDisk,
+    WrongClock,
+    StuckDisk,
+}
+
+impl Absence {
+    pub fn words(self) -> &'static str {
+        match self {
+            Absence::Silent => "doesn't answer",
+            Absence::CatchingUp => "is catching up",
+            Absence::CutOff => "is cut off from the other validators",
+            Absence::LostDisk => "has lost its latest votes",
+            Absence::WrongClock => "has a wrong clock",
+            Absence::StuckDisk => "has a stuck disk",
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -93,7 +166,7 @@ pub struct LedgerStatus {
     pub require_overlap: bool,
     pub weight: u64,
     pub quorum: u64,
-    /// Null while this node has no word of who is reachable.
+    /// Null while this node has no word of who is reachable, as when it is cut off.
     pub reachable_weight: Option<u64>,
     pub validators: Vec<ValidatorStatus>,
     /// The names of the validators that are known not to be reachable.
@@ -107,7 +180,9 @@ pub struct ValidatorStatus {
     pub name: String,
     pub region: String,
     pub weight: u32,
+    /// Whether its votes would arrive, in every partition of the ledger that this node runs.
     pub reachable: bool,
+    pub absence: Option<Absence>,
     /// Whether every set that it serves in, of any ledger, would keep a reachable quorum without it.
     pub safe_to_stop: bool,
 }
@@ -130,4 +205,14 @@ pub struct UnfinishedHandover {
     pub epoch: Epoch,
     #[schema(value_type = u32)]
     pub latest_epoch: Epoch,
+}
+
+/// A partition that would still take transfers from another on the word of an older validator set.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct UnrecordedHandover {
+    pub ledger: String,
+    pub from: String,
+    pub to: String,
+    #[schema(value_type = u32)]
+    pub epoch: Epoch,
 }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use chimera_gateway::status::Status;
+use chimera_gateway::status::{Absence, LedgerStatus, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::limits::CARDS_MAX;
 use chimera_ops::{Operation, SetValidators, ValidatorChange};
-use chimera_types::{Identity, Validator, ValidatorSet};
+use chimera_types::{Validator, ValidatorSet};
 use serde_json::{Value, json};
 
 use super::How;
-use crate::commands::output::{print_json, printable, show};
+use super::quorum::{self, Prospects};
+use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
+use crate::commands::status::unseen_partitions;
 use crate::commands::target::{Connection, Operator, Target};
 use crate::margins::{self, Pair};
 
@@ -34,10 +36,26 @@ pub fn member<'a>(set: &'a ValidatorSet, name: &str) -> Option<&'a Validator> {
     set.validators.iter().find(|validator| validator.card.name == name)
 }
 
+/// Gives the validators that the ledger's last change brought in a moment to catch up, if it needs them.
+async fn settled_status(connection: &Connection, ledger: &str) -> Result<Status> {
+    let deadline = Instant::now() + HANDOVER_WAIT_MAX;
+    loop {
+        let status = connection.status().await?;
+        let is_unsettled = |seen: &LedgerStatus| {
+            let catches_up = seen.validators.iter().any(|validator| validator.absence == Some(Absence::CatchingUp));
+            seen.name == ledger && catches_up && seen.validators.iter().any(|validator| !validator.safe_to_stop)
+        };
+        if !status.ledgers.iter().any(is_unsettled) || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    }
+}
+
 impl Draft {
     pub async fn begin(by: &Operator) -> Result<Draft> {
         let (connection, ledger, key) = by.connect()?;
-        let (status, mut sets) = (connection.status().await?, Vec::new());
+        let (status, mut sets) = (settled_status(&connection, &ledger).await?, Vec::new());
         for first in connection.network.genesis().ledgers.iter().map(|ledger| &*ledger.set) {
             sets.push(match connection.sets_with(first.id.ledger, &status).await? {
                 Some(known) => known.latest(first.id.ledger).clone(),
@@ -78,25 +96,65 @@ impl Draft {
         Ok(json!({ "ledger": self.ledger, "margins": margins, "warnings": warnings }))
     }
 
+    fn members(&self) -> Prospects {
+        self.status.ledgers.iter().filter(|seen| seen.name == self.ledger).flat_map(quorum::of_members).collect()
+    }
+
     /// A key that isn't in the ledger yet has to catch up before it votes.
     fn standstill(&self, next: &ValidatorSet) -> Option<String> {
-        let seen = self.status.ledgers.iter().find(|seen| seen.name == self.ledger)?;
-        let reachable = seen.set.validators.iter().zip(&seen.validators).filter(|(_, status)| status.reachable);
-        let voting: Vec<Identity> = reachable.map(|(validator, _)| validator.card.identity).collect();
-        let (present, absent): (Vec<_>, Vec<_>) =
-            next.validators.iter().partition(|v| voting.contains(&v.card.identity));
-        let weight = |validators: &[&Validator]| validators.iter().map(|v| u64::from(v.weight)).sum::<u64>();
-        let names: Vec<_> = absent.iter().map(|validator| printable(&validator.card.name)).collect();
-        (weight(&present) < chimera_trust::quorum(weight(&present) + weight(&absent))).then(|| {
-            format!("{} will decide nothing until enough of these have caught up: {}", self.ledger, names.join(", "))
-        })
+        let members = self.members();
+        let absent = next.validators.iter().filter(|validator| members.get(&validator.card.identity) != Some(&None));
+        let names: Vec<_> = absent.map(|validator| printable(&validator.card.name)).collect();
+        let text =
+            format!("{} will decide nothing until enough of these have caught up: {}", self.ledger, names.join(", "));
+        quorum::shortfall(next, &members).map(|_| text)
+    }
+
+    /// Why the change, or one of its steps, could end the ledger. Those named in `unmade` are taken to be running.
+    pub fn objection(&self, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
+        let (network, ledger) = (&self.connection.network, self.set().id.ledger);
+        if let Some(unseen) = unseen_partitions(network, ledger, &self.status).next() {
+            return Ok(Some(format!("the gateway has no word of {unseen}, and so of who could vote there")));
+        }
+        let (mut set, mut prospects) = (self.set().clone(), self.members());
+        for step in steps(change.clone()) {
+            for card in step.validators.iter().filter_map(|change| change.card.as_ref()) {
+                if unmade.contains(&card.name) {
+                    prospects.insert(card.identity, None);
+                } else if set.validators.iter().all(|validator| validator.card != *card) {
+                    // A member's new card may have a wrong address, at which the others would look for it.
+                    prospects.remove(&card.identity);
+                }
+            }
+            set = apply(&set, &step)?;
+            if quorum::shortfall(&set, &prospects).is_some() {
+                let cards = set.validators.iter().map(|validator| &validator.card);
+                let newcomers: Vec<_> = cards.filter(|card| !prospects.contains_key(&card.identity)).collect();
+                prospects.extend(quorum::of_newcomers(network, ledger, &newcomers)?);
+            }
+            if let Some(shortfall) = quorum::shortfall(&set, &prospects) {
+                return Ok(Some(shortfall));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Says why the change is not made.
+    pub fn refuse(&self, objection: &str, mut report: Value, json: bool) -> Result<ExitCode> {
+        let text = format!("this could leave {} without a running quorum for good: {objection}", self.ledger);
+        report["refused"] = text.clone().into();
+        match json {
+            true => print_json(&report)?,
+            false => println!("Refused, and nothing was changed: {text}. `--force` changes it all the same."),
+        }
+        Ok(EXIT_REFUSED.into())
     }
 
     pub async fn commit(
         &self,
         change: SetValidators,
         mut report: Value,
-        How { dry_run, by }: &How,
+        How { dry_run, by, .. }: &How,
     ) -> Result<ExitCode> {
         report["dry_run"] = (*dry_run).into();
         if !dry_run {

@@ -1,6 +1,7 @@
 //! `chimera validators`: changes a ledger's validators, their keys, and its policy on overlap.
 
 mod draft;
+mod quorum;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_localnet::Localnet;
 use chimera_ops::{SetHistory, SetValidators, ValidatorChange};
 use chimera_types::{Card, Secret};
+use serde_json::Value;
 
 use self::draft::{Draft, member};
 use super::output::print_json;
@@ -57,9 +59,12 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct How {
-    /// Only shows the margins
+    /// Only shows the margins, and whether the change would be refused
     #[arg(long)]
     dry_run: bool,
+    /// Makes the change even if the new set seems to have no running quorum. If it has none, the ledger ends
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     by: Operator,
 }
@@ -77,8 +82,13 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let Args { min_margin, require_overlap, .. } = args;
             let change = SetValidators { validators, min_margin, require_overlap, ..draft.change() };
             let preview = draft.preview(&change, args.how.by.target.json)?;
-            let change = if args.how.dry_run { change } else { args.start_newcomers(change, &newcomers)? };
-            draft.commit(change, preview, &args.how).await
+            if args.how.dry_run || newcomers.is_empty() {
+                return args.how.finish(&draft, change, &newcomers, preview).await;
+            }
+            if let Some(objection) = args.how.objection(&draft, &change, &newcomers)? {
+                return draft.refuse(&objection, preview, args.how.by.target.json);
+            }
+            args.how.finish(&draft, args.start_newcomers(change, &newcomers)?, &[], preview).await
         }
         Command::Rotate { card, how } => {
             let (card, draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
@@ -86,11 +96,24 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
             let change = SetValidators { validators, ..draft.change() };
             let preview = draft.preview(&change, how.by.target.json)?;
-            draft.commit(change, preview, &how).await
+            how.finish(&draft, change, &[], preview).await
         }
         Command::History(target) => {
             print_json(&target.connect()?.client.get::<SetHistory>("/v1/sets").await?)?;
             Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+impl How {
+    fn objection(&self, draft: &Draft, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
+        if self.force { Ok(None) } else { draft.objection(change, unmade) }
+    }
+
+    async fn finish(&self, draft: &Draft, change: SetValidators, unmade: &[String], report: Value) -> Result<ExitCode> {
+        match self.objection(draft, &change, unmade)? {
+            Some(objection) => draft.refuse(&objection, report, self.by.target.json),
+            None => draft.commit(change, report, self).await,
         }
     }
 }

@@ -1,0 +1,115 @@
+//! Answers roll calls.
+
+use std::collections::BTreeMap;
+
+use chimera_consensus::Standing;
+use chimera_node::roll::{Attendance, Call, Presence, RollCall, Seat};
+use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX};
+
+use super::verdict::Answer;
+use super::{Context, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance};
+
+/// How long another validator counts as reached after a call that it answered.
+const REACH_LIFE_MS: u64 = 1_500;
+const PROBE_GAP_MS: u64 = 200;
+/// How long a validator counts as present after its call.
+const CALL_LIFE_MS: u64 = 5 * WATCH_INTERVAL_MS / 2;
+const COUNT_INTERVAL_MS: u64 = 500;
+/// How long two processes count as sharing a key after the one has followed the other.
+const TWIN_LIFE_MS: u64 = 20_000;
+
+#[derive(Default)]
+struct Caller {
+    called_ms: u64,
+    votes: bool,
+    /// The last process that has called with this key, and the one before.
+    processes: [Option<u64>; 2],
+    twin_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Attendant {
+    callers: BTreeMap<Identity, Caller>,
+    probed_ms: BTreeMap<Identity, u64>,
+    attendance: Option<Attendance>,
+    count_due_ms: u64,
+}
+
+/// How this process stands toward each of the partition's ledgers.
+pub(super) fn seats(context: &Context) -> Vec<Seat> {
+    let (replica, lagging) = (&*context.replica, context.vantage().is_lagging());
+    let seat = |side: chimera_consensus::LedgerStatus| {
+        let handover = replica.sets().handover(side.set).map_or(0, |handover| handover.header.draft.height);
+        let votes = side.standing == Some(Standing::Ready) && side.ready && side.decided >= handover && !lagging;
+        Seat { set: side.set, votes, lost: replica.is_lost(side.set.ledger) }
+    };
+    replica.status().ledgers.into_iter().map(seat).collect()
+}
+
+impl Attendant {
+    /// `heard` has the answers to this process's own calls. Returns the leaders whom it should call now, to know more
+    /// when it is asked again.
+    pub(super) fn answer(
+        &mut self,
+        from: Identity,
+        mut call: Call,
+        heard: &BTreeMap<Identity, Answer>,
+        context: &mut Context,
+    ) -> Vec<Identity> {
+        let (now_ms, knows_caller) = (context.now_ms, context.replica.knows(&from));
+        let caller_has_twin = knows_caller && self.note(from, &call, now_ms);
+        self.count(context);
+        let names_leaders = !call.leaders.is_empty();
+        call.leaders.truncate(LEADERS_PER_LEDGER * LEDGERS_PER_PARTITION_MAX);
+        call.leaders.retain(|leader| context.replica.is_validator(leader));
+        let is_reached = |leader: &Identity| {
+            Some(*leader) == context.office.identity()
+                || heard.get(leader).is_some_and(|answer| now_ms < answer.presence.sent_ms + REACH_LIFE_MS)
+        };
+        let (reached, mut unreached): (Vec<_>, Vec<_>) = call.leaders.into_iter().partition(is_reached);
+        let presence = Presence {
+            sent_ms: call.sent_ms,
+            wall_ms: context.wall_ms,
+            disk_is_stuck: context.office.health.disk_is_stuck(),
+            sides: seats(context),
+            reaches: names_leaders.then_some(reached),
+            knows_caller,
+            caller_has_twin,
+            attendance: self.attendance,
+        };
+        context.replica.send_roll_call([from], RollCall::Presence(presence).encode());
+        self.probed_ms.retain(|_, probed_ms| now_ms < *probed_ms + PROBE_GAP_MS);
+        unreached.retain(|leader| !self.probed_ms.contains_key(leader));
+        self.probed_ms.extend(unreached.iter().map(|&leader| (leader, now_ms)));
+        unreached
+    }
+
+    /// Returns whether the caller has a twin. A restart brings a new process too, but then the old one never returns.
+    fn note(&mut self, from: Identity, call: &Call, now_ms: u64) -> bool {
+        let caller = self.callers.entry(from).or_default();
+        (caller.called_ms, caller.votes) = (now_ms, call.votes);
+        let [last, before] = caller.processes;
+        if last != Some(call.process) {
+            caller.processes = [Some(call.process), last];
+            caller.twin_ms = (before == Some(call.process)).then_some(now_ms).or(caller.twin_ms);
+        }
+        caller.twin_ms.is_some_and(|twin_ms| now_ms < twin_ms + TWIN_LIFE_MS)
+    }
+
+    fn count(&mut self, context: &Context) {
+        let now_ms = context.now_ms;
+        if now_ms < self.count_due_ms {
+            return;
+        }
+        self.count_due_ms = now_ms + COUNT_INTERVAL_MS;
+        self.callers.retain(|_, caller| now_ms < caller.called_ms + TWIN_LIFE_MS);
+        if let &[ledger] = context.ledgers() {
+            let is_present = |validator: &Identity| {
+                self.callers
+                    .get(validator)
+                    .is_some_and(|caller| caller.votes && now_ms < caller.called_ms + CALL_LIFE_MS)
+            };
+            self.attendance = Some(attendance(context.replica.sets().latest(ledger), is_present));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Finds out which validators are able to vote, and whether this process is.
+//!
+//! A *roll call* asks every validator. That takes a connection to each, so between requests for the status a process only
+//! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt.
+
+mod attendant;
+mod verdict;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_node::roll::{Attendance, Call, Presence, RollCall};
+use chimera_types::{Identity, LedgerId, SetId, ValidatorSet};
+
+use self::attendant::{Attendant, seats};
+use self::verdict::{Answer, Verdict};
+use super::Context;
+use crate::health::Findings;
+use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
+
+const POLL_MS: u64 = 20;
+/// After this long the silent are called again, and those who don't reach their leader are asked about others.
+const SECOND_CALL_MS: u64 = 500;
+/// How long a roll call waits for the silent, and for those who have yet to reach a leader.
+const SILENCE_WAIT_MS: u64 = 1_000;
+const REACH_WAIT_MS: u64 = 1_500;
+/// How long from its start a roll call's result is used.
+const ROLL_LIFE_MS: u64 = 3_000;
+const LEADERS_PER_LEDGER: usize = 3;
+
+const WATCH_INTERVAL_MS: u64 = 2_000;
+/// A doubt about the quorum must outlast a change of leader, which is no time for everyone to dial everyone.
+const DOUBT_MIN_MS: u64 = 3 * WATCH_INTERVAL_MS;
+const DOUBTFUL_ROLL_GAP_MS: u64 = 10_000;
+
+/// Why each validator of each ledger can't vote, if it can't.
+pub type Roll = BTreeMap<(LedgerId, Identity), Option<Absence>>;
+
+#[derive(Default)]
+struct Round {
+    begun_ms: u64,
+    sets: Vec<SetId>,
+    leaders: BTreeMap<LedgerId, Vec<Identity>>,
+    answers: BTreeMap<Identity, Answer>,
+    /// Those who have answered since they were last called.
+    idle: BTreeSet<Identity>,
+    called_twice: bool,
+    finished: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    attendant: Attendant,
+    /// The last answer to any call, of each validator whose connection hasn't broken since.
+    heard: BTreeMap<Identity, Answer>,
+    round: Option<Round>,
+    poll_due_ms: u64,
+    watch_due_ms: u64,
+    watch_turn: usize,
+    doubted_ms: Option<u64>,
+    /// The leader's last answer said that it doesn't know this gateway.
+    was_unknown: bool,
+    pub findings: Findings,
+}
+
+fn attendance(set: &ValidatorSet, is_present: impl Fn(&Identity) -> bool) -> Attendance {
+    let (present, missing): (Vec<_>, Vec<_>) = set.validators.iter().partition(|v| is_present(&v.card.identity));
+    let [here, away] = [&present, &missing].map(|part| part.iter().map(|v| u64::from(v.weight)).sum::<u64>());
+    Attendance { spare_weight: here as i64 - chimera_trust::quorum(here + away) as i64, missing: missing.len() as u32 }
+}
+
+fn members<'a>(context: &'a Context) -> impl Iterator<Item = Identity> + 'a {
+    let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
+    sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity)
+}
+
+fn leaders(context: &Context) -> impl Iterator<Item = (LedgerId, Identity)> + use<> {
+    context.replica.status().ledgers.into_iter().map(|side| (side.set.ledger, side.leader.identity))
+}
+
+/// A ledger is watched on its base chain, by its own validators and by gateways.
+fn watches(ledger: LedgerId, context: &Context) -> bool {
+    let is_member = |me| context.replica.sets().latest(ledger).weight_of(&me) > 0;
+    context.ledgers() == [ledger]
+        && (context.office.authority.is_gateway() || context.office.identity().is_some_and(is_member))
+}
+
+impl Round {
+    fn judge(&self, context: &Context) -> Roll {
+        let mut roll = Roll::new();
+        for (&ledger, leaders) in &self.leaders {
+            let set = context.replica.sets().latest(ledger);
+            let verdict = Verdict::new(set, &self.answers, leaders);
+            roll.extend(set.validators.iter().map(|v| ((ledger, v.card.identity), verdict.absence_of(v))));
+        }
+        roll
+    }
+}
+
+impl Roster {
+    pub fn receive(&mut self, from: Identity, bytes: &[u8], context: &mut Context) {
+        match RollCall::decode(bytes) {
+            Some(RollCall::Call(call)) => {
+                let unreached = self.attendant.answer(from, call, &self.heard, context);
+                self.call(unreached, Vec::new(), context);
+            }
+            Some(RollCall::Presence(presence)) if context.replica.is_validator(&from) => {
+                self.on_presence(from, presence, context)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_presence(&mut self, from: Identity, presence: Presence, context: &Context) {
+        let Some(round_trip_ms) = context.now_ms.checked_sub(presence.sent_ms) else { return };
+        if Some(from) != context.office.identity() {
+            context.office.health.note_answer();
+        }
+        if presence.caller_has_twin {
+            context.office.health.note_twin();
+        }
+        let doubt_ms = round_trip_ms / 2;
+        let lead_ms = presence.wall_ms.wrapping_sub(context.wall_ms).wrapping_add(doubt_ms) as i64;
+        let is_for =
+            |round: &&mut Round| !round.finished && presence.reaches.is_some() && presence.sent_ms >= round.begun_ms;
+        let round = self.round.as_mut().filter(is_for);
+        let answer = Answer { presence, lead_ms, doubt_ms };
+        if let Some(round) = round {
+            round.idle.insert(from);
+            round.answers.insert(from, answer.clone());
+        }
+        self.heard.insert(from, answer);
+    }
+
+    pub fn peer_down(&mut self, peer: &Identity) {
+        self.heard.remove(peer);
+        self.round.iter_mut().for_each(|round| drop(round.answers.remove(peer)));
+    }
+
+    fn call(&self, to: Vec<Identity>, leaders: Vec<Identity>, context: &mut Context) {
+        if !to.is_empty() {
+            let health = &context.office.health;
+            let votes = seats(context).iter().any(|seat| seat.votes)
+                && !health.disk_is_stuck()
+                && self.findings.clock_error_ms.is_none();
+            let call = Call { sent_ms: context.now_ms, leaders, votes, process: health.process };
+            context.replica.send_roll_call(to, RollCall::Call(call).encode());
+        }
+    }
+
+    /// The result of a recent roll call. If there is none, one is begun.
+    pub fn roll(&mut self, context: &mut Context) -> Option<Roll> {
+        let (now_ms, sets) = (context.now_ms, context.replica.sets().latest_ids());
+        let is_usable =
+            |round: &Round| round.sets == sets && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS);
+        if !self.round.as_ref().is_some_and(is_usable) {
+            self.call(members(context).collect(), leaders(context).map(|(_, leader)| leader).collect(), context);
+            let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
+            self.round = Some(Round { begun_ms: now_ms, sets, leaders, ..Round::default() });
+        }
+        self.round.as_ref().filter(|round| round.finished).map(|round| round.judge(context))
+    }
+
+    pub fn deadline_ms(&self) -> Option<u64> {
+        self.round.as_ref().filter(|round| !round.finished).map(|_| self.poll_due_ms)
+    }
+
+    pub fn turn(&mut self, context: &mut Context) {
+        if context.now_ms >= self.watch_due_ms {
+            self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
+            self.watch(context);
+        }
+        if context.now_ms >= self.poll_due_ms
+            && let Some(mut round) = self.round.take_if(|round| !round.finished)
+        {
+            self.poll_due_ms = context.now_ms + POLL_MS;
+            self.advance(&mut round, context);
+            self.round = Some(round);
+        }
+    }
+
+    fn advance(&mut self, round: &mut Round, context: &mut Context) {
+        let (roll, age_ms) = (round.judge(context), context.now_ms - round.begun_ms);
+        let absent = |why| roll.iter().filter(move |(_, absence)| **absence == Some(why)).map(|(seat, _)| *seat);
+        let awaits = |why, wait_ms| age_ms < wait_ms && absent(why).next().is_some();
+        if !awaits(Absence::Silent, SILENCE_WAIT_MS) && !awaits(Absence::CutOff, REACH_WAIT_MS) {
+            round.finished = true;
+            return self.conclude(round, &roll, context);
+        }
+        let cut_off = absent(Absence::CutOff).map(|(_, validator)| validator);
+        let mut again: Vec<_> = cut_off.filter(|validator| round.idle.remove(validator)).collect();
+        if age_ms >= SECOND_CALL_MS && !std::mem::replace(&mut round.called_twice, true) {
+            // Perhaps it is the leader that is down or cut off.
+            for (ledger, leaders) in &mut round.leaders {
+                let others = absent(Absence::CutOff).filter(|seat| seat.0 == *ledger).map(|(_, other)| other);
+                leaders.extend(others.take(LEADERS_PER_LEDGER - 1));
+            }
+            let has_others = round.leaders.values().any(|leaders| leaders.len() > 1);
+            again = members(context).filter(|member| has_others || !round.answers.contains_key(member)).collect();
+        }
+        self.call(again, round.leaders.values().flatten().copied().collect(), context);
+    }
+
+    fn conclude(&mut self, round: &Round, roll: &Roll, context: &Context) {
+        for (&ledger, leaders) in round.leaders.iter().filter(|(ledger, _)| watches(**ledger, context)) {
+            let set = context.replica.sets().latest(ledger);
+            self.findings.attendance =
+                Some((ledger, attendance(set, |validator| roll[&(ledger, *validator)].is_none())));
+            if let Some(lead_ms) = Verdict::new(set, &round.answers, leaders).lead_ms {
+                let is_wrong = lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS;
+                self.findings.clock_error_ms = is_wrong.then_some(lead_ms.saturating_neg());
+            }
+        }
+    }
+
+    /// Judges the answers to the last turn's calls, and makes the next.
+    fn watch(&mut self, context: &mut Context) {
+        let Some((ledger, leader)) = leaders(context).next() else { return };
+        let (now_ms, me, watches) = (context.now_ms, context.office.identity(), watches(ledger, context));
+        self.heard.retain(|_, answer| now_ms < answer.presence.sent_ms + 3 * WATCH_INTERVAL_MS / 2);
+        if !watches {
+            self.findings = Findings::default();
+            if !context.office.authority.is_gateway() {
+                return;
+            }
+        }
+        let alone = attendance(context.replica.sets().latest(ledger), |validator| Some(*validator) == me);
+        self.findings.needs_others = alone.spare_weight < 0;
+        let of_leader = self.heard.get(&leader).map(|answer| &answer.presence);
+        let is_unknown = of_leader.is_some_and(|presence| !presence.knows_caller);
+        self.findings.is_unknown = std::mem::replace(&mut self.was_unknown, is_unknown) && is_unknown;
+
+        let quorate = of_leader.and_then(|presence| presence.attendance).filter(|counted| counted.spare_weight >= 0);
+        if let Some(counted) = quorate.filter(|_| watches) {
+            self.findings.attendance = Some((ledger, counted));
+        }
+        self.doubted_ms = quorate.is_none().then(|| self.doubted_ms.unwrap_or(now_ms));
+        let doubts_quorum = self.doubted_ms.is_some_and(|ms| now_ms >= ms + DOUBT_MIN_MS);
+        let mut others = self.heard.iter().filter(|(peer, _)| Some(**peer) != me);
+        let doubts_clock = others.any(|(_, answer)| answer.differs_from(0) != self.findings.clock_error_ms.is_some());
+
+        // A leader needs another's clock, and a silent one mustn't make this process think that it is cut off.
+        let others: Vec<_> = members(context).filter(|member| ![me, Some(leader)].contains(&Some(*member))).collect();
+        let asked = || others.iter().cycle().skip(self.watch_turn % others.len().max(1)).copied();
+        let has_answered = |peer: Identity| self.heard.contains_key(&peer);
+        let (count, step) = match Some(leader) == me {
+            true if asked().next().is_none_or(has_answered) => (1, 0),
+            false if has_answered(leader) => (0, 0),
+            _ => (LEADERS_PER_LEDGER, LEADERS_PER_LEDGER),
+        };
+        let called = asked().skip(step).take(count).chain([leader]).collect();
+        self.watch_turn += step;
+        self.call(called, Vec::new(), context);
+        if watches
+            && (doubts_clock || doubts_quorum)
+            && self.round.as_ref().is_none_or(|round| now_ms >= round.begun_ms + DOUBTFUL_ROLL_GAP_MS)
+        {
+            self.roll(context);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The roll call: how processes ask each other whether they are able to vote. Nothing in it is signed or believed by
+//! consensus. It informs the status, and the checks that an operator's commands make.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_consensus::Message;
+use chimera_net::{Event, Settings, Transport};
+use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret, SetId, encode};
+
+/// Longer ones are ignored.
+const BYTES_MAX: usize = 2_048;
+const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum RollCall {
+    Call(Call),
+    Presence(Presence),
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    /// The caller's monotonic clock, which the answer repeats.
+    pub sent_ms: u64,
+    /// Validators that might lead. The answer says which of them the receiver reaches.
+    pub leaders: Vec<Identity>,
+    /// The caller is a validator that is able to vote.
+    pub votes: bool,
+    /// Drawn when the caller's process started.
+    pub process: u64,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Presence {
+    pub sent_ms: u64,
+    pub wall_ms: u64,
+    pub disk_is_stuck: bool,
+    pub sides: Vec<Seat>,
+    /// `None` if the call named no leaders.
+    pub reaches: Option<Vec<Identity>>,
+    /// The caller is a validator here, or follows with a key that is admitted.
+    pub knows_caller: bool,
+    /// Another process has been calling with the caller's key.
+    pub caller_has_twin: bool,
+    /// On a base chain, those who have lately called this validator and can vote. All of them call their leader.
+    pub attendance: Option<Attendance>,
+}
+
+/// How a process stands toward one of the partition's ledgers.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Seat {
+    pub set: SetId,
+    /// It is in that set, has caught up with it, and may vote.
+    pub votes: bool,
+    /// It can't vote until the ledger has decided a block without it.
+    pub lost: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attendance {
+    /// The weight that is able to vote, less a quorum.
+    pub spare_weight: i64,
+    pub missing: u32,
+}
+
+impl RollCall {
+    pub fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<RollCall> {
+        borsh::from_slice(bytes.get(..BYTES_MAX).unwrap_or(bytes)).ok()
+    }
+}
+
+impl Presence {
+    pub fn seat(&self, ledger: LedgerId) -> Option<&Seat> {
+        self.sides.iter().find(|seat| seat.set.ledger == ledger)
+    }
+}
+
+/// Calls validators at their cards' addresses from a key of no standing, as a command can. The handshake proves their
+/// keys and their network. Returns the answers that came in time, each with how far its clock is ahead of this one's.
+pub fn call_from_outside(
+    network: &Network,
+    partition: PartitionId,
+    cards: &[&Card],
+    wait_max: Duration,
+) -> Result<BTreeMap<Identity, (Presence, i64)>> {
+    let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
+    let mut endpoint = transport.endpoint(partition)?;
+    cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
+    let call = Bytes::from(encode(&Message::RollCall(RollCall::Call(Call::default()).encode())));
+    let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
+    while start.elapsed() < wait_max && cards.iter().any(|card| !answers.contains_key(&card.identity)) {
+        if start.elapsed() >= due {
+            due += REPEAT_INTERVAL;
+            let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));
+            silent.for_each(|card| endpoint.send(card.identity, call.clone()));
+        }
+        endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
+        for event in events.drain(..) {
+            if let Event::Frame(from, frame) = event
+                && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
+                && let Some(RollCall::Presence(presence)) = RollCall::decode(&bytes)
+            {
+                let lead_ms = presence.wall_ms.wrapping_sub(crate::partition::read_clocks(start).wall_ms) as i64;
+                answers.insert(from, (presence, lead_ms));
+            }
+        }
+    }
+    Ok(answers)
+}
