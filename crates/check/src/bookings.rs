@@ -224,6 +224,7 @@ impl<'a> Stories<'a> {
         let is_committed = outcome.status == Status::Committed;
         if let Some(key) = op.booking.as_deref().or(op.replaces.as_deref()) {
             match claim_of(op.op, outcome) {
+                Some(Claim::Ended) if write.is_partial => {}
                 Some(claim) => {
                     self.hear_state(partition, key, state_in(outcome), by);
                     self.hear(partition, key, claim, by);
@@ -234,7 +235,7 @@ impl<'a> Stories<'a> {
             match op.op {
                 Kind::Confirm if is_committed => self.confirm(partition, key, by),
                 Kind::Book if is_committed && op.hold_ms.is_some() => self.stand_beside(write, key),
-                Kind::Cancel if is_committed => self.end(partition, key, "cancelled", by),
+                Kind::Cancel if is_committed && !write.is_partial => self.end(partition, key, "cancelled", by),
                 Kind::Book if is_committed => self.end(partition, key, "replaced", by),
                 _ => {}
             }
@@ -441,8 +442,7 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
 
 fn check_holds(read: &Read, booking: &Booking, write: &Write, report: &mut Report) {
     let Some(outcome) = write.committed() else { return };
-    let is_same =
-        booking.holds.len() == outcome.holds.len() && outcome.holds.iter().all(|hold| booking.holds.contains(hold));
+    let is_same = write.held(&booking.holds, [Place::end_of(read.height); 2], |_| true);
     let keeps_its_deadline = booking.expires_ms.is_none_or(|expires_ms| Some(expires_ms) == outcome.expires_ms);
     report.require(Promise::ExactExpiry, keeps_its_deadline, read.line, || {
         format!("booking {:?} is read with another expires_ms than line {} gave it", write.op.key, write.line)

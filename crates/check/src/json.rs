@@ -58,6 +58,7 @@ pub struct Request {
     #[serde(default)]
     pub key: Box<str>,
     pub traveler: Option<Box<str>>,
+    pub terms: Option<Box<str>>,
     #[serde(default)]
     pub legs: Box<[Leg]>,
     pub hold_ms: Option<u64>,
@@ -96,7 +97,7 @@ pub struct Request {
 impl Request {
     /// What a repeated key must repeat.
     pub fn body(&self) -> impl PartialEq {
-        let marketplace = (&self.traveler, &self.legs, self.hold_ms, &self.replaces, &self.booking);
+        let marketplace = (&self.traveler, &self.terms, &self.legs, self.hold_ms, &self.replaces, &self.booking);
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
         let standing = (self.account, &self.identities, self.max_units, self.suspended);
@@ -150,11 +151,36 @@ impl Chain {
     }
 }
 
-#[derive(Debug, PartialEq, Deserialize)]
-#[serde(from = "WrittenLeg")]
+#[derive(Debug, Default, PartialEq)]
 pub struct Leg {
     pub ledger: Name,
     pub options: Box<[Wanted]>,
+    /// A cancel names a leg by its number alone.
+    pub number: Option<u64>,
+}
+
+impl<'de> Deserialize<'de> for Leg {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(LegVisitor)
+    }
+}
+
+struct LegVisitor;
+
+impl<'de> de::Visitor<'de> for LegVisitor {
+    type Value = Leg;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a leg, or its number")
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Leg, E> {
+        Ok(Leg { number: Some(number), ..Leg::default() })
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, fields: A) -> Result<Leg, A::Error> {
+        WrittenLeg::deserialize(de::value::MapAccessDeserializer::new(fields)).map(Leg::from)
+    }
 }
 
 /// One option of a leg.
@@ -183,7 +209,7 @@ impl From<WrittenLeg> for Leg {
     fn from(WrittenLeg { ledger, any_of, pools, count, units, same_units }: WrittenLeg) -> Self {
         let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units }]));
         options.iter_mut().for_each(|option| option.same_units |= same_units);
-        Self { ledger, options }
+        Self { ledger, options, number: None }
     }
 }
 
@@ -287,6 +313,9 @@ pub struct Change {
     pub booking: Box<str>,
     pub state: Name,
     pub holds: Box<[Hold]>,
+    /// What a cancel of some legs gave up. The state is then unchanged.
+    pub released: Option<Box<[Hold]>>,
+    pub terms: Option<Box<str>>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

@@ -5,7 +5,7 @@ use std::fmt;
 use rayon::prelude::*;
 
 use crate::history::{Attempt, History, Reply};
-use crate::json::{Chain, Outcome, Request, Status};
+use crate::json::{Chain, Hold, Outcome, Request, Status};
 use crate::name::Name;
 use crate::report::{Promise, Report};
 
@@ -32,6 +32,42 @@ impl fmt::Display for Place {
     }
 }
 
+/// A set of legs, with a bit for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Legs(pub u64);
+
+impl Legs {
+    pub const ALL: Legs = Legs(u64::MAX);
+
+    pub fn of(numbers: impl Iterator<Item = u64>) -> Legs {
+        Legs(numbers.fold(0, |set, number| set | 1 << number.min(63)))
+    }
+
+    pub fn named_by(cancel: &Request) -> Legs {
+        Legs::of(cancel.legs.iter().flat_map(|leg| leg.number))
+    }
+
+    pub fn has(self, hold: &Hold) -> bool {
+        self.0 >> hold.leg.min(63) & 1 == 1
+    }
+}
+
+/// What cancels have taken from a booking that stayed live.
+#[derive(Default)]
+pub struct Losses {
+    /// In order: where, which legs, and by which write.
+    pub known: Vec<(Place, Legs, usize)>,
+    /// When such a cancel was first sent that got no answer.
+    pub doubt_ms: Option<f64>,
+}
+
+impl Losses {
+    /// The legs that had gone by this place.
+    pub fn by(&self, place: Place) -> Legs {
+        Legs(self.known.iter().filter(|(at, ..)| *at <= place).fold(0, |all, (_, legs, _)| all | legs.0))
+    }
+}
+
 /// All that the history knows of one key with one body.
 pub struct Write<'h> {
     pub line: usize,
@@ -55,6 +91,10 @@ pub struct Write<'h> {
     pub account: Option<Name>,
     /// The key that signed it, if all the attempts that may have taken effect name the same.
     pub signer: Option<Name>,
+    /// For a booking of which some legs were cancelled.
+    pub losses: Option<Box<Losses>>,
+    /// For a cancel of some legs: it did not end the booking, and its answer doesn't say that anything else has.
+    pub is_partial: bool,
 }
 
 impl<'h> Write<'h> {
@@ -139,6 +179,8 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         known_ms: f64::INFINITY,
         done_ms: f64::INFINITY,
         account: first.account,
+        losses: None,
+        is_partial: false,
         signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),
     }
 }

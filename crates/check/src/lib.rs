@@ -16,6 +16,7 @@ mod keys;
 mod legs;
 mod name;
 mod order;
+mod partial;
 mod placement;
 mod refusals;
 mod report;
@@ -32,7 +33,8 @@ pub use stock::{Inventory, Scope};
 /// Judges `history`, which began with `inventory` in stock and unsold.
 pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
-    let writes = keys::merge_attempts(history, &mut report);
+    let mut writes = keys::merge_attempts(history, &mut report);
+    partial::mark(&mut writes, &mut report);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);

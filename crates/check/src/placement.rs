@@ -16,7 +16,9 @@ use crate::stock::Pool;
 /// No unit is certainly held in two partitions at one time. This needs no knowledge of stock or of moves.
 pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
     let mut holders = HashMap::<Pool, Vec<(u16, usize)>>::default();
-    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book) {
+    for (number, write) in
+        writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book && write.losses.is_none())
+    {
         for hold in write.committed().iter().flat_map(|outcome| &outcome.holds) {
             holders.entry((hold.ledger, hold.pool)).or_default().extend(hold.units.iter().map(|unit| (*unit, number)));
         }
@@ -54,7 +56,7 @@ pub fn end_together(writes: &[Write], replays: &[Replay], report: &mut Report) {
         evidence.live_until = evidence.live_until.max(seen.live_until);
         evidence.ended_by = evidence.ended_by.into_iter().chain(seen.ended_by).min();
     }
-    for (booking, evidence) in all {
+    for (booking, evidence) in all.into_iter().filter(|(booking, _)| writes[*booking].losses.is_none()) {
         let (Some((live, line)), Some((ended, other))) = (evidence.live_until, evidence.ended_by) else { continue };
         report.require(Promise::WholeBundles, live < ended, line, || {
             format!("{:?} holds units at {live}, but line {other} shows it ended by {ended}", writes[booking].op.key)

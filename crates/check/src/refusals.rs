@@ -15,6 +15,7 @@ pub fn check(writes: &[Write], report: &mut Report) {
 
 fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
     let is_bundle = op.op == Kind::Book;
+    let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
     let names_a_booking = op.op == Kind::Confirm || op.replaces.is_some();
     match outcome.reason() {
@@ -22,7 +23,8 @@ fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),
         "expired" | "replaced" | "unknown_booking" => names_a_booking,
-        "replacement_open" => op.replaces.is_some(),
+        "replacement_open" => op.replaces.is_some() || is_partial,
+        "unknown_leg" => is_partial,
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
         "account_suspended" | "account_limit" => matches!(op.op, Kind::Book | Kind::Confirm),

@@ -72,7 +72,7 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
             report.require(Promise::AccountStanding, is_allowed, write.line, || {
                 format!("{:?} is committed while {ledger} has suspended the account, or past its cap", write.op.key)
             });
-            if fate.ended.is_none() && fate.fragile_ms == f64::INFINITY {
+            if fate.ended.is_none() && fate.fragile_ms == f64::INFINITY && write.losses.is_none() {
                 *kept += units;
             }
         }

@@ -73,6 +73,7 @@ impl<'a> Expected<'a> {
             let state = match (op.op, outcome.effect()) {
                 (Kind::Book, _) if op.hold_ms.is_some() => continue,
                 (Kind::Book, _) => "replaced",
+                (_, "released") if write.is_partial => continue,
                 (_, "released") => "cancelled",
                 (_, "confirmed") => "booked",
                 _ => continue,
@@ -110,7 +111,12 @@ impl<'a> Expected<'a> {
             let booking = self.bookings.get(key);
             let is_private = || change.holds.iter().any(|hold| origins.is_private((hold.ledger, hold.pool)));
             let has_happened = match (self.steps.get(&step), booking) {
-                (Some(&place), _) => place.height == change.height && std::mem::replace(&mut last, place) <= place,
+                (_, Some(write)) if change.released.is_some() => write.losses.as_ref().is_some_and(|losses| {
+                    losses.doubt_ms.is_some() || losses.known.iter().any(|(place, ..)| place.height == change.height)
+                }),
+                (Some(&place), _) if change.released.is_none() => {
+                    place.height == change.height && std::mem::replace(&mut last, place) <= place
+                }
                 (None, Some(write)) if state == "expired" => write.op.hold_ms.is_some(),
                 (None, Some(_)) if self.ends_with_original(change) => true,
                 (None, _) if self.doubtful.contains(key) || (booking.is_none() && !is_private()) => {
@@ -119,10 +125,13 @@ impl<'a> Expected<'a> {
                 }
                 _ => false,
             };
-            let has_its_units = booking.and_then(|write| write.outcome).is_none_or(|outcome| {
-                outcome.holds.iter().filter(|hold| ledger.is_none_or(|own| own == hold.ledger)).eq(&change.holds)
+            let block = [Place::end_of(change.height.saturating_sub(1)), Place::end_of(change.height)];
+            let has_its_units = booking.is_none_or(|write| {
+                write.held(&change.holds, block, |hold| ledger.is_none_or(|own| own == hold.ledger))
+                    && write.op.terms.as_deref().map(str::to_lowercase).as_deref() == change.terms.as_deref()
             });
-            report.require(Promise::TrueFeeds, has_happened && has_its_units && seen.insert(step), read.line, || {
+            let is_new = change.released.is_some() || seen.insert(step);
+            report.require(Promise::TrueFeeds, has_happened && has_its_units && is_new, read.line, || {
                 format!("{key:?} did not become {state} with these units at this place, at height {}", change.height)
             });
         }
@@ -137,7 +146,8 @@ impl<'a> Expected<'a> {
     /// Every change that happened precedes the end of each page that has got past its height.
     pub(super) fn find(&self, sequence: &Sequence<Change>, report: &mut Report) {
         let shown = sequence.items.iter().map(|(change, _)| (&*change.booking, change.state.as_str()));
-        let positions: HashMap<Step, usize> = shown.zip(0..).collect();
+        let is_step = |(_, position): &(Step, usize)| sequence.items[*position].0.released.is_none();
+        let positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
         let steps = self.steps.iter().map(|(step, place)| (place.height, *step));
         let steps = steps.chain(self.expiries.iter().map(|(key, height)| (*height, (*key, "expired"))));
         let mut due: Vec<_> =

@@ -12,7 +12,7 @@ use roaring::RoaringBitmap;
 use crate::bookings::{Fate, Fates};
 use crate::history::{History, Read};
 use crate::json::{Chain, Hold, Kind, Units};
-use crate::keys::{Place, Write};
+use crate::keys::{Legs, Place, Write};
 use crate::name::Name;
 use crate::order::Sighting;
 use crate::report::{Promise, Report};
@@ -23,6 +23,8 @@ use crate::stock::{Origins, Pool};
 enum Event<'a> {
     /// A booking has ended by this place.
     Release(usize),
+    /// A booking loses these legs to that cancel.
+    Lose(usize, Legs, usize),
     Write(usize),
     Read(&'a Read),
 }
@@ -144,12 +146,16 @@ impl<'a> Side<'a> {
                 self.expect_retirement(write);
             }
             if write.is_unresolved && (is_here || comes_here) {
-                self.blur(write);
+                self.blur(write, write.sent_ms);
             } else if comes_here {
                 self.expect(write);
             } else if is_here && write.outcome.is_some() {
                 self.events.extend(self.fates[number].ended.map(|(place, _)| (place, Event::Release(number))));
                 self.events.push((write.place, Event::Write(number)));
+                if let Some(losses) = &write.losses {
+                    self.events.extend(losses.known.iter().map(|&(at, legs, by)| (at, Event::Lose(number, legs, by))));
+                    losses.doubt_ms.into_iter().for_each(|doubt_ms| self.blur(write, doubt_ms));
+                }
             }
         }
         let reads = history.reads.iter().filter(|read| read.chain == chain);
@@ -163,13 +169,13 @@ impl<'a> Side<'a> {
         self.gather_contenders();
     }
 
-    fn blur(&mut self, write: &Write) {
+    fn blur(&mut self, write: &Write, from_ms: f64) {
         if write.op.all {
-            self.blurred_ms = self.blurred_ms.min(write.sent_ms);
+            self.blurred_ms = self.blurred_ms.min(from_ms);
         }
         for pool in pools_of(write, self.ledger) {
             let blurred_ms = &mut self.shelf(pool).blurred_ms;
-            *blurred_ms = Some(blurred_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
+            *blurred_ms = Some(blurred_ms.map_or(from_ms, |ms| ms.min(from_ms)));
         }
     }
 
@@ -191,7 +197,7 @@ impl<'a> Side<'a> {
             Event::Write(number) => (writes[number].sent_ms, writes[number].known_ms),
             Event::Read(read) if read.is_latest => (read.sent_ms, read.done_ms),
             Event::Read(read) => (f64::NEG_INFINITY, read.done_ms),
-            Event::Release(_) => (f64::NEG_INFINITY, f64::INFINITY),
+            Event::Release(_) | Event::Lose(..) => (f64::NEG_INFINITY, f64::INFINITY),
         };
         // A place was filled before any later place was known, and after any earlier one was asked for.
         let mut latest: Vec<f64> = events.iter().map(|(_, event)| times(event).1).collect();
@@ -203,6 +209,7 @@ impl<'a> Side<'a> {
             self.window = Window { earliest_ms: self.window.earliest_ms.max(times(&event).0), latest_ms };
             match event {
                 Event::Release(number) => self.release(number),
+                Event::Lose(number, legs, cancel) => self.give_up(number, legs, Some(cancel)),
                 Event::Write(number) => self.write(number),
                 Event::Read(read) => self.read(read),
             }
@@ -262,9 +269,13 @@ impl<'a> Side<'a> {
 
     fn release(&mut self, booking: usize) {
         let ended_by = self.fates[booking].ended.filter(|(place, _)| *place == self.place).and_then(|(_, write)| write);
-        for hold in self.holds(booking) {
+        self.give_up(booking, Legs::ALL, ended_by);
+    }
+
+    fn give_up(&mut self, booking: usize, legs: Legs, ended_by: Option<usize>) {
+        for hold in self.holds(booking).filter(|hold| legs.has(hold)) {
             let Some(shelf) = self.shelves.get_mut(&hold.pool) else { continue };
-            shelf.fragile.retain(|other| *other != booking);
+            shelf.fragile.retain(|other| *other != booking || legs != Legs::ALL);
             shelf.changed_by = ended_by.or(shelf.changed_by);
             shelf.released_ms = self.window.latest_ms;
             for unit in hold.units.iter().map(|unit| u32::from(*unit)) {

@@ -91,3 +91,23 @@ fn a_hold_that_one_ledger_has_released_can_only_expire() {
     passes(&[hold("a", 1, 5_000), released.clone(), home, late(about("cancel", "a", 5, "already_expired"))]);
     breaks(Promise::BookingLifecycle, &[hold("a", 1, 5_000), released, late(about("confirm", "a", 5, "confirmed"))]);
 }
+
+#[test]
+fn a_cancel_of_some_legs_releases_just_those() {
+    let booked = book("a", 1, &[0], &[0]);
+    let holds = &booked["outcome"]["holds"];
+    let drop = |height, leg, effect| with(about("cancel", "a", height, effect), json!({"op": {"legs": [leg]}}));
+    let after = |lines: &[Value]| [&[booked.clone(), drop(2, 0, "released")], lines].concat();
+    let rest = read_booking("a", 3, "booked", json!([holds[1]]));
+    passes(&after(&[rest.clone(), book("b", 4, &[0], &[1]), drop(5, 0, "already_cancelled"), drop(6, 1, "released")]));
+    passes(&after(&[drop(3, 1, "released"), read_booking("a", 3, "cancelled", json!([]))]));
+    passes(&[booked.clone(), pending(drop(2, 0, "")), rest.clone(), book("b", 4, &[0], &[1])]);
+
+    breaks(Promise::WholeBundles, &[booked.clone(), rest]);
+    breaks(Promise::WholeBundles, &after(&[read_booking("a", 3, "booked", holds.clone())]));
+    breaks(Promise::TrueReads, &after(&[read_booking("a", 3, "cancelled", json!([]))]));
+    breaks(Promise::HeldOnce, &after(&[book("b", 4, &[0], &[0])]));
+    breaks(Promise::LowestUnits, &after(&[book("b", 4, &[1], &[1])]));
+    breaks(Promise::BookingLifecycle, &after(&[drop(3, 0, "released")]));
+    breaks(Promise::BookingLifecycle, &after(&[drop(3, 1, "already_cancelled")]));
+}
