@@ -35,7 +35,7 @@ fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) {
 #[test]
 fn promises_hold_through_each_kind_of_fault() {
     let promises = ["held_once", "idempotent_keys", "justified_refusals", "moves", "fresh_reads", "token_reads"];
-    run_faults(&["--rate", "40", "--fault-ms", "1500"], 12, &promises);
+    run_faults(&["--rate", "40", "--fault-ms", "1500"], 13, &promises);
 }
 
 #[test]

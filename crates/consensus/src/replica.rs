@@ -524,7 +524,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn log(&mut self, record: Record) -> Position {
         let record = match record {
-            Record::Votes(votes) => Record::Voter { votes, lost: self.lost_ledgers() },
+            Record::Votes(votes) => {
+                let polkas =
+                    leading::distinct(self.cx.mine().iter().filter_map(|ledger| self.sides[ledger].best.as_ref()));
+                let sealed = leading::distinct(self.sides.values().filter_map(|side| side.sealed.as_ref()));
+                Record::Voter { votes, lost: self.lost_ledgers(), polkas, sealed }
+            }
             other => other,
         };
         self.replaying.unwrap_or_else(|| self.wal.append(&record, &mut self.disk))

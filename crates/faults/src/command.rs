@@ -228,7 +228,8 @@ async fn hurt(args: &Args, mut striker: Striker<'_>, rounds: &mut Vec<Round>, mu
             break;
         }
         if is_random && turn % cycle == 0 {
-            rng.shuffle(&mut kinds);
+            // Damage stays last, when the disks hold the most.
+            rng.shuffle(&mut kinds[..cycle - 1]);
         }
         let extra = rng.choice(Kind::EXTRAS).filter(|_| is_random && rng.u8(..3) == 0);
         let together: Vec<_> = kinds.get(turn % cycle).copied().into_iter().chain(extra).collect();

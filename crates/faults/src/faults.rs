@@ -8,6 +8,7 @@ use chimera_localnet::Request;
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
+use crate::damage::damage_disks;
 use crate::session::Session;
 use crate::target::named;
 use crate::victims::Members;
@@ -36,6 +37,8 @@ pub enum Kind {
     KillAll,
     /// Replaces one of a ledger's validators with a new one, and changes another's weight
     Churn,
+    /// Restarts any number of validators with flipped bits, zeroed or misplaced pages and missing files
+    Damage,
 }
 
 impl Kind {
@@ -119,6 +122,13 @@ impl Striker<'_> {
             }
             Kind::KillGateway => (None, vec![gateway.name.clone()]),
             Kind::KillAll => (None, self.cluster.process_names()?),
+            Kind::Damage => {
+                let mut names: Vec<_> = members.all().iter().map(|validator| validator.name.clone()).collect();
+                rng.shuffle(&mut names);
+                // Half of the time it is all of them.
+                names.truncate(rng.usize(1..=2 * names.len()));
+                (None, names)
+            }
             Kind::Churn => (Some(ledger), Vec::new()),
         };
         let restarts = !matches!(kind, Kind::Pause | Kind::PauseLeader | Kind::Cut | Kind::CutRegion | Kind::Dark);
@@ -137,6 +147,11 @@ impl Striker<'_> {
             Kind::Rollback => {
                 self.cluster.each(victims, Request::Kill).await?;
                 victims.iter().try_for_each(|name| self.cluster.restore_disk(name))
+            }
+            Kind::Damage => {
+                self.cluster.each(victims, Request::Kill).await?;
+                let members = self.members()?;
+                tokio::task::block_in_place(|| damage_disks(&members, &self.session.partitions, victims, rng))
             }
             Kind::Churn => self.churn(aim.as_deref().unwrap_or_default(), rng).await,
         }

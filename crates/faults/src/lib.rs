@@ -7,6 +7,7 @@
 mod audit;
 mod cluster;
 mod command;
+mod damage;
 mod drills;
 mod errands;
 mod faults;

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use chimera_localnet::Request;
 use fastrand::Rng;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::damage::metric;
 use crate::faults::{Fault, Kind, Striker, name_of};
 use crate::probes;
 use crate::summary::Round;
@@ -48,6 +49,9 @@ impl<'a, 'b> Scene<'a, 'b> {
         }
         self.endure(async { Ok(()) }).await?;
         self.undo().await?;
+        if let (Kind::Damage, Some(victims)) = (kinds[0], &first_victims) {
+            self.check_repairs(victims).await?;
+        }
         if let (Kind::Wipe | Kind::Rollback, Some(victims)) = (kinds[0], first_victims) {
             vote_again(self.striker, &victims, self.round, &mut self.rng).await?;
             probes::still_members(self.striker.session, &victims).await?;
@@ -56,6 +60,31 @@ impl<'a, 'b> Scene<'a, 'b> {
             self.striker.prepare_rollback(&mut self.rng).await?;
         }
         Ok(())
+    }
+
+    /// The damage is found and repaired, and the logs show none at the next start.
+    async fn check_repairs(&mut self, victims: &[String]) -> Result<()> {
+        let Striker { session, cluster, .. } = *self.striker;
+        let total = async |name: &str| {
+            let target = session.target();
+            let damaged = target.validators.iter().filter(|validator| victims.contains(&validator.name));
+            anyhow::Ok(try_join_all(damaged.map(|at| metric(session, at, name))).await?.into_iter().sum::<f64>())
+        };
+        let is_whole = async || total("chimera_disk_damage_unrepaired").await.ok().filter(|&left| left == 0.0);
+        probes::wait_for("the repair of all damage", is_whole).await?;
+        self.note("repaired_ms", (session.now_ms() - self.round.undone_ms) as usize);
+        for (what, name) in [("log_gaps", "chimera_log_gaps_found_total"), ("pieces", "chimera_bad_pieces_found_total")]
+        {
+            self.note(what, total(name).await? as usize);
+        }
+        // The record of a repair waits for the next write.
+        sleep(CALM).await;
+        cluster.each(victims, Request::Kill).await?;
+        cluster.mend().await?;
+        probes::recover(session).await?;
+        let again = total("chimera_log_gaps_found_total").await?;
+        ensure!(again == 0.0, "damage that had been repaired was found again, in {again} places");
+        probes::still_members(session, victims).await
     }
 
     pub async fn strike(&mut self, kind: Kind, fault: &Fault) -> Result<()> {

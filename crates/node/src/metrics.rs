@@ -51,7 +51,8 @@ metrics! {
     double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";
     log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
     snapshots: Counter = Counter::default, "Snapshots written";
-    disk_damage_found: Counter = Counter::default, "Stretches of the log and snapshot pieces that were found damaged";
+    log_gaps_found: Counter = Counter::default, "Stretches of the log that were found damaged or missing";
+    bad_pieces_found: Counter = Counter::default, "Snapshot pieces that were found damaged or missing";
     disk_damage_unrepaired: Gauge = Gauge::default, "Stretches of the log and snapshot pieces that await repair";
     disk_repairs: Counter = Counter::default, "Times that all known damage had been repaired";
     scrubbed_bytes: Counter = Counter::default, "Bytes that were read back to look for damage";

@@ -67,7 +67,8 @@ impl Report {
                 error!(rules, "the partition's ledgers have agreed on newer rules than this program knows; upgrade it");
             }
             Output::Noted(Note::Damaged { gaps, pieces }) => {
-                self.meters.disk_damage_found.inc_by((gaps + pieces) as u64);
+                self.meters.log_gaps_found.inc_by(*gaps as u64);
+                self.meters.bad_pieces_found.inc_by(*pieces as u64);
                 warn!(log_gaps = gaps, pieces, "found damage on the disk; repairing it. Check the disk");
             }
             Output::Noted(Note::Repaired) => {

@@ -75,6 +75,17 @@ paths! {
     SnapshotRestored,
     TornWrite,
     DamagedLog,
+    FlippedBit,
+    ZeroedPage,
+    MisplacedPage,
+    MissingFile,
+    /// Over two thirds of the processes had a disk damaged at the same moment.
+    MostDisksDamaged,
+    /// Damage took a validator's latest votes.
+    VotesDamaged,
+    /// A validator with a damaged log kept its standing.
+    StandingKept,
+    Repaired,
     /// A correct process restarted on an old copy of its disks.
     RolledBack,
     /// That copy was from before its first start.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
-use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Kind, LedgerId};
+use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Hash, Kind, LedgerId, PartitionId};
 
 use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
@@ -34,6 +34,8 @@ enum Fault {
     Damage,
     Rollback,
     Churn,
+    /// Only in a storm of its own.
+    Decay,
 }
 
 impl Fault {
@@ -63,6 +65,8 @@ pub struct Storm {
     pub mean_gap: Micros,
     /// Validators that have lost their votes for a ledger, and haven't rejoined all of its partitions.
     pub lost: BTreeSet<(ValidatorId, LedgerId)>,
+    /// The blocks and pieces that some disk has lost to decay.
+    pub at_risk: BTreeSet<(PartitionId, Hash)>,
     /// The earliest time for the next ambush.
     ambush_at: Micros,
     /// The same for the next burst of a flooder.
@@ -81,6 +85,7 @@ impl Storm {
             until_max: 0,
             mean_gap: dice.pick(&[200 * MS, 500 * MS, SECOND]),
             lost: BTreeSet::new(),
+            at_risk: BTreeSet::new(),
             ambush_at: if theme.ambushes() { 0 } else { dice.pick(&[0, Micros::MAX, Micros::MAX]) },
             flood_at: 0,
             backups: Vec::new(),
@@ -90,6 +95,14 @@ impl Storm {
     /// A thrifty ledger lets nobody rejoin until it has merged.
     pub fn spare_disks(&mut self) {
         self.mix.retain(|fault| !matches!(fault, Fault::Wipe | Fault::Damage | Fault::Rollback));
+    }
+
+    /// From now on half of the faults are decay, and some are rollbacks.
+    pub fn add_decay(&mut self) {
+        // Its flipped bits don't ask who else has the block.
+        self.mix.retain(|fault| *fault != Fault::Damage);
+        self.mix.push(Fault::Rollback);
+        self.mix.extend(vec![Fault::Decay; self.mix.len()]);
     }
 
     pub fn begin(&mut self, now: Micros, length: Micros) {
@@ -126,6 +139,7 @@ impl World {
             Fault::Blackout => (0..self.processes.len()).for_each(|id| self.crash_until(id, until)),
             Fault::Wipe | Fault::Damage => self.spoil_disks(victim, fault == Fault::Wipe, until),
             Fault::Rollback => self.roll_back(until),
+            Fault::Decay => self.decay(until),
             Fault::Churn => return self.churn(),
         }
         Ok(())
@@ -260,7 +274,7 @@ impl World {
         self.trouble(from, EVERYONE, Traffic::All, harm, until);
     }
 
-    fn crash_until(&mut self, id: ProcessId, until: Micros) {
+    pub fn crash_until(&mut self, id: ProcessId, until: Micros) {
         let (power_lost, restart_at) = (self.dice.percent(60), self.dice.within(self.now..until));
         self.crash(id, power_lost);
         self.schedule(restart_at, Event::Restart(id));
@@ -294,7 +308,7 @@ impl World {
     }
 
     /// Whether every ledger can do without this process's votes. If so it must, until the process has rejoined.
-    fn write_off(&mut self, victim: ProcessId) -> bool {
+    pub fn write_off(&mut self, victim: ProcessId) -> bool {
         self.note_who_has_rejoined();
         let Some(id) = self.processes[victim].validator else { return true };
         let tolerates = |ledger| self.live_weights(ledger).all(|w| self.is_tolerable(ledger, w, |other| other == id));
@@ -312,7 +326,7 @@ impl World {
             None => (anyone, new_disks(&self.network, self.processes[anyone].validator.is_some())),
         };
         let born = earlier.is_none();
-        if self.could_revive_a_set(victim) || !self.write_off(victim) {
+        if self.could_revive_a_set(victim) || !self.is_dispensable(victim) || !self.write_off(victim) {
             return;
         }
         self.crash_until(victim, until);
@@ -327,7 +341,7 @@ impl World {
 
     /// Whether the faulty, with this process, are a whole quorum of some set, which an old disk may take for the latest.
     /// They would then need to ask nobody. The promises assume less than a third, of retired sets too.
-    fn could_revive_a_set(&self, victim: ProcessId) -> bool {
+    pub fn could_revive_a_set(&self, victim: ProcessId) -> bool {
         self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger)).any(|ledger| {
             let sound = |id| {
                 Some(id) != self.processes[victim].validator
@@ -344,7 +358,7 @@ impl World {
     }
 
     fn spoil_disks(&mut self, victim: ProcessId, wipe: bool, until: Micros) {
-        if !self.write_off(victim) {
+        if !self.is_dispensable(victim) || !self.write_off(victim) {
             return;
         }
         self.crash_until(victim, until);

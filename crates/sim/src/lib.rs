@@ -11,6 +11,7 @@ mod cast;
 mod chains;
 mod clients;
 mod coverage;
+mod decay;
 mod dice;
 mod faults;
 mod flood;

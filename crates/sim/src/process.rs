@@ -9,11 +9,12 @@ use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
 use chimera_ops::Author;
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Disk, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedShelf;
 use crate::cast::{Cast, HOUSE, KEYS, ValidatorId};
+use crate::decay::Contents;
 use crate::dice::Dice;
 use crate::reads::{Read, TokenRead};
 use crate::world::{MS, Micros, Seat, World};
@@ -37,6 +38,8 @@ pub struct Process {
     pub joined: BTreeSet<LedgerId>,
     /// A disk of this process was tampered with at some time.
     pub tampered: bool,
+    /// The same, by damage that `decay` has done.
+    pub decayed: bool,
     /// The chains that it hasn't rejoined since its disks were rolled back.
     pub rolled_back: BTreeSet<(PartitionId, LedgerId)>,
     /// It voted on one of those, as `restarts` allows, and so may contradict itself.
@@ -64,6 +67,9 @@ pub struct Host {
     pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
     pub job: Option<Job>,
     pub timer_at: Option<Micros>,
+    pub scrub_at: Micros,
+    /// It drops records from memory, and reads them back from its pieces.
+    pub reads_cold: bool,
     pub reads: Vec<Read>,
     pub token_reads: Vec<TokenRead>,
     /// What each ledger had decided when the replica restarted, until it is ready for clients again.
@@ -82,6 +88,7 @@ impl Process {
             disks: new_disks(&cast.network, validator.is_some()),
             joined: BTreeSet::new(),
             tampered: false,
+            decayed: false,
             rolled_back: BTreeSet::new(),
             excused: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),
@@ -184,22 +191,51 @@ impl World {
         let durability = if process.validator.is_some() { Durability::Synced } else { Durability::Lazy };
         let directory = Arc::new(process.disks[usize::from(partition)].clone());
         let store = Store::open_in(directory, durability).map_err(|error| error.to_string())?;
+        let (seat, contents) = (Seat { process: id, partition }, Contents::of(&process.disks[usize::from(partition)]));
         if store.damaged() {
-            ensure!(process.tampered, "{} took a torn write for damage", process.name);
+            ensure!(process.tampered || process.decayed, "{} took a torn write for damage", process.name);
             self.coverage.reach(Path::DamagedLog);
         }
-        let copy = Store::open_in(Arc::new(process.disks[usize::from(partition)].copy()), durability);
-        let records = copy.map_err(|error| error.to_string())?.recovered().len();
         for &ledger in self.network.ledgers_of(partition) {
-            let seat = Seat { process: id, partition };
-            self.restarts.begin(seat, ledger, records == 0, self.now);
+            self.restarts.begin(seat, ledger, contents.may_lack_votes(ledger), self.now);
+            if store.damaged() && process.validator.is_some() && !contents.may_lack_votes(ledger) {
+                self.coverage.reach(Path::StandingKept);
+            }
         }
+        let (replica, reads_cold) = self.open_replica(seat, store)?;
+        let process = &mut self.processes[id];
+        let exempt = process.adversary.is_some();
+        let ledgers =
+            self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
+        let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
+        let mut courier = Courier::new(process.secret.identity());
+        process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
+        let host = Host {
+            replica,
+            courier,
+            held: VecDeque::new(),
+            job: None,
+            timer_at: None,
+            scrub_at: 0,
+            reads_cold,
+            reads: Vec::new(),
+            token_reads: Vec::new(),
+            backlog,
+        };
+        process.hosts.insert(partition, host);
+        self.check_standing(seat, &contents)
+    }
+
+    /// Returns the replica, and whether it reads cold records.
+    pub fn open_replica(&self, Seat { process: id, partition }: Seat, store: Store) -> Result<(Replica, bool), String> {
+        let process = &self.processes[id];
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
         let seed = std::array::from_fn(|index| nonce.0[index]);
         // Some replicas drop all the records that they can from memory, and must still agree with the rest.
         let shelf = Arc::new(WatchedShelf(store.pieces(), self.read_cold.clone()));
-        let cold = (seed[0] % 3 > 0).then_some(ColdStorage { shelf, hot_chunks: 0 });
+        let reads_cold = seed[0] % 3 > 0;
+        let cold = reads_cold.then_some(ColdStorage { shelf, hot_chunks: 0 });
         let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
         let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, cold };
         let inventory = Inventory::new(self.network.clone(), partition, config);
@@ -217,24 +253,7 @@ impl World {
         };
         let replica =
             Replica::open(config, inventory, store, process.now(self.now)).map_err(|error| error.to_string())?;
-        let exempt = process.adversary.is_some();
-        let ledgers =
-            self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
-        let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
-        let mut courier = Courier::new(process.secret.identity());
-        process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
-        let host = Host {
-            replica,
-            courier,
-            held: VecDeque::new(),
-            job: None,
-            timer_at: None,
-            reads: Vec::new(),
-            token_reads: Vec::new(),
-            backlog,
-        };
-        process.hosts.insert(partition, host);
-        Ok(())
+        Ok((replica, reads_cold))
     }
 
     /// Stops a process in the middle of its writes. If the power goes too, what wasn't synced is torn.

@@ -20,7 +20,7 @@ struct Wait {
     since: Micros,
     decided_at: Micros,
     stalled: bool,
-    /// The log was empty or damaged.
+    /// The log may lack the latest votes.
     lost: bool,
 }
 

@@ -1,5 +1,6 @@
 //! The course of a run, and the progress that each part of it must show.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_inventory::{LAPSE_WAIT_MS, View};
@@ -38,8 +39,13 @@ impl World {
             || (self.theme == Theme::Chance && self.dice.percent(12))
         {
             self.withstand_a_feast()?;
-        } else if self.cast.rogue.is_none() {
-            self.withstand_meddlers()?;
+        } else {
+            if self.cast.rogue.is_none() {
+                self.withstand_meddlers()?;
+            }
+            if self.dice.percent(40) {
+                self.withstand_decay()?;
+            }
         }
         if self.read_cold.load(Relaxed) {
             self.coverage.reach(Path::ColdRead);
@@ -131,6 +137,18 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// A storm damages disks everywhere, and all of them end whole.
+    fn withstand_decay(&mut self) -> Verdict {
+        self.storm.add_decay();
+        self.rage(6 * SECOND)?;
+        self.heal()?;
+        self.calm_down()?;
+        let sound = self.network.partitions().filter(|&partition| self.is_sound(partition));
+        let sides = sound.flat_map(|partition| self.network.ledgers_of(partition).iter().map(move |&l| (partition, l)));
+        let seats: BTreeSet<_> = sides.flat_map(|(partition, ledger)| self.witnesses(partition, ledger)).collect();
+        self.await_whole_disks(&Vec::from_iter(seats))
     }
 
     fn rage(&mut self, longest: Micros) -> Verdict {
@@ -271,7 +289,7 @@ impl World {
     }
 
     /// Runs until the goal is met.
-    fn demand(&mut self, goal: &str, met: impl Fn(&World) -> Verdict) -> Verdict {
+    pub fn demand(&mut self, goal: &str, met: impl Fn(&World) -> Verdict) -> Verdict {
         let deadline = self.now + PATIENCE;
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");

@@ -51,6 +51,7 @@ impl World {
     }
 
     pub fn turn(&mut self, seat: Seat) -> Verdict {
+        self.scrub(seat);
         let now = self.processes[seat.process].now(self.now);
         let replica = &mut self.host(seat).replica;
         replica.tick(now);
@@ -158,8 +159,10 @@ impl World {
             Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
             Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
             Note::TimedOut(_) | Note::RefusedVote(..) => return Ok(()),
-            Note::Damaged { .. } | Note::Repaired if process.tampered => return Ok(()),
-            Note::BadSnapshot(_) if process.tampered => return Ok(()),
+            // A ledger beyond its bound can certify a snapshot of another fork of its base chain.
+            Note::Diverged(_) if !self.has_a_sound_ledger(seat.partition) => return Ok(()),
+            Note::Repaired if process.tampered || process.decayed => Path::Repaired,
+            Note::Damaged { .. } | Note::BadSnapshot(_) if process.tampered || process.decayed => return Ok(()),
             unfounded => return Err(format!("{name} noted {unfounded:?}")),
         };
         self.coverage.reach(path);

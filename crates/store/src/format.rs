@@ -47,6 +47,11 @@ pub fn segment_name(number: SegmentNumber) -> String {
     format!("{number:010}.log")
 }
 
+/// The name of the file that holds a record, and the offset of its frame.
+pub fn place_of(position: Position) -> (String, u64) {
+    (segment_name(segment_of(position)), offset_of(position) as u64)
+}
+
 pub fn segment_named(name: &str) -> Option<SegmentNumber> {
     name.strip_suffix(".log")?.parse().ok().filter(|&number| segment_name(number) == name)
 }

@@ -30,7 +30,7 @@ mod writer;
 
 pub use directory::{Access, Directory, File};
 pub use error::StoreError;
-pub use format::RECORD_BYTES_MAX;
+pub use format::{RECORD_BYTES_MAX, place_of};
 pub use memory::MemoryDirectory;
 pub use os::create_durably;
 pub use pieces::Pieces;

@@ -29,6 +29,8 @@ struct State {
 struct Inode {
     bytes: Vec<u8>,
     synced_size: usize,
+    /// An offset that can't be read.
+    spoiled: Option<usize>,
     /// What each unsynced write replaced, and where.
     overwritten: Vec<(usize, Vec<u8>)>,
 }
@@ -108,6 +110,23 @@ impl MemoryDirectory {
         state.last_addition.filter(|&(inode, _)| state.names.get(name) == Some(&inode)).map(|(_, offset)| offset)
     }
 
+    /// Makes every read that covers this offset fail.
+    pub fn spoil_sector(&self, name: &str, offset: usize) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        let inode = state.inode(name)?;
+        state.inodes[inode].spoiled = Some(offset);
+        Ok(())
+    }
+
+    /// Loses a file behind the store's back, for good.
+    pub fn forget(&self, name: &str) -> io::Result<()> {
+        let state = &mut *lock(&self.0);
+        let inode = state.inode(name)?;
+        [&mut state.names, &mut state.synced_names].into_iter().for_each(|names| names.retain(|_, own| *own != inode));
+        state.unsynced_names.retain(|change| change.inode != inode);
+        Ok(())
+    }
+
     /// Changes a file's bytes behind the store's back.
     pub fn tamper(&self, name: &str, change: impl FnOnce(&mut [u8])) -> io::Result<()> {
         let mut state = lock(&self.0);
@@ -175,6 +194,9 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (state, offset) = (lock(&self.directory.0), offset as usize);
+        if state.inodes[self.inode].spoiled.is_some_and(|spoiled| (offset..offset + length).contains(&spoiled)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let bytes = state.inodes[self.inode].bytes.get(offset..offset + length);
         bytes.map(<[u8]>::to_vec).ok_or(io::ErrorKind::UnexpectedEof.into())
     }

@@ -34,13 +34,17 @@ enum Status {
     /// The file is synced, and its name isn't yet.
     Named,
     Stored,
+    /// It counts as absent. What can be read of it stays until it is replaced or unwanted.
+    Damaged,
     /// To be removed once the log is synced this far, unless it is put again.
     Unwanted(Ticket),
+    /// The same for one that is damaged.
+    Discarded(Ticket),
 }
 
 impl Status {
     fn may_go(self, synced: Ticket) -> bool {
-        matches!(self, Status::Unwanted(after) if after <= synced)
+        matches!(self, Status::Unwanted(after) | Status::Discarded(after) if after <= synced)
     }
 }
 
@@ -101,20 +105,21 @@ impl Pieces {
         Ok(())
     }
 
-    /// A damaged piece is forgotten, so that putting it again repairs it.
+    /// A damaged piece counts as absent from then on, and putting it again repairs it.
     pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
         self.read_if(hash, |piece| Hash::of_bulk(piece) == *hash)
     }
 
     fn read_if(&self, hash: &Hash, is_right: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
-        lock(&self.0.files).get(hash)?;
+        lock(&self.0.files).get(hash).filter(|status| !matches!(status, Status::Damaged | Status::Discarded(_)))?;
         match self.0.directory.read(&file_name(hash)) {
             Ok(piece) if is_right(&piece) => return Some(piece),
             Err(cause) if !is_damage(&cause) => return None,
             _ => {}
         }
         // One that is gone from the list was removed on purpose meanwhile.
-        if lock(&self.0.files).remove(hash).is_some() {
+        if let Some(status) = lock(&self.0.files).get_mut(hash) {
+            *status = Status::Damaged;
             lock(&self.0.lost).push(*hash);
         }
         None
@@ -134,9 +139,16 @@ impl Pieces {
         for (hash, status) in lock(&self.0.files).iter_mut() {
             match (keep.contains(hash), *status) {
                 (false, Status::Stored) => *status = Status::Unwanted(after),
+                (false, Status::Damaged) => *status = Status::Discarded(after),
                 (true, Status::Unwanted(_)) => *status = Status::Stored,
                 _ => {}
             }
+        }
+    }
+
+    pub(crate) fn drop_damaged(&self, hash: &Hash, after: Ticket) {
+        if let Some(status @ Status::Damaged) = lock(&self.0.files).get_mut(hash) {
+            *status = Status::Discarded(after);
         }
     }
 

@@ -55,7 +55,9 @@ impl Recovered {
                 continue;
             };
             let known_end = synced.filter(|&end| format::segment_of(end) == number).map(format::offset_of);
-            let scan = Scan::of(number, header.salt, &bytes, known_end);
+            // If the next header is lost too, the frames beyond a gap may be all that is left of what they hold.
+            let guess = || (!last).then(|| last_frame_end(number, header.salt, &bytes));
+            let scan = Scan::of(number, header.salt, &bytes, known_end.or_else(guess));
             // A page that the disk can't read may have held later frames.
             let end = if known_end.is_none() { scan.end.max(bad_end) } else { scan.end };
             log.gaps.extend(scan.gaps);
@@ -99,6 +101,14 @@ pub fn salvage(file: &dyn File) -> io::Result<(Vec<u8>, usize)> {
         bytes.resize(end, 0);
     }
     Ok((bytes, bad_end))
+}
+
+fn last_frame_end(number: SegmentNumber, salt: u32, bytes: &[u8]) -> usize {
+    let end_of = |at: usize| {
+        Frame::decode(salt, format::position(number, at), &bytes[at..])
+            .map(|frame| at + format::framed_bytes(frame.length))
+    };
+    (0..bytes.len()).step_by(FRAME_ALIGNMENT).rev().find_map(end_of).unwrap_or(0)
 }
 
 /// What one segment holds.

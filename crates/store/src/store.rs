@@ -51,6 +51,7 @@ pub struct Store {
     segment_bytes: usize,
     /// The open segment is damaged, so nothing more is entrusted to it.
     leaves_segment: bool,
+    floor_is_unsure: bool,
     buffered: Batch,
     /// The last job's writes, which may not have reached the files yet.
     taken: Arc<Batch>,
@@ -94,6 +95,7 @@ impl Store {
             end: log.end,
             segment_bytes: 0,
             leaves_segment: false,
+            floor_is_unsure: false,
             buffered: Batch::default(),
             taken: Arc::default(),
             ticket: 0,
@@ -240,15 +242,28 @@ impl Disk for Store {
         let mut gaps = std::mem::take(&mut *lock(&self.gaps));
         // A segment may have been dropped while it was checked.
         gaps.retain(|gap| gap.end > self.floor);
+        // A segment that has lost its file or its header has also lost what was added since it was checked.
+        for gap in &mut gaps {
+            let number = format::segment_of(gap.end);
+            let took_header = gap.start <= format::position(number, 0) && format::offset_of(gap.end) >= HEADER_BYTES;
+            if let Some(segment) = self.segments.get(&number).filter(|_| took_header) {
+                gap.end = gap.end.max(format::position(number, segment.end));
+            }
+        }
         if let Some(last) = gaps.iter().map(|gap| gap.end).max() {
             self.leaves_segment |= format::segment_of(last) == format::segment_of(self.end);
             self.last_read = None;
+            // The frame that set the floor may be among the lost. What it dropped would then count as missing.
+            self.floor_is_unsure = self.floor > 0;
         }
         Damage { gaps, pieces: self.pieces.take_lost() }
     }
 
     /// Panics if the record exceeds [`RECORD_BYTES_MAX`], which is several times the largest block.
     fn append(&mut self, record: Bytes) -> Position {
+        if std::mem::take(&mut self.floor_is_unsure) {
+            self.append_floor();
+        }
         self.append_frame(Kind::Record, record)
     }
 
@@ -301,6 +316,12 @@ impl Disk for Store {
             workers.map(wanted.into_iter(), |(hash, unwritten)| unwritten.or_else(|| pieces.get(hash)))
         };
         hashes.chunks(PIECES_AT_ONCE).flat_map(read).map_while(|piece| piece)
+    }
+
+    fn drop_damaged_piece(&mut self, hash: &Hash) {
+        self.ticket += 1;
+        self.buffered.floor = Some(self.floor);
+        self.pieces.drop_damaged(hash, self.ticket);
     }
 
     fn keep_pieces(&mut self, keep: BTreeSet<Hash>) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
-use chimera_types::{Disk, Hash, Position, Shelf};
+use chimera_types::{Damage, Disk, Hash, Position, Shelf};
 use proptest::prelude::*;
 
 const FIRST_SEGMENT: &str = "0000000001.log";
@@ -98,6 +98,78 @@ fn a_missing_segment_is_damage() {
         let directory = directory.copy();
         directory.remove(name).unwrap();
         assert!(open(&directory).damaged(), "{name}");
+    }
+}
+
+#[test]
+fn damage_takes_only_the_records_that_it_touches() {
+    let directory = MemoryDirectory::default();
+    let mut store = open(&directory);
+    let written = fill(&mut store, 40, 1_008);
+    store.close().unwrap();
+    let lost = |change: fn(&mut [u8])| {
+        let directory = directory.copy();
+        directory.tamper(FIRST_SEGMENT, change).unwrap();
+        let mut store = open(&directory);
+        let (found, gaps) = (contents(&mut store), store.take_damage().gaps);
+        let lost: Vec<_> = written.keys().filter(|position| !found.contains_key(position)).collect();
+        assert!(!gaps.is_empty() && lost.iter().all(|position| gaps.iter().any(|gap| gap.contains(position))));
+        lost.len()
+    };
+    assert_eq!(lost(|bytes| bytes[2_000] ^= 1), 1);
+    assert_eq!(lost(|bytes| bytes[25] ^= 1), 0, "one bit of a header is corrected");
+    assert_eq!(lost(|bytes| bytes[4_096..8_192].fill(0)), 5);
+    assert_eq!(lost(|bytes| bytes.copy_within(4_096..8_192, 12_288)), 5);
+}
+
+#[test]
+fn a_page_that_cannot_be_read_is_damage_even_at_the_end_of_the_log() {
+    let directory = MemoryDirectory::default();
+    let written = fill(&mut open(&directory), 20, 1_008);
+    for (page, lost) in [(1, 5), (5, 1)] {
+        let directory = directory.copy();
+        directory.spoil_sector(FIRST_SEGMENT, page * 4_096).unwrap();
+        let mut store = open(&directory);
+        assert!(store.damaged());
+        assert_eq!(contents(&mut store).len(), written.len() - lost);
+    }
+}
+
+fn scrub(store: &mut Store) -> Damage {
+    std::iter::from_fn(|| store.next_scrub()).for_each(|scrub| _ = scrub.run());
+    store.take_damage()
+}
+
+#[test]
+fn the_scrub_finds_what_the_next_start_would() {
+    let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"piece"));
+    let mut store = open(&directory);
+    store.put_piece(hash, "piece".into());
+    fill(&mut store, 30, 10_000);
+    store.append("not yet written".into());
+    assert_eq!(scrub(&mut store), Damage::default());
+    directory.tamper(FIRST_SEGMENT, |bytes| bytes[100] ^= 1).unwrap();
+    directory.forget("0000000002.log").unwrap();
+    directory.tamper(&format!("{hash}.piece"), |bytes| bytes[0] ^= 1).unwrap();
+    let gaps = open(&directory.copy()).take_damage().gaps;
+    assert_eq!((gaps.len(), scrub(&mut store)), (2, Damage { gaps, pieces: vec![hash] }));
+
+    // A file that is gone can still be dropped.
+    let (&last, _) = fill(&mut store, 1, 8).first_key_value().unwrap();
+    store.drop_before(last);
+    flush(&mut store);
+    assert_eq!(scrub(&mut store), Damage::default());
+}
+
+#[test]
+fn a_snapshot_writes_again_a_piece_that_was_damaged_or_lost_since_the_last() {
+    let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"piece"));
+    let (mut store, name) = (open(&directory), format!("{hash}.piece"));
+    store.pieces().put(hash, b"piece").unwrap();
+    for lose in [false, true] {
+        if lose { directory.forget(&name) } else { directory.tamper(&name, |bytes| bytes[0] ^= 1) }.unwrap();
+        store.pieces().put(hash, b"piece").unwrap();
+        assert_eq!((directory.read(&name).unwrap(), store.take_damage().pieces), ("piece".into(), vec![hash]));
     }
 }
 

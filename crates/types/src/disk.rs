@@ -52,6 +52,9 @@ pub trait Disk {
         hashes.iter().map_while(|hash| self.piece(hash))
     }
 
+    /// Allows a piece that was reported as damaged to be dropped, unless it has been put again.
+    fn drop_damaged_piece(&mut self, _hash: &Hash) {}
+
     /// Allows all other pieces that are stored now to be dropped, once everything appended so far is synced.
     fn keep_pieces(&mut self, keep: BTreeSet<Hash>);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_types::{Application, Disk, Hash, Height, Position};
+use chimera_types::{Application, Disk, Hash, Height, Kind, Position, Quorum};
 
 use super::reads::Reads;
 use super::{Replica, Side};
@@ -11,7 +11,7 @@ use crate::orphans::Whole;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::rejoin::Rejoin;
-use crate::sync::Certified;
+use crate::sync::{Archive, Certified, Snapshots};
 use crate::tree::Tree;
 use crate::wal::{Survey, Wal};
 use crate::{Config, Now, OpenError, Output, Record};
@@ -64,7 +64,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             spending: Default::default(),
             unfinished: None,
             fetching: Default::default(),
-            snapshots: Default::default(),
+            snapshots: Snapshots::new(survey.highest_snapshot()),
             reads: Reads::new(&config.nonce),
             wanted_pieces: Default::default(),
             wal: Wal::new(survey.repaired.clone()),
@@ -79,8 +79,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         replica.log_votes();
         replica.review_pieces();
         replica.resume_own_download();
-        let damage = replica.disk.take_damage();
-        replica.on_damage([survey.gaps, damage.gaps].concat(), damage.pieces.len().max(replica.wanted_pieces.own()));
+        let mut damage = replica.disk.take_damage();
+        damage.gaps.extend(survey.gaps);
+        replica.on_damage(damage, replica.wanted_pieces.own());
         replica.report_start();
         Ok(replica)
     }
@@ -94,6 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.snapshots.set_certified(Certified { manifest: manifest.clone(), quorum: quorum.clone() });
         }
         survey.bases().any(|base| base.pieces.iter().all(|hash| self.disk.has_piece(hash)) && self.restore(base));
+        self.archive_blocks_below_base(survey);
         self.review_spending();
         let (floor, mut refused) = (self.tree.root().height(), Refused::new());
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
@@ -106,14 +108,49 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 next = self.stranded.next_due();
             }
         }
-        survey.votes.iter().for_each(|&(ledger, vote)| self.timeliness.endorse(&self.tree, ledger, vote));
+        for polka in &survey.polkas {
+            if let Ok(ledgers) = self.cx.sets().weigh(polka) {
+                self.learn(polka.clone(), ledgers);
+            }
+        }
+        self.stranded
+            .keep_votes(survey.votes.iter().copied().filter(|(_, vote)| vote.height >= self.tree.root().height()));
+        self.recall_votes();
         Ok(())
+    }
+
+    /// Damage may have left only a snapshot that has no quorum. Peers can't take that, so they need the blocks below it.
+    fn archive_blocks_below_base(&mut self, survey: &Survey) {
+        let heights = self.snapshots.certified_height() + 1..=self.tree.root().height();
+        if heights.is_empty() {
+            return;
+        }
+        self.archive = Archive::above(self.snapshots.certified_height());
+        for &(position, _) in &survey.chain {
+            match Record::read(&mut self.disk, position) {
+                Some(Record::Block(block)) if heights.contains(&block.header.draft.height) => {
+                    self.archive.add_block(block.header.draft.height, block.header.hash(), position);
+                }
+                Some(Record::Quorum(Quorum { statement, .. }))
+                    if statement.kind == Kind::TwoA && heights.contains(&statement.height) =>
+                {
+                    self.archive.add_decision(statement.height, position);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn recall_votes(&mut self) {
+        for (ledger, vote) in self.stranded.take_votes(|block| self.tree.contains(block)) {
+            self.timeliness.endorse(&self.tree, ledger, vote);
+        }
     }
 
     /// Carries on with the log where a hole had stopped the replay.
     pub(super) fn replay_stranded(&mut self) {
         for _ in 0..RECORDS_PER_TURN_MAX {
-            let Some(position) = self.stranded.next_due() else { return };
+            let Some(position) = self.stranded.next_due() else { return self.recall_votes() };
             // If a block that is refused here was decided, it comes again from a peer and shows the state to be wrong.
             let _ = self.replay_record(position, &mut Refused::new());
         }

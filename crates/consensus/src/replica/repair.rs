@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Disk, Identity, Kind, Position, Quorum};
+use chimera_types::{Application, Block, Damage, Disk, Identity, Kind, Position, Quorum};
 
 use super::Replica;
 use super::leading::distinct;
@@ -46,7 +46,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn repair(&mut self) {
         let (damage, now) = (self.disk.take_damage(), self.cx.now.monotonic);
-        self.on_damage(damage.gaps, damage.pieces.len());
+        self.on_damage(damage, 0);
         if self.wanted_pieces.own() > 0 {
             self.review_pieces();
         }
@@ -62,14 +62,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.outbox.note(Note::Repaired);
             self.outbox.emit(Output::Changed);
         }
-        if !self.cx.mine().is_empty() && self.wal.wants_votes(now) {
+        if self.wal.wants_votes(now) {
             self.log_votes();
         }
     }
 
-    pub(super) fn on_damage(&mut self, gaps: Vec<Range<Position>>, pieces: usize) {
+    /// So many pieces are `absent` besides, or among those that were found damaged.
+    pub(super) fn on_damage(&mut self, Damage { gaps, pieces }: Damage, absent: usize) {
+        self.drop_damaged_pieces(&pieces);
         gaps.iter().for_each(|gap| self.replace_records(gap));
-        let gaps = self.wal.note_gaps(gaps).len();
+        let (gaps, pieces) = (self.wal.note_gaps(gaps).len(), pieces.len().max(absent));
         if gaps + pieces == 0 {
             return;
         }

@@ -103,7 +103,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn review_pieces(&mut self) {
         let own = self.snapshots.own_pieces().copied().filter(|hash| !self.disk.has_piece(hash)).collect();
         let downloaded = self.snapshots.downloading().into_iter().flat_map(|snapshot| &snapshot.manifest.pieces);
-        self.wanted_pieces.want_only(own, downloaded.copied().filter(|hash| !self.disk.has_piece(hash)));
+        let given_up = self.wanted_pieces.want_only(own, downloaded.copied().filter(|hash| !self.disk.has_piece(hash)));
+        self.drop_damaged_pieces(&given_up);
+    }
+
+    /// Otherwise those that aren't repaired would be reported again after each start.
+    pub(super) fn drop_damaged_pieces(&mut self, pieces: &[Hash]) {
+        for piece in pieces.iter().filter(|piece| !self.snapshots.relies_on(piece)) {
+            self.disk.drop_damaged_piece(piece);
+        }
     }
 
     pub(super) fn on_fetch_piece(&mut self, from: Identity, hash: Hash) {
@@ -184,10 +192,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.wanted_pieces.expire(now).into_iter().for_each(|peer| self.fetching.pass_over(peer));
         let is_whole = |snapshot: &Certified| !snapshot.manifest.pieces.iter().any(|p| self.wanted_pieces.contains(p));
         let whole = self.snapshots.downloading().is_some_and(is_whole);
-        if (whole || self.snapshots.has_stalled(now))
+        let useful = self.snapshots.downloading().is_some_and(|snapshot| self.would_install(&snapshot.manifest));
+        if (whole || !useful || self.snapshots.has_stalled(now))
             && let Some(snapshot) = self.snapshots.end_download()
         {
-            if whole && self.would_install(&snapshot.manifest) {
+            if whole && useful {
                 self.install(snapshot);
             }
             self.review_pieces();

@@ -19,11 +19,13 @@ pub(crate) struct WantedPieces {
 }
 
 impl WantedPieces {
-    /// Wants those that the disk's `own` snapshots lack, and those of a download.
-    pub fn want_only(&mut self, own: BTreeSet<Hash>, downloaded: impl Iterator<Item = Hash>) {
-        (self.own, self.missing) = (own.len(), own);
+    /// Wants those that the disk's `own` snapshots lack, and those of a download. Returns those that it gives up.
+    pub fn want_only(&mut self, own: BTreeSet<Hash>, downloaded: impl Iterator<Item = Hash>) -> Vec<Hash> {
+        self.own = own.len();
+        let old = std::mem::replace(&mut self.missing, own);
         self.missing.extend(downloaded);
         self.asked.retain(|hash, _| self.missing.contains(hash));
+        old.difference(&self.missing).copied().collect()
     }
 
     /// How many of the disk's own were missing at the last [`WantedPieces::want_only`].

@@ -56,6 +56,9 @@ pub(crate) struct Snapshots {
     divergence: Option<Divergence>,
     /// The snapshot that ended the last divergence. If that didn't help, installing it again won't.
     reinstalled: Height,
+    /// The highest snapshot in the log at the start. Until a higher one is written, every piece on the disk stays:
+    /// damage may have taken the list that names it, and a peer may need this copy.
+    inherited: Height,
 }
 
 fn height_of(manifest: &Option<Arc<Manifest>>) -> Height {
@@ -63,6 +66,10 @@ fn height_of(manifest: &Option<Arc<Manifest>>) -> Height {
 }
 
 impl Snapshots {
+    pub fn new(inherited: Height) -> Snapshots {
+        Snapshots { inherited, ..Snapshots::default() }
+    }
+
     pub fn is_news(&self, statement: &Statement) -> bool {
         self.quorum.as_ref().is_none_or(|known| known.statement.height < statement.height)
     }
@@ -152,11 +159,17 @@ impl Snapshots {
         written.into_iter().chain(self.certified.iter().map(|own| &own.manifest)).flat_map(|own| &own.pieces)
     }
 
+    /// Whether the state may still read from a piece, or a start would.
+    pub fn relies_on(&self, piece: &Hash) -> bool {
+        self.written.iter().chain(self.certified.iter().map(|own| &own.manifest)).any(|own| own.pieces.contains(piece))
+    }
+
     /// The pieces that must stay. While a snapshot is being written, that isn't known.
     pub fn pieces_to_keep(&self) -> Option<BTreeSet<Hash>> {
         let certified = self.certified.iter().chain(self.downloading()).map(|snapshot| &snapshot.manifest);
         let manifests = certified.chain(&self.written).chain(&self.previous);
-        (!self.writing).then(|| manifests.flat_map(|manifest| &manifest.pieces).copied().collect())
+        (!self.writing && self.written_height() > self.inherited)
+            .then(|| manifests.flat_map(|manifest| &manifest.pieces).copied().collect())
     }
 
     pub fn downloading(&self) -> Option<&Certified> {

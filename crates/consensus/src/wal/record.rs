@@ -33,6 +33,10 @@ pub enum Record {
     Voter {
         votes: Acceptor,
         lost: Vec<LedgerId>,
+        /// The highest polkas. This log may be the only one to have them, and a lock without its polka can stall a ledger.
+        polkas: Vec<Quorum>,
+        /// The same for those that were believed for their seals.
+        sealed: Vec<Quorum>,
     },
     /// The gaps in this log whose records have been written again, or were never needed. The last such record counts.
     Repaired(Vec<Range<Position>>),

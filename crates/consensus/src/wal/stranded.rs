@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use chimera_types::{Hash, Height, Position};
+use chimera_types::{Hash, Height, LedgerId, Position};
+
+use crate::acceptor::Mark;
 
 struct Logged {
     height: Height,
@@ -24,6 +26,8 @@ pub(crate) struct Stranded {
     holes: BTreeMap<Hash, Height>,
     /// The records to replay next.
     due: VecDeque<Position>,
+    /// Logged votes for blocks that aren't executed.
+    votes: Vec<(LedgerId, Mark)>,
 }
 
 impl Stranded {
@@ -63,6 +67,15 @@ impl Stranded {
         self.due.extend(positions);
     }
 
+    pub fn keep_votes(&mut self, votes: impl Iterator<Item = (LedgerId, Mark)>) {
+        self.votes.extend(votes);
+    }
+
+    /// The votes whose blocks have been executed.
+    pub fn take_votes(&mut self, is_executed: impl Fn(&Hash) -> bool) -> Vec<(LedgerId, Mark)> {
+        self.votes.extract_if(.., |(_, vote)| is_executed(&vote.block)).collect()
+    }
+
     pub fn next_due(&mut self) -> Option<Position> {
         self.due.pop_front()
     }
@@ -87,6 +100,7 @@ impl Stranded {
         self.blocks.retain(|_, logged| logged.height > root);
         self.parents.retain(|_, (height, _)| *height > root);
         self.holes.retain(|_, height| *height > root);
+        self.votes.retain(|(_, vote)| vote.height > root);
     }
 
     /// The log must be kept from here on.

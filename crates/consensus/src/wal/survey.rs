@@ -30,6 +30,8 @@ pub(crate) struct Survey {
     pub acceptor: Acceptor,
     /// Every vote, not only the highest.
     pub votes: BTreeSet<(LedgerId, Mark)>,
+    /// Those that were logged with the last votes.
+    pub polkas: Vec<Quorum>,
     pub handovers: Vec<Arc<Handover>>,
     pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
     /// The last sealed polka of each ledger.
@@ -68,7 +70,9 @@ impl Survey {
                 self.certificates.insert(quorum.statement.height, quorum);
             }
             Record::Quorum(_) | Record::Payer(..) => self.chain.push((position, Height::MAX)),
-            Record::Voter { votes, lost } => {
+            Record::Voter { votes, lost, polkas, sealed } => {
+                sealed.into_iter().for_each(|polka| self.add(position, Record::Sealed(polka)));
+                self.polkas = polkas;
                 [Record::Votes(votes), Record::Lost(lost)].into_iter().for_each(|half| self.add(position, half))
             }
             Record::Votes(acceptor) => {
@@ -76,7 +80,10 @@ impl Survey {
                 (self.acceptor, self.votes_at) = (acceptor, position);
             }
             Record::Lost(ledgers) => (self.lost, self.lost_at) = (Some(ledgers), position),
-            Record::Born => self.add(position, Record::Voter { votes: Acceptor::default(), lost: Vec::new() }),
+            Record::Born => self.add(
+                position,
+                Record::Voter { votes: Acceptor::default(), lost: Vec::new(), polkas: Vec::new(), sealed: Vec::new() },
+            ),
             Record::Handover(handover) => self.handovers.push(handover),
             Record::Rival(rival) => _ = self.rivals.insert(rival.set.id.ledger, rival),
             Record::Snapshot(manifest) => _ = self.manifests.insert(manifest.header.draft.height, manifest),
@@ -92,6 +99,10 @@ impl Survey {
             Some(lost) if has_latest_votes && !lost.contains(&ledger) => Standing::Starting,
             _ => Standing::Lost,
         }
+    }
+
+    pub fn highest_snapshot(&self) -> Height {
+        self.manifests.keys().chain(self.certificates.keys()).copied().max().unwrap_or(0)
     }
 
     /// The snapshots that have a quorum, oldest first.
@@ -121,7 +132,12 @@ mod tests {
 
     #[test]
     fn only_a_gap_that_may_hide_later_votes_costs_the_standing() {
-        let voter = |lost: &[LedgerId]| Record::Voter { votes: Acceptor::default(), lost: lost.to_vec() };
+        let voter = |lost: &[LedgerId]| Record::Voter {
+            votes: Acceptor::default(),
+            lost: lost.to_vec(),
+            polkas: Vec::new(),
+            sealed: Vec::new(),
+        };
         assert_eq!(standing(vec![Record::Born, voter(&[])], 15..20), Standing::Starting);
         assert_eq!(standing(vec![Record::Born, voter(&[])], 25..30), Standing::Lost);
         assert_eq!(standing(vec![Record::Born, voter(&[0])], 15..20), Standing::Lost);

@@ -152,6 +152,19 @@ impl Cluster {
     }
 
     pub fn start(&mut self, index: usize) {
+        self.replicas[index] = Some(self.open(index, self.disks[index].clone()).unwrap());
+    }
+
+    /// Takes a replica's memory away, without breaking its connections.
+    pub fn suspend(&mut self, index: usize) -> Replica<Tape, MemoryDisk> {
+        self.replicas[index].take().unwrap()
+    }
+
+    pub fn resume(&mut self, index: usize, replica: Replica<Tape, MemoryDisk>) {
+        self.replicas[index] = Some(replica);
+    }
+
+    pub fn open(&self, index: usize, disk: MemoryDisk) -> Result<Replica<Tape, MemoryDisk>, OpenError> {
         let config = Config {
             network: self.network.clone(),
             partition: self.partition,
@@ -162,7 +175,7 @@ impl Cluster {
             seeds: Vec::new(),
             timing: self.timing,
         };
-        self.replicas[index] = Some(Replica::open(config, self.tape, self.disks[index].clone(), self.clock()).unwrap());
+        Replica::open(config, self.tape, disk, self.clock())
     }
 
     pub fn restart_with(&mut self, timing: Timing) {

@@ -20,6 +20,14 @@ pub struct Stored {
 pub struct MemoryDisk(pub Rc<RefCell<Stored>>);
 
 impl MemoryDisk {
+    pub fn copy(&self) -> MemoryDisk {
+        MemoryDisk(Rc::new(self.0.borrow().clone().into()))
+    }
+
+    pub fn lose_piece(&self, hash: &Hash) {
+        self.0.borrow_mut().pieces.remove(hash);
+    }
+
     pub fn bytes(&self) -> usize {
         let stored = self.0.borrow();
         stored.records[stored.first as usize..].iter().map(Bytes::len).sum()
@@ -80,8 +88,16 @@ pub static RIVAL: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([201; 32
 
 const REQUESTS_PER_SNAPSHOT: Height = 80;
 
+/// How a wrong state shows. Restoring a snapshot ends it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Flaw {
+    InSnapshots,
+    InResults,
+}
+
 #[derive(Clone, Copy)]
 pub struct Tape {
+    pub flaw: Option<Flaw>,
     pub snapshot_every: Height,
     /// When a hold expires.
     pub due_ms: Option<u64>,
@@ -89,13 +105,14 @@ pub struct Tape {
 
 impl Default for Tape {
     fn default() -> Tape {
-        Tape { snapshot_every: 200, due_ms: None }
+        Tape { flaw: None, snapshot_every: 200, due_ms: None }
     }
 }
 
 impl Frozen for Tape {
     fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
-        Box::new((0..20).map(|piece| Bytes::from(vec![piece]).into()))
+        let first = u8::from(self.flaw == Some(Flaw::InSnapshots));
+        Box::new((first..first + 20).map(|piece| Bytes::from(vec![piece]).into()))
     }
 }
 
@@ -122,7 +139,12 @@ impl Application for Tape {
         let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         Ok(Execution {
-            results: Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers },
+            results: Results {
+                outcomes: draft.body,
+                outcome_count: (self.flaw == Some(Flaw::InResults)).into(),
+                channels: Hash::ZERO,
+                handovers,
+            },
             frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
             next_sets: next_set.into_iter().collect(),
             footprint: Footprint::default(),
@@ -146,6 +168,7 @@ impl Application for Tape {
             .map(|(_, name)| Party::account(name))
     }
     fn restore(&mut self, _: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        self.flaw = None;
         if pieces.count() == 20 { Ok(()) } else { Err("a piece is missing".into()) }
     }
 }

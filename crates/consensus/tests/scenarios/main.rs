@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod cluster;
+mod disks;
 mod fakes;
 mod faulty_leaders;
 mod floods;

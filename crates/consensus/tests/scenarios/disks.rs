@@ -1,0 +1,140 @@
+//! Old disks, damaged disks and wrong states.
+
+use chimera_consensus::{Note, OpenError, Record, Repairs};
+use chimera_types::{Disk, Hash};
+
+use crate::cluster::{A, Cluster, GATEWAY};
+use crate::fakes::{Command, Flaw, MemoryDisk};
+use crate::is_ready;
+
+/// Both ledgers have the same four validators.
+fn four() -> Cluster {
+    Cluster::new(0..4, 0..4)
+}
+
+fn has_noted(cluster: &Cluster, index: usize, is_it: impl Fn(&Note) -> bool) -> bool {
+    cluster.notes.iter().any(|(by, note)| *by == index && is_it(note))
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    cluster.run(100);
+    (0..=GATEWAY).for_each(|index| cluster.start(index));
+}
+
+#[test]
+fn old_disks_wait_for_a_witness_that_is_slow_to_answer() {
+    let mut cluster = four();
+    cluster.load(100, |_, _| {});
+    let backups = [0, 1].map(|index| cluster.disks[index].copy());
+    cluster.kill(2);
+    cluster.load(300, |_, _| {});
+    let decided = cluster.replica(3).decided(A).0;
+    [0, 1].into_iter().for_each(|index| cluster.kill(index));
+    cluster.disks[..2].clone_from_slice(&backups);
+    cluster.cut.extend(3..=GATEWAY);
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.replica(0).submit(Command::Own(A, 1).entry()).unwrap();
+    cluster.run(3_000);
+    assert!((0..3).all(|index| !is_ready(&mut cluster, index)));
+    cluster.cut.clear();
+    cluster.run(10_000);
+    for index in [0, 1] {
+        assert!(cluster.notes.contains(&(index, Note::RolledBack)) && !cluster.replica(index).has_started(A));
+    }
+    assert_eq!(cluster.replica(2).decided(A).0, decided);
+}
+
+#[test]
+fn a_resumed_virtual_machine_stops_and_rejoins() {
+    let mut cluster = four();
+    let victim = (cluster.leader() + 1) % 4;
+    let (memory, disk) = (cluster.suspend(victim), cluster.disks[victim].copy());
+    let old_disk = std::mem::replace(&mut cluster.disks[victim], disk);
+    cluster.start(victim);
+    cluster.run(5_000);
+    // Every quorum now has its vote.
+    let other = (victim + 1) % 4;
+    cluster.cut.insert(other);
+    cluster.load(300, |_, _| {});
+    cluster.disks[victim] = old_disk;
+    cluster.resume(victim, memory);
+    assert!(cluster.replica(victim).has_started(A));
+    cluster.notes.clear();
+    cluster.run(5_000);
+    assert!(cluster.notes.contains(&(victim, Note::RolledBack)) && !cluster.replica(victim).has_started(A));
+
+    cluster.cut.clear();
+    cluster.run(20_000);
+    assert!(cluster.notes.contains(&(victim, Note::Rejoined(A))) && cluster.replica(victim).has_started(A));
+    cluster.kill(other);
+    cluster.load(300, |_, _| {});
+}
+
+#[test]
+fn a_wrong_state_raises_an_alarm_answers_nothing_and_is_replaced() {
+    for flaw in [Flaw::InSnapshots, Flaw::InResults] {
+        let mut cluster = four();
+        cluster.load(3_000, |_, _| {});
+        let victim = (cluster.leader() + 1) % 4;
+        cluster.replica(victim).app_mut().flaw = Some(flaw);
+        let mut was_silent = false;
+        cluster.load(4_000, |cluster, _| {
+            let alarmed = has_noted(cluster, victim, |note| matches!(note, Note::Diverged(_)));
+            if alarmed && cluster.replica(victim).app().flaw.is_some() {
+                assert!(!cluster.replica(victim).has_started(A) && !is_ready(cluster, victim));
+                was_silent = true;
+            }
+        });
+        assert!(was_silent && cluster.restored == [victim], "{flaw:?}: {:?}", cluster.notes);
+        assert!(cluster.replica(victim).app().flaw.is_none() && cluster.replica(victim).has_started(A));
+        cluster.kill((victim + 1) % 4);
+        cluster.load(300, |_, _| {});
+    }
+}
+
+#[test]
+fn validators_that_each_lack_another_piece_repair_each_other() {
+    let mut cluster = four();
+    cluster.load(7_000, |_, _| {});
+    let height = cluster.replica(GATEWAY).status().committed;
+    let piece = |index: usize| Hash::of_bulk(&[index as u8]);
+    (0..=GATEWAY).for_each(|index| cluster.disks[index].lose_piece(&piece(index)));
+    restart_all(&mut cluster);
+    assert_eq!(cluster.replica(0).status().committed, 0);
+    cluster.run(5_000);
+    for index in 0..4 {
+        assert!(cluster.disks[index].has_piece(&piece(index)) && cluster.notes.contains(&(index, Note::Repaired)));
+        assert!(cluster.replica(index).status().committed >= height);
+        assert_eq!(cluster.replica(index).repairs(), Repairs::default());
+    }
+    cluster.load(300, |_, _| {});
+}
+
+#[test]
+fn a_log_that_this_program_cannot_follow_is_an_error() {
+    let mut cluster = four();
+    cluster.load(300, |_, _| {});
+    let mut newer = cluster.disks[0].copy();
+    let position = newer.append(vec![200, 1, 2].into());
+    assert_eq!(cluster.open(0, newer).err(), Some(OpenError::Undecodable { position }));
+
+    cluster.tape.flaw = Some(Flaw::InResults);
+    assert_eq!(cluster.open(0, cluster.disks[0].copy()).err(), Some(OpenError::Mismatch { height: 1 }));
+}
+
+#[test]
+fn a_wrong_block_that_nobody_voted_for_keeps_no_validator_from_starting() {
+    let mut cluster = four();
+    let leader = cluster.leader();
+    cluster.replica(leader).app_mut().flaw = Some(Flaw::InResults);
+    cluster.load(300, |_, _| {});
+    let mut disk: MemoryDisk = cluster.disks[leader].copy();
+    assert!(disk.recovered().into_iter().any(|at| matches!(Record::read(&mut disk, at), Some(Record::Block(_)))));
+    cluster.kill(leader);
+    cluster.notes.clear();
+    cluster.start(leader);
+    cluster.run(5_000);
+    assert!(has_noted(&cluster, leader, |note| matches!(note, Note::InvalidBlock(_))));
+    assert!(cluster.replica(leader).has_started(A));
+}

@@ -1,0 +1,94 @@
+//! Real nodes whose logs are damaged.
+
+mod common;
+
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use chimera_consensus::{Record, Repairs};
+use chimera_store::{Durability, Store, place_of};
+use chimera_types::{Disk, Height};
+use common::*;
+use prometheus_client::registry::Registry;
+
+const FOUR: [u8; 4] = [0, 1, 2, 3];
+
+fn busy_cluster() -> Cluster {
+    let cluster = Cluster::running(&FOUR, &FOUR);
+    ["a", "b", "c", "d", "e", "f"].into_iter().for_each(|key| cluster.book(GATEWAY, key));
+    FOUR.into_iter().for_each(|number| cluster.wait_booked(number, "f"));
+    cluster
+}
+
+/// A byte of a block in a stopped validator's log.
+fn place(cluster: &Cluster, number: u8, height: Height) -> (PathBuf, u64) {
+    let folder = cluster.config(number).data_dir.join("hotel+rail.store");
+    let mut store = Store::open(&folder, Durability::Lazy).unwrap();
+    let positions = store.recovered();
+    let is_it =
+        |at: &u64| matches!(Record::read(&mut store, *at), Some(Record::Block(b)) if b.header.draft.height == height);
+    let (name, offset) = place_of(positions.into_iter().find(is_it).unwrap());
+    (folder.join(name), offset + 56)
+}
+
+fn flip((path, offset): &(PathBuf, u64)) {
+    let (file, mut byte) = (std::fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, *offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], *offset).unwrap();
+}
+
+fn counter(cluster: &Cluster, number: u8, name: &str) -> u64 {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    cluster.nodes[&number].handle().register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    let prefix = format!("chimera_{name}_total{{partition=\"hotel+rail\"}} ");
+    text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap_or(0)
+}
+
+fn wait_repaired(cluster: &Cluster, number: u8) {
+    eventually("a repair", || counter(cluster, number, "disk_repairs") > 0);
+    assert_eq!(counter(cluster, number, "log_gaps_found"), 1);
+    assert_eq!(cluster.ask(number, BOTH, |replica| replica.repairs()), Some(Repairs::default()));
+}
+
+/// With the gateway down too, no process has the whole chain.
+#[test]
+fn a_different_bad_block_on_every_validator_is_repaired_and_stays_so() {
+    let mut cluster = busy_cluster();
+    FOUR.into_iter().chain([GATEWAY]).for_each(|number| cluster.stop(number));
+    let places = FOUR.map(|number| place(&cluster, number, 2 + Height::from(number)));
+    places.iter().for_each(flip);
+    FOUR.into_iter().for_each(|number| cluster.start(number));
+    for number in FOUR {
+        cluster.wait_booked(number, "f");
+        wait_repaired(&cluster, number);
+    }
+    cluster.start(GATEWAY);
+    cluster.book(GATEWAY, "g");
+
+    // Two of the bits come right again.
+    FOUR.into_iter().for_each(|number| cluster.stop(number));
+    places[..2].iter().for_each(flip);
+    FOUR.into_iter().for_each(|number| cluster.start(number));
+    cluster.book(GATEWAY, "h");
+    for number in FOUR {
+        cluster.wait_booked(number, "h");
+        assert_eq!(counter(&cluster, number, "log_gaps_found"), 0);
+    }
+}
+
+#[test]
+fn the_scrub_finds_a_bad_block_under_a_running_validator() {
+    let mut cluster = busy_cluster();
+    cluster.stop(0);
+    let place = place(&cluster, 0, 3);
+    cluster.start(0);
+    cluster.wait_ready(0, BOTH);
+    flip(&place);
+    wait_repaired(&cluster, 0);
+
+    // Its disk now needs nobody's help.
+    FOUR.into_iter().chain([GATEWAY]).for_each(|number| cluster.stop(number));
+    cluster.start(0);
+    cluster.wait_booked(0, "f");
+}

@@ -1,0 +1,266 @@
+//! Damages the disks of any number of processes at once, and checks that all of them end whole.
+//!
+//! The network must repair itself while a correct validator still has each block and piece, and those that have lost
+//! their latest votes are within the fault bound. Damage that would break that rule is not done.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chimera_consensus::{Note, Output, Record, Repairs, Standing};
+use chimera_store::{Directory, Durability, MemoryDirectory, Store, place_of};
+use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position};
+
+use crate::process::ProcessId;
+use crate::world::{MS, Micros, SECOND, Seat, World};
+use crate::{Path, Verdict, ensure};
+
+const PAGE_BYTES: usize = 4_096;
+const SCRUB_INTERVAL: Micros = 300 * MS;
+
+/// What a disk holds, as the judges read it.
+#[derive(Default)]
+pub struct Contents {
+    /// Blocks, pieces, handovers and the lists of certified snapshots, by their hashes.
+    items: BTreeSet<Hash>,
+    /// The last record of votes, and the ledgers that it calls lost.
+    votes: Option<(Position, Vec<LedgerId>)>,
+    damaged_to: Position,
+}
+
+impl Contents {
+    pub fn of(disk: &MemoryDirectory) -> Contents {
+        let mut store = Store::open_in(Arc::new(disk.copy()), Durability::Lazy).expect("memory doesn't fail");
+        let (mut contents, mut manifests) = (Contents::default(), BTreeSet::new());
+        for position in store.recovered() {
+            match Record::read(&mut store, position) {
+                Some(Record::Block(block)) => _ = contents.items.insert(block.header.hash()),
+                Some(Record::Handover(handover)) => _ = contents.items.insert(handover.set.hash()),
+                Some(Record::Snapshot(manifest)) => _ = manifests.insert(manifest.statement().block),
+                Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => {
+                    contents.items.extend(manifests.get(&quorum.statement.block));
+                }
+                Some(Record::Voter { lost, .. }) => contents.votes = Some((position, lost)),
+                Some(Record::Born) => contents.votes = Some((position, Vec::new())),
+                _ => {}
+            }
+        }
+        let names = disk.list().unwrap_or_default();
+        let pieces = names.iter().filter_map(|name| name.strip_suffix(".piece")?.parse().ok());
+        contents.items.extend(pieces.filter(|hash| store.piece(hash).is_some()));
+        contents.damaged_to = store.take_damage().gaps.iter().map(|gap| gap.end).max().unwrap_or(0);
+        contents
+    }
+
+    /// Where the last votes are, unless damage may hide later ones.
+    fn latest_votes(&self) -> Option<Position> {
+        self.votes.as_ref().map(|(position, _)| *position).filter(|&position| position >= self.damaged_to)
+    }
+
+    pub fn may_lack_votes(&self, ledger: LedgerId) -> bool {
+        self.latest_votes().is_none() || self.votes.as_ref().is_some_and(|(_, lost)| lost.contains(&ledger))
+    }
+}
+
+/// What happens to one file.
+enum Harm {
+    Flip(usize),
+    /// The page at this offset gets these bytes: zeros, or a page that was meant for another place.
+    Page(usize, Vec<u8>),
+    Removal,
+}
+
+impl Harm {
+    fn reaches(&self, name: &str, position: Position) -> bool {
+        let end = match self {
+            Harm::Flip(bit) => bit / 8 + 1,
+            Harm::Page(at, _) => at + PAGE_BYTES,
+            Harm::Removal => usize::MAX,
+        };
+        name.ends_with(".log") && (name.to_string(), end as u64) > place_of(position)
+    }
+
+    fn apply(&self, disk: &MemoryDirectory, name: &str) {
+        let done = match self {
+            Harm::Flip(bit) => disk.tamper(name, |bytes| bytes[bit / 8] ^= 1 << (bit % 8)),
+            Harm::Page(at, page) => disk.tamper(name, |bytes| {
+                bytes[*at..].iter_mut().zip(page).for_each(|(old, new)| *old = *new);
+            }),
+            Harm::Removal => disk.forget(name),
+        };
+        done.expect("the file was just listed");
+    }
+}
+
+impl World {
+    /// Strikes one process, some or all. Their disks are damaged under them, or while they are down.
+    pub fn decay(&mut self, until: Micros) {
+        let (chance, crash_chance) = (self.dice.pick(&[20, 60, 100]), self.dice.pick(&[0, 50, 100]));
+        let mut struck = 0;
+        for id in 0..self.processes.len() {
+            if !self.dice.percent(chance) || self.processes[id].adversary.is_some() {
+                continue;
+            }
+            if self.dice.percent(crash_chance) {
+                self.crash_until(id, until);
+            }
+            let seats: Vec<_> = self.network.partitions().map(|partition| Seat { process: id, partition }).collect();
+            let harms = (0..self.dice.pick(&[1, 1, 3])).flat_map(|_| &seats);
+            struck += usize::from(harms.filter(|&&seat| self.damage(seat)).count() > 0);
+        }
+        if 3 * struck > 2 * self.processes.len() {
+            self.coverage.reach(Path::MostDisksDamaged);
+        }
+    }
+
+    /// Returns whether it did any damage.
+    fn damage(&mut self, seat: Seat) -> bool {
+        let disk = self.disk(seat).clone();
+        let Some((name, harm, path)) = self.draw_harm(seat, &disk) else { return false };
+        let trial = disk.copy();
+        harm.apply(&trial, &name);
+        let (before, after) = (Contents::of(&disk), Contents::of(&trial));
+        let lost: BTreeSet<_> = before.items.difference(&after.items).copied().collect();
+        let process = &self.processes[seat.process];
+        let loses_votes = process.validator.is_some() && after.latest_votes() != before.latest_votes();
+        // Under a running validator, damage near the end may yet come to lie after its last votes.
+        if process.up && process.validator.is_some() && harm.reaches(&name, before.latest_votes().unwrap_or(0)) {
+            return false;
+        }
+        // A log that has lost its end looks like an older one.
+        if !self.others_hold(seat, lost.clone())
+            || (loses_votes && (self.could_revive_a_set(seat.process) || !self.write_off(seat.process)))
+        {
+            return false;
+        }
+        self.trace_seat(seat, || {
+            format!("suffers {path:?} in {name}, losing {} items; votes: {loses_votes}", lost.len())
+        });
+        harm.apply(&disk, &name);
+        self.coverage.reach(path);
+        self.storm.at_risk.extend(lost.into_iter().map(|item| (seat.partition, item)));
+        let process = &mut self.processes[seat.process];
+        process.decayed = true;
+        if loses_votes {
+            process.tampered = true;
+            process.rolled_back.extend(self.network.ledgers_of(seat.partition).iter().map(|&l| (seat.partition, l)));
+            self.coverage.reach(Path::VotesDamaged);
+        }
+        true
+    }
+
+    fn draw_harm(&mut self, seat: Seat, disk: &MemoryDirectory) -> Option<(String, Harm, Path)> {
+        // A failed read of cold records ends the process, and the start that follows finds the damage.
+        let reads_pieces = self.processes[seat.process].hosts.get(&seat.partition).is_some_and(|host| host.reads_cold);
+        let suffix = if reads_pieces || self.dice.percent(65) { ".log" } else { ".piece" };
+        let names = disk.list().ok()?;
+        let name = self.dice.any(names.iter().filter(|name| name.ends_with(suffix)))?.clone();
+        let used = |name: &str| {
+            let bytes = disk.read(name).unwrap_or_default();
+            bytes.slice(..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1))
+        };
+        let length = Some(used(&name).len()).filter(|&length| length > 0)?;
+        let page = self.dice.below(length) / PAGE_BYTES * PAGE_BYTES;
+        let (harm, path) = match self.dice.below(8) {
+            0..4 => (Harm::Flip(self.dice.below(8 * length)), Path::FlippedBit),
+            4 | 5 => (Harm::Page(page, vec![0; PAGE_BYTES]), Path::ZeroedPage),
+            6 => {
+                let source = used(self.dice.any(&names)?);
+                (Harm::Page(page, self.dice.any(source.chunks(PAGE_BYTES))?.to_vec()), Path::MisplacedPage)
+            }
+            _ => (Harm::Removal, Path::MissingFile),
+        };
+        Some((name, harm, path))
+    }
+
+    fn disk(&self, seat: Seat) -> &MemoryDirectory {
+        &self.processes[seat.process].disks[usize::from(seat.partition)]
+    }
+
+    /// Whether each of these is on the disk of another correct validator, in each sound ledger.
+    fn others_hold(&self, seat: Seat, items: BTreeSet<Hash>) -> bool {
+        let ledgers = self.network.ledgers_of(seat.partition).iter().filter(|&&ledger| self.cast.is_sound(ledger));
+        ledgers.into_iter().all(|&ledger| {
+            let serves = |id: usize| self.live_weights(ledger).all(|weights| weights[id] > 0);
+            let holders = (0..self.cast.cards.len()).filter(|&id| id != seat.process && self.cast.is_correct(id));
+            let (mut holders, mut items) = (holders.filter(|&id| serves(id)), items.clone());
+            while !items.is_empty()
+                && let Some(process) = holders.next()
+            {
+                items = &items - &Contents::of(self.disk(Seat { process, ..seat })).items;
+            }
+            items.is_empty()
+        })
+    }
+
+    /// Whether a process may lose its disks, although others have lost some of what it holds.
+    pub fn is_dispensable(&self, process: ProcessId) -> bool {
+        let at_risk: BTreeSet<PartitionId> = self.storm.at_risk.iter().map(|&(partition, _)| partition).collect();
+        at_risk.into_iter().all(|partition| {
+            let mut items = Contents::of(self.disk(Seat { process, partition })).items;
+            items.retain(|&item| self.storm.at_risk.contains(&(partition, item)));
+            self.others_hold(Seat { process, partition }, items)
+        })
+    }
+
+    /// Checks the next file of a disk that may have been damaged, as a node does.
+    pub fn scrub(&mut self, seat: Seat) {
+        let (now, decayed) = (self.now, self.processes[seat.process].decayed);
+        let host = self.host(seat);
+        if decayed && now >= host.scrub_at {
+            host.scrub_at = now + SCRUB_INTERVAL;
+            host.replica.disk_mut().next_scrub().map(|scrub| scrub.run());
+        }
+    }
+
+    /// A validator starts without its standing exactly if its latest votes may be missing.
+    pub fn check_standing(&self, seat: Seat, contents: &Contents) -> Verdict {
+        for side in self.replica(seat).into_iter().flat_map(|replica| replica.status().ledgers) {
+            let lost = contents.may_lack_votes(side.set.ledger);
+            let agrees = side.standing.is_none_or(|standing| (standing == Standing::Lost) == lost);
+            ensure!(agrees, "{seat:?} starts as {:?}, and its latest votes may be missing: {lost}", side.standing);
+        }
+        Ok(())
+    }
+
+    /// Every disk is scrubbed and repaired, and can then bring its replica back with no help and no complaint.
+    pub fn await_whole_disks(&mut self, seats: &[Seat]) -> Verdict {
+        let mut goals = Vec::new();
+        for &seat in seats {
+            let replica = &mut self.host(seat).replica;
+            // The pass that is under way, and a whole one.
+            (0..2)
+                .for_each(|_| std::iter::from_fn(|| replica.disk_mut().next_scrub()).for_each(|scrub| _ = scrub.run()));
+            goals.push((seat, replica.status().committed));
+        }
+        self.run_for(SECOND)?;
+        self.demand("damage is repaired", |world| {
+            for &seat in seats {
+                let repairs = world.replica(seat).map(|replica| replica.repairs());
+                ensure!(repairs == Some(Repairs::default()), "{seat:?} has {repairs:?}");
+            }
+            Ok(())
+        })?;
+        self.run_for(SECOND)?;
+        goals.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))
+    }
+
+    fn check_disk_alone(&self, seat: Seat, goal: Height) -> Verdict {
+        let open = || Store::open_in(Arc::new(self.disk(seat).copy()), Durability::Lazy).map_err(|e| e.to_string());
+        let (store, mut scrubbed) = (open()?, open()?);
+        std::iter::from_fn(|| scrubbed.next_scrub()).for_each(|scrub| _ = scrub.run());
+        let pieces = scrubbed.take_damage().pieces;
+        ensure!(pieces.is_empty(), "{seat:?} still has the damaged pieces {pieces:?}");
+        let (mut replica, _) = self.open_replica(seat, store)?;
+        let is_complaint = |note: &Note| matches!(note, Note::Damaged { .. } | Note::BadSnapshot(_));
+        let notes = replica.outputs().into_iter().filter_map(|output| match output {
+            Output::Noted(note) => Some(note),
+            _ => None,
+        });
+        let (complaints, height) = (notes.filter(is_complaint).collect::<Vec<_>>(), replica.status().committed);
+        ensure!(
+            complaints.is_empty() && height >= goal,
+            "{seat:?}'s disk gives height {height} of {goal}: {complaints:?}"
+        );
+        Ok(())
+    }
+}
