@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use chimera_ops::codec::Var;
-use chimera_ops::limits::PAIRING_WORK;
+use chimera_ops::limits::{ACCOUNT_BATCH_WORK_MAX, PAIRING_WORK};
 use chimera_ops::wire::{Body, Command};
-use chimera_ops::{Author, BATCH_TAG, Batch};
+use chimera_ops::{Author, BATCH_TAG, Batch, SIGNATURE_WORK};
 use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Party, Rejection,
     Rules,
@@ -224,6 +224,10 @@ impl Inventory {
             if self.commands.iter().any(|command| self.congested_for(ledger, &command.body).is_some()) {
                 return Err(Rejection::Early);
             }
+        }
+        if head.author.operator().is_none() && self.commands.len() > 1 && work > SIGNATURE_WORK + ACCOUNT_BATCH_WORK_MAX
+        {
+            return Err(Rejection::Invalid);
         }
         if !self.has_numbered_pools() {
             return Err(Rejection::Early);

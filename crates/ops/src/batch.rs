@@ -14,7 +14,7 @@ use crate::wire::Command;
 /// The first byte of an entry that is a batch in this format.
 pub const BATCH_TAG: u8 = 1;
 /// Checking a batch's Ed25519 signature.
-const SIGNATURE_WORK: u64 = 160;
+pub const SIGNATURE_WORK: u64 = 160;
 
 /// Whose keys and whose authority an operation uses.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -146,11 +146,12 @@ impl BatchSigner {
         let (signer, author) = (self.secret.identity(), self.author.clone());
         let mut signed = encode(&BatchHead { signer, previous: self.previous, author, era: Var(era) });
         let (mut count, mut work) = (0, 0);
+        let work_max = if self.author.operator().is_some() { BATCH_WORK_MAX } else { ACCOUNT_BATCH_WORK_MAX };
         for command in commands.into_iter().take(BATCH_COMMANDS_MAX) {
             let length = signed.len();
             append(&mut signed, command);
             work += command.body.work();
-            if count > 0 && (work > BATCH_WORK_MAX || signed.len() > BATCH_BYTES_MAX) {
+            if count > 0 && (work > work_max || signed.len() > BATCH_BYTES_MAX) {
                 signed.truncate(length);
                 break;
             }

@@ -34,6 +34,8 @@ pub const PAGE_MAX: u32 = 1_024;
 pub const BATCH_COMMANDS_MAX: usize = 1_024;
 pub const BATCH_BYTES_MAX: usize = 1 << 20;
 pub const BATCH_WORK_MAX: u64 = 100_000;
+/// For a new batch of an account, unless it has only one operation. Other accounts wait while a batch is executed.
+pub const ACCOUNT_BATCH_WORK_MAX: u64 = 32_000;
 /// The work of one pairing; see [`chimera_types::Admission::work`].
 pub const PAIRING_WORK: u64 = 5_000;
 

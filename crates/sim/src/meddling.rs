@@ -10,7 +10,7 @@ use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::ageing::BALLAST;
-use crate::cast::{ACCOUNTS, HOUSE, KEYS};
+use crate::cast::{ACCOUNTS, HOUSE, KEYS, ValidatorId};
 use crate::wire::EVERYONE;
 use crate::world::{Input, MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -77,6 +77,13 @@ impl World {
         if lie_ms.abs() > TOLERANCE_MS {
             self.coverage.reach(Path::FalseTime);
         }
+    }
+
+    /// The adversaries that lead some partition, as a gateway sees it.
+    pub fn faulty_leaders(&self) -> Vec<ValidatorId> {
+        let replicas = self.network.partitions().filter_map(|partition| self.replica(self.gateway_seat(partition)));
+        let leaders: Vec<_> = replicas.map(|replica| replica.status().ledgers[0].leader.identity).collect();
+        self.cast.adversaries.keys().copied().filter(|&id| leaders.contains(&self.cast.cards[id].identity)).collect()
     }
 
     /// Mergers that lead a healthy term merge over a solo block of their own making, again and again.

@@ -7,7 +7,6 @@ use chimera_inventory::{LAPSE_WAIT_MS, View};
 use chimera_ops::{Book, Leg, Operation};
 use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
-use crate::adversary::Adversary;
 use crate::clients::Order;
 use crate::theme::Theme;
 use crate::wire::{Traffic, group};
@@ -60,12 +59,13 @@ impl World {
         if self.dice.percent(15) {
             self.withstand_an_account(partition)?;
         }
-        if self.cast.adversaries.values().any(|&adversary| adversary == Adversary::TimeBender) {
+        if !self.faulty_leaders().is_empty() {
             for partition in self.network.partitions() {
                 let hold = Book { hold_ms: Some(HOLD_MS), ..self.bundle(partition) };
                 self.order(Operation::Book(hold));
             }
             self.demand("holds are answered", |world| world.all_answered(|_| true))?;
+            self.faulty_leaders().into_iter().for_each(|id| self.processes[id].clock_lie_ms = -3_600_000);
             let due_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms + HOLD_MS;
             self.demand("P7: holds end on quiet partitions", |world| {
                 let is_overdue = |&partition: &_| world.gateway(partition).due_ms().is_some_and(|ms| ms <= due_ms);

@@ -12,6 +12,9 @@ use chimera_types::{
 };
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([255; 32]));
+pub static RIVAL: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([254; 32]));
+const MARKETPLACE: Party = Party::Account(Hash([1; 32]));
+const RIVAL_PARTY: Party = Party::Account(Hash([2; 32]));
 
 /// What a batch and each of its bookings take in a block.
 const BATCH_BYTES: usize = 120;
@@ -28,6 +31,22 @@ pub fn batch(number: u64, bookings: usize) -> Entry {
     Entry::Application(bytes.into())
 }
 
+/// A batch of the rival account. Each of its bookings takes `weight` times the usual work.
+pub fn rivals_batch(number: u64, bookings: usize, weight: u8) -> Entry {
+    let mut bytes = vec![weight; BATCH_BYTES + bookings * BOOKING_BYTES];
+    bytes[..8].copy_from_slice(&number.to_le_bytes());
+    Entry::Application(bytes.into())
+}
+
+/// A batch's author, and how many ordinary bookings it is worth.
+fn weigh(entry: &Entry) -> Option<(Party, u64)> {
+    let (Entry::Application(bytes), (_, bookings)) = (entry, contents(entry)?) else { return None };
+    Some(match bytes[8] {
+        0 => (MARKETPLACE, bookings),
+        weight => (RIVAL_PARTY, bookings * u64::from(weight)),
+    })
+}
+
 /// A batch's number, and its bookings.
 pub fn contents(entry: &Entry) -> Option<(u64, u64)> {
     let Entry::Application(bytes) = entry else { return None };
@@ -42,22 +61,17 @@ pub struct Counter {
 
 impl Application for Counter {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
-        let (_, bookings) = contents(entry).ok_or(Rejection::Invalid)?;
+        let (author, bookings) = weigh(entry).ok_or(Rejection::Invalid)?;
         self.spent_ns += BATCH_NS + bookings * ADMISSION_NS;
-        Ok(Admission {
-            owner: None,
-            author: Some(Party::account("marketplace")),
-            work: bookings * BOOKING_WORK,
-            vital: false,
-        })
+        Ok(Admission { owner: None, author: Some(author), work: bookings * BOOKING_WORK, vital: false })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
-        let costs = entries.iter().filter_map(contents).map(|(_, bookings)| BATCH_NS / 4 + bookings * EXECUTION_NS);
+        let costs = entries.iter().filter_map(weigh).map(|(_, bookings)| BATCH_NS / 4 + bookings * EXECUTION_NS);
         self.spent_ns += costs.sum::<u64>();
         let results = Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
-        let bookings: u64 = entries.iter().filter_map(contents).map(|(_, bookings)| bookings).sum();
-        let work = vec![(Party::account("marketplace"), bookings * BOOKING_WORK)];
+        let work =
+            entries.iter().filter_map(weigh).map(|(author, bookings)| (author, bookings * BOOKING_WORK)).collect();
         Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default(), work })
     }
 
@@ -72,7 +86,10 @@ impl Application for Counter {
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {
-        (*key == ACCOUNT.identity()).then(|| Party::account("marketplace"))
+        [(&ACCOUNT, MARKETPLACE), (&RIVAL, RIVAL_PARTY)]
+            .into_iter()
+            .find(|(of, _)| of.identity() == *key)
+            .map(|(_, party)| party)
     }
 
     fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {

@@ -42,6 +42,10 @@ pub enum Fault {
     GatewayLink,
     /// Bookings come at three times the rate for 3 s.
     Surge,
+    /// Another account sends the leader a million ordinary bookings a second.
+    FloodOfBookings,
+    /// It sends few bytes, in batches that each take the work of the largest booking.
+    FloodOfWork,
     /// Every machine loses half of its cores for 3 s.
     HalfTheCores,
 }
@@ -96,6 +100,8 @@ impl World {
             Fault::AggregatorDeaf => afflicted = (Health::Deaf, on(aggregators)),
             Fault::GatewayLink => self.links.severed.extend(gateway.map(|gateway| [gateway, leader])),
             Fault::Surge => self.load.surge_until = self.now + 3 * SECOND,
+            Fault::FloodOfBookings => self.flood(1_000, 1),
+            Fault::FloodOfWork => self.flood(16, 250),
             Fault::HalfTheCores => {
                 let cores = self.machines[0].cores.len();
                 self.schedule(self.now, Event::Cores(cores / 2));

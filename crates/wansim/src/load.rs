@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use chimera_consensus::Message;
 use chimera_types::Block;
 
-use crate::fakes::{BOOKING_WORK, batch, contents};
-use crate::world::{Event, SeatId, World};
+use crate::fakes::{BOOKING_WORK, RIVAL, batch, contents, rivals_batch};
+use crate::world::{Event, Input, SeatId, World};
 use crate::{MS, Micros, SECOND};
 
 /// As in the gateway. Bookings that it would turn away wait here, as a client that tries again does.
@@ -90,6 +91,17 @@ impl World {
         if count > 0 && replica.submit(batch(self.load.batches, count)).is_ok() {
             desk.in_flight += count;
             desk.batches.insert(self.load.batches, desk.queue.drain(..count).collect());
+        }
+    }
+
+    pub fn flood(&mut self, bookings: usize, weight: u8) {
+        let leader = self.seats[0].replica.status().ledgers[0].leader.identity;
+        self.load.batches += 1;
+        let entry = rivals_batch(self.load.batches, bookings, weight);
+        let (bytes, message) = (entry.size() as u64, Message::Submit(entry).into());
+        self.deliver(self.seat_of[&(leader, self.partitions[0].0)], Input::Message(RIVAL.identity(), message, bytes));
+        if self.now < self.load.end {
+            self.schedule(self.now + MS, Event::Flood(bookings, weight));
         }
     }
 

@@ -33,6 +33,8 @@ pub enum Event {
     Turn(SeatId),
     Synced(SeatId),
     Seal(SeatId),
+    /// The rival account sends a leader a batch of so many bookings, of this weight each.
+    Flood(usize, u8),
     Cores(usize),
     Kill(usize),
 }
@@ -159,6 +161,7 @@ impl World {
                 Event::Turn(seat) => self.take_turn(seat),
                 Event::Synced(seat) => self.on_synced(seat),
                 Event::Seal(seat) => self.seal_batch(seat),
+                Event::Flood(bookings, weight) => self.flood(bookings, weight),
                 Event::Kill(process) => self.kill(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
             }

@@ -7,6 +7,7 @@
 mod queue;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod tracked;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,8 @@ use crate::{Message, Output};
 
 /// What a leader queues for one payer, and what a replica holds of its own. The work takes about two seconds.
 const QUEUED_MAX: Usage = Usage { count: 1 << 17, bytes: 64 << 20, cost: 10_000_000 };
+/// Screening far more than a throttled account can get ordered would hold the others up.
+const QUEUED_THROTTLED_MAX: Usage = Usage { cost: 250_000, ..QUEUED_MAX };
 /// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on,
 /// and screen it again whenever it does.
 const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOCK_WORK_AIM };
@@ -197,7 +200,8 @@ impl Mempool {
 
     /// The sender offers an entry again if it is refused. So one that is early isn't kept, to be screened again and again.
     pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, payer: Payer, entry: Entry) {
-        if !self.queue.usage_of(&payer).is_below(QUEUED_MAX) || !around.may_send(&from, &entry) {
+        let limit = if self.queue.throttle.applies_to(payer) { QUEUED_THROTTLED_MAX } else { QUEUED_MAX };
+        if !self.queue.usage_of(&payer).is_below(limit) || !around.may_send(&from, &entry) {
             return;
         }
         let hash = entry.hash();
@@ -285,16 +289,28 @@ impl Mempool {
 /// Following the blocks.
 impl Mempool {
     /// The entries for the next block, leaving out those that its undecided ancestors hold.
-    pub fn pick<'a>(&mut self, ballot: &Ballot, vital_only: bool, ancestors: impl Iterator<Item = &'a Node>) -> Picked {
+    pub fn pick<'a>(
+        &mut self,
+        cx: &Context,
+        ballot: &Ballot,
+        vital_only: bool,
+        ancestors: impl Iterator<Item = &'a Node>,
+    ) -> Picked {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
-        self.queue.pick(ballot, vital_only)
+        self.queue.pick(ballot, vital_only, cx.now.monotonic)
+    }
+
+    /// A polka has formed, which shows a leader how well validators keep up.
+    pub fn on_polka(&mut self, cx: &Context, block: &Hash) {
+        self.queue.throttle.on_polka(block, cx.now.monotonic);
     }
 
     /// A block has been executed, with this much work for each author.
     pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[(Party, u64)]) {
         self.mark_included(entries, block);
+        self.queue.throttle.on_block(block, cx.now.monotonic);
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
             let served = work.iter().filter(|(author, _)| Some(*author) == item.author()).map(|(_, work)| work).sum();
             item.excuse(served, cx.now.monotonic);
@@ -360,6 +376,7 @@ impl Mempool {
             (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
         }
         self.arrears.clear();
+        self.queue.throttle = Default::default();
         self.on_timer(around);
     }
 
@@ -459,8 +476,8 @@ impl Mempool {
         self.by_hash.contains_key(hash)
     }
 
-    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool) -> bool {
-        self.queue.has_work_for(ballot, vital_only)
+    pub fn has_work_for(&self, cx: &Context, ballot: &Ballot, vital_only: bool) -> bool {
+        self.queue.has_work_for(ballot, vital_only, cx.now.monotonic)
     }
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.

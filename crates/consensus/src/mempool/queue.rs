@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chimera_types::{Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party};
 
+use super::throttle::Throttle;
 use super::{Payer, Usage, cost_of};
 
 /// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
@@ -17,11 +18,18 @@ const LIFETIME: Duration = Duration::from_secs(5);
 
 /// Whose turns an entry takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Flow {
+pub(super) enum Flow {
     /// What a party's followers send, whoever signed it. Otherwise replaying a rival's batches would use up its turns.
     Direct(Party),
     /// What validators send for this author: complaints that they pass on, and their own entries.
     Relayed(Option<Party>),
+}
+
+impl Flow {
+    pub fn account(self) -> Option<Party> {
+        let (Flow::Direct(party) | Flow::Relayed(Some(party))) = self else { return None };
+        matches!(party, Party::Account(_)).then_some(party)
+    }
 }
 
 /// One sender's entries for one owner, which keep their order.
@@ -75,6 +83,7 @@ pub(super) struct Queue {
     /// How much the flow that went last had been served.
     clock: u64,
     usage: BTreeMap<Payer, Usage>,
+    pub throttle: Throttle,
 }
 
 /// The entries of a new block.
@@ -153,6 +162,7 @@ impl Queue {
 
     /// Drops what is too old, and what these ledgers may no longer order.
     pub fn sweep(&mut self, now: Duration, essential_only: &[LedgerId]) {
+        self.throttle.sweep(now);
         let old = self.entries.values().take_while(|queued| now >= queued.born_at + LIFETIME);
         let is_barred = |a: Admission| !a.vital && a.owner.is_some_and(|owner| essential_only.contains(&owner));
         let barred =
@@ -173,14 +183,16 @@ impl Queue {
         heads.min_by_key(|(turn, _)| *turn).map(|(_, head)| head)
     }
 
-    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool) -> bool {
-        self.flows.values().any(|flow| self.head_of(flow, ballot, vital_only).is_some())
+    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool, now: Duration) -> bool {
+        self.flows
+            .iter()
+            .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, vital_only).is_some())
     }
 
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
-    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool) -> Picked {
+    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, now: Duration) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
-            let flow = queue.flows.get(&id)?;
+            let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
             queue.head_of(flow, ballot, vital_only).map(|head| (flow.served + head.cost(), id, head.hash))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
@@ -196,6 +208,7 @@ impl Queue {
             // One that had nothing for the last ballots has saved up no turns.
             (self.clock, flow.clock) = (self.clock.max(served), flow.clock.max(lane.served + next.cost()));
             (flow.served, lane.served) = (self.clock, flow.clock);
+            self.throttle.charge(id, next.admission.work, next.bytes, now);
             picked.has_own_business |= next.admission.owner.is_some() && !next.carried;
             picked.hashes.push(hash);
             picked.entries.extend(self.remove(&hash).map(|queued| queued.entry));
@@ -208,13 +221,13 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{A, joint_ballot, party, solo_ballot};
+    use crate::testing::{A, joint_ballot, solo_ballot};
 
-    /// The entry's first byte names the party, and its second the sender.
+    /// The entry's first byte names the party, and its second the sender. Operators are never throttled.
     fn push(queue: &mut Queue, [account, sender]: [u8; 2], work: u64) -> Hash {
         let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
-        let admission = Admission { owner: None, author: Some(party(account)), work, vital: false };
-        let (hash, sender, payer) = (entry.hash(), Identity([sender; 32]), Payer::Party(party(account)));
+        let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, vital: false };
+        let (hash, sender, payer) = (entry.hash(), Identity([sender; 32]), Payer::Party(Party::Operator(account)));
         queue.push(Queued {
             entry,
             hash,
@@ -230,7 +243,7 @@ mod tests {
 
     fn block(queue: &mut Queue) -> Vec<[u8; 2]> {
         let names = |entry: Entry| if let Entry::Application(bytes) = entry { [bytes[0], bytes[1]] } else { panic!() };
-        queue.pick(&joint_ballot(0), false).entries.into_iter().map(names).collect()
+        queue.pick(&joint_ballot(0), false, Duration::ZERO).entries.into_iter().map(names).collect()
     }
 
     #[test]
@@ -271,8 +284,8 @@ mod tests {
         let mut queue = Queue::default();
         let hashes = [40_000, 100, 40_000, 40_000, 300].map(|work| push(&mut queue, [1, 0], work));
         queue.expedite(&hashes[4], Identity([9; 32]));
-        assert!(!queue.has_work_for(&solo_ballot(A, 1), false));
-        assert_eq!(queue.pick(&joint_ballot(0), false).hashes, [4, 0, 1, 2].map(|index| hashes[index]));
+        assert!(!queue.has_work_for(&solo_ballot(A, 1), false, Duration::ZERO));
+        assert_eq!(queue.pick(&joint_ballot(0), false, Duration::ZERO).hashes, [4, 0, 1, 2].map(|index| hashes[index]));
         queue.sweep(LIFETIME, &[]);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
     }

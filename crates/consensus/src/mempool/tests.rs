@@ -75,7 +75,10 @@ fn a_peers_early_entry_is_screened_once_and_a_full_queue_screens_nothing() {
     (0..1_000).for_each(|number| bench.submit(GATEWAY, Stub::batch(1, 0, 100_000, number)));
     assert_eq!(bench.app.screenings, 1 + 100);
     bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, 0));
-    assert_eq!(bench.mempool.pick(&joint_ballot(0), false, [].into_iter()).entries[0], Stub::batch(2, 0, 100, 0));
+    assert_eq!(
+        bench.mempool.pick(&bench.cx, &joint_ballot(0), false, [].into_iter()).entries[0],
+        Stub::batch(2, 0, 100, 0)
+    );
 }
 
 #[test]
@@ -83,7 +86,7 @@ fn only_a_ledgers_validator_can_ask_it_to_pad_its_chain() {
     let mut bench = Bench::new(true);
     for (from, is_queued) in [(GATEWAY, false), (4, false), (3, true)] {
         bench.submit(from, Entry::Marker { ledger: A, nonce: Hash::ZERO, rejoin: true });
-        assert_eq!(bench.mempool.has_work_for(&joint_ballot(0), false), is_queued);
+        assert_eq!(bench.mempool.has_work_for(&bench.cx, &joint_ballot(0), false), is_queued);
     }
 }
 

@@ -211,6 +211,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if statement.kind == Kind::OneB {
             self.proposer.on_polka(&self.cx, statement);
+            self.mempool.on_polka(&self.cx, &statement.block);
             self.send_sealed(quorum, &mut to);
         } else {
             to.extend(self.followers.subscribers(false));

@@ -89,7 +89,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let work = merging
             || padding
             || self.needs_snapshot(ballot)
-            || self.mempool.has_work_for(ballot, self.is_frugal(ballot));
+            || self.mempool.has_work_for(&self.cx, ballot, self.is_frugal(ballot));
         let expiry = match ballot.sets[0].ledger {
             _ if ballot.is_joint() => self.app.due_ms(),
             ledger => self.app.solo_due_ms(ledger).filter(|_| !self.is_thrifty(ledger) && !self.is_frugal(ballot)),
@@ -161,7 +161,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let bare = content == Content::Nothing || draft.is_merge() || after_merge;
         let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
-            false => self.mempool.pick(ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
+            false => self.mempool.pick(&self.cx, ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
         };
         if !bare && self.needs_snapshot(ballot) {
             picked.add_if_room(Entry::SnapshotRequest);

@@ -145,8 +145,8 @@ fn a_chunk_can_span_pieces() {
     let (stay, seat) = (json!({"ledger": "hotel", "pools": pools, "count": 1}), trip("", 1)["legs"][1].clone());
     let tour = |key: String| with(trip(&key, 1), "legs", json!([stay, stay, seat]));
     let chain = world.main();
-    for batch in 0..9 {
-        chain.commit(vec![chain.batch(&(0..1_000).map(|n| tour(format!("{batch}-{n}"))).collect::<Vec<_>>())]);
+    for batch in 0..30 {
+        chain.commit(vec![chain.batch(&(0..300).map(|n| tour(format!("{batch}-{n}"))).collect::<Vec<_>>())]);
     }
     let (root, mut frugal) = (next_snapshot(chain), Frugal::new(chain));
     assert!(chain.snapshots[&root].iter().any(|piece| piece.len() == PIECE_BYTES_MAX));
