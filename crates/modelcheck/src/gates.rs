@@ -47,6 +47,8 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
     // Other blocks can help, by carrying a decision, or hinder, by showing a conflict.
     let deliveries = [least, all].map(|blocks| proposals(world, one_b, &blocks));
 
+    // It would take its own signature on an exhibit for proof that its log is old.
+    let secret = &secret.with_vote_key_of(&stand_ins::secret("nobody"));
     let endorses = |shown: &[&Exhibit], blocks: &[Message]| {
         let mut replica = stand_ins::replica(&world.network, secret, "here");
         let handovers = Message::Handovers(shown.iter().filter_map(|e| world.handover(&e.quorum)).collect());

@@ -89,6 +89,11 @@ impl Secret {
         Secret { seed, identity, signing, voting, vote_key }
     }
 
+    /// This identity with another's vote key, so that a model check can show it votes that it never cast.
+    pub fn with_vote_key_of(&self, other: &Secret) -> Secret {
+        Secret { voting: other.voting.clone(), vote_key: other.vote_key, ..self.clone() }
+    }
+
     /// The seed, which is also the Ed25519 private key.
     pub fn seed(&self) -> &[u8; 32] {
         &self.seed

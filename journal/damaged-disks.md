@@ -1,0 +1,62 @@
+# Repairing damaged disks
+
+**Problem.** Any damage to a log cost a validator its standing, and the log was read only up to the first bad frame of each segment.
+Scripts on real processes showed what followed. One flipped bit in a different old block on two validators of four ended a ledger,
+even after the bits were put right. Damage that had been healed counted again at each start. Snapshots went on naming a piece that
+was gone from all four disks, although its records were still in memory. And two validators restored from backups trusted their
+logs before the one witness, in another region, could answer, and sold a room twice.
+
+## What costs a validator its standing
+
+| Option | |
+|---|---|
+| Any gap in the log | What there was. Safe, and two bits end a ledger. |
+| A gap after the last record of votes | Not enough. The list of lost ledgers was a separate, rare record, and a gap before the votes could hide it. |
+| A second file for the votes | Another sync for every vote, or a copy that may be stale. |
+| **One record with the votes and that list** | Chosen. It costs five bytes. A quiet log repeats it after a second, so that it comes last. |
+
+Logs of 0.1.0 have the two records apart, and count a gap after either.
+
+## Getting blocks back
+
+| Option | |
+|---|---|
+| Drop the log above the hole, and catch up as usual | If all restart with different holes, everything above the highest hole is lost. |
+| Fetch by position, and rewrite the bad frame in place | Positions differ between validators, and a bad sector may stay bad. |
+| **Keep the blocks above the hole as *stranded*, and fetch only their missing parents** | Chosen. It needs no new message. A logged block was valid, so it vouches for its parents. The lowest hole in the network can always be filled by a peer that has executed past it. |
+
+The copy goes to the end of the log, so a replay no longer assumes that parents come first. The same queue executes the blocks above a
+snapshot again after a divergence.
+
+## What the simulator found
+
+The first version passed the five scripts and 400 seeds of the old faults. With decay on any number of disks, 8 of 400 seeds failed,
+then 14 of 1,200. The causes, in the order in which they were found:
+
+1. The frame that recorded the log's floor was damaged. The next start then took the dropped segments for missing ones. The floor is now
+   written again after any damage.
+2. When a segment was missing, the end of the one before it was unknown, and whole frames beyond a gap there were taken for a torn tail.
+   My first guess, that writes to a deleted file were overlooked, was a real fault too, but mended none of the eight seeds.
+3. A validator fell back on a snapshot that had no quorum, and then served no blocks below it. Peers couldn't take that snapshot either.
+4. A validator was the only one to have locked, and lost the polka, or the sealed polka, behind its lock. With no weight to spare, nobody could
+   unlock it. The record of votes now holds the highest polkas, which makes it about 600 bytes in place of 150.
+5. A start that fell back on an older snapshot dropped the pieces of a newer one, among them the network's last good copy. Every piece
+   now stays until a higher snapshot is written.
+6. Damaged pieces that nobody needed were reported again after each start, and a download of the disk's own snapshot outlived its use.
+
+One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
+nearest quorum, and so one validator with false heights kept it from ever becoming ready.
+
+## Witnesses
+
+Members that haven't answered get four seconds, which allows a connection across the WAN two lost packets. It costs nothing when all
+answer, and four seconds when the ledger needs this validator and a member is down. Counting a refused connection as an answer would have
+saved those, and was rejected: the witness may be restarting too.
+
+A vote that a peer shows is taken back into the validator's record. Otherwise a vote in a ballot above the one that it rejoined in could be shown again
+and again. The new nonce depends on the clocks, because two runs of one memory image would derive the same one.
+
+## Not done
+
+A failed read of cold records still ends the process, since execution can't wait for a peer. The start that follows repairs the piece.
+A log that loses its last segment, or its last page, looks like an old one.
