@@ -72,3 +72,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "One booking in a hundred at {{ $labels.instance }} takes over a second."
+      - alert: ChimeraDiskDamaged
+        expr: increase(chimera_log_gaps_found_total[1h]) + increase(chimera_bad_pieces_found_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in {{ $labels.partition }}, and repairs it from its peers. Check the disk."
+      - alert: ChimeraStateDiverged
+        expr: max_over_time(chimera_diverged[15m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The state of {{ $labels.partition }} at {{ $labels.instance }} differed from the certified one. Check the machine's memory."

@@ -4,6 +4,7 @@
 //! and handovers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use chimera_consensus::{Message, Now, Output, Proposal, Route};
 use chimera_types::{Hash, Secret, Signature, Statement};
@@ -14,6 +15,8 @@ use crate::world::{Exhibit, World};
 
 /// The most quorums that one try shows to the replica, and that one certificate holds.
 const EXHIBITS_MAX: usize = 3;
+/// A replica has asked for a missing block by then, and given up on no leader.
+const FETCH_DELAY: Duration = Duration::from_millis(30);
 
 /// The least sets of facts whose exhibits pass a test.
 pub fn sufficient(exhibits: &[Exhibit], mut passes: impl FnMut(&[&Exhibit]) -> bool) -> Vec<Facts> {
@@ -45,7 +48,9 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
     all.sort_by_key(|hash| *hash != one_b.block);
     let least: Vec<Hash> = all.iter().copied().filter(|hash| ancestry.contains(hash)).collect();
     // Other blocks can help, by carrying a decision, or hinder, by showing a conflict.
-    let deliveries = [least, all].map(|blocks| proposals(world, one_b, &blocks));
+    // Ancestors that are proposed get a vote first, which bars a merge. Those that are fetched get none.
+    let fetched: Vec<_> = least.iter().filter_map(|hash| world.node(hash)).map(|node| node.block.clone()).collect();
+    let deliveries = [vec![one_b.block], least, all].map(|blocks| proposals(world, one_b, &blocks));
 
     // It would take its own signature on an exhibit for proof that its log is old.
     let secret = &secret.with_vote_key_of(&stand_ins::secret("nobody"));
@@ -57,9 +62,19 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
             replica.receive(secret.identity(), message, Now::default());
         }
         stand_ins::start_together(&mut replica, world.secrets.keys());
-        replica.tick(Now::default());
+        let later = Now { monotonic: FETCH_DELAY, ..Now::default() };
+        replica.tick(later);
+        let mut outputs = replica.outputs();
+        for output in &outputs {
+            if let Output::Send { to, message: Message::Fetch { .. }, .. } = output {
+                let blocks = Message::Blocks { blocks: fetched.clone(), quorums: Vec::new(), settled_to: 0 };
+                replica.receive(to[0], blocks, later);
+            }
+        }
+        replica.tick(later);
+        outputs.extend(replica.outputs());
         let is_one_b = |message: &Message| matches!(message, Message::Vote(vote, _) if vote.statement == *one_b);
-        replica.outputs().iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
+        outputs.iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
     };
     // A replica that sees a quorum from a later ballot of these ledgers has left this one.
     let is_later = |exhibit: &&Exhibit| {
