@@ -222,3 +222,91 @@ impl FailureDetector {
         self.heard_at(peer).is_some_and(|at| cx.now.monotonic <= at + time)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{context, secret};
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    fn peer(index: u8) -> Identity {
+        secret(index).identity()
+    }
+
+    /// A detector that has heard validators 1 to 7, and a heartbeat from 1.
+    fn watching() -> (Context, FailureDetector) {
+        let (cx, mut detector) = (context(0), FailureDetector::default());
+        (1..8).for_each(|index| detector.on_message(&cx, peer(index)));
+        detector.watch(&cx, &[peer(1)], &[]);
+        detector.on_heartbeat(&cx, peer(1), HEARTBEAT);
+        (cx, detector)
+    }
+
+    fn answer_late(cx: &mut Context, detector: &mut FailureDetector, peers: std::ops::Range<u8>, lateness: Duration) {
+        let sent = cx.now.monotonic;
+        cx.now.monotonic += cx.round_trip_to(&peer(1)) + lateness;
+        peers.for_each(|index| detector.on_pong(cx, peer(index), sent.as_micros() as u64));
+    }
+
+    #[test]
+    fn only_heartbeats_keep_a_leader_from_suspicion() {
+        let (mut cx, mut detector) = watching();
+        cx.now.monotonic += HEARTBEAT + MARGIN_MIN;
+        detector.on_message(&cx, peer(1));
+        assert!(detector.is_suspected(&cx, &peer(1)) && !detector.is_suspected(&cx, &peer(2)));
+        detector.on_heartbeat(&cx, peer(1), HEARTBEAT);
+        assert!(!detector.is_suspected(&cx, &peer(1)));
+    }
+
+    #[test]
+    fn a_probe_or_a_broken_connection_raises_suspicion_until_the_peer_is_heard_or_it_lapses() {
+        let (mut cx, mut detector) = watching();
+        detector.probe(&cx, &mut Outbox::default(), [peer(2), peer(3)]);
+        assert!(detector.on_broken(&cx, peer(4)) && !detector.on_broken(&cx, peer(4)));
+        let suspects =
+            |cx: &Context, detector: &FailureDetector| [2, 3, 4].map(|index| detector.is_suspected(cx, &peer(index)));
+        assert_eq!(suspects(&cx, &detector), [false, false, true]);
+        cx.now.monotonic += cx.round_trip_to(&peer(2)) + MARGIN_MIN;
+        detector.on_message(&cx, peer(3));
+        assert_eq!(suspects(&cx, &detector), [true, false, true]);
+        cx.now.monotonic += SUSPICION_LIFETIME;
+        assert_eq!(suspects(&cx, &detector), [false; 3]);
+    }
+
+    #[test]
+    fn the_margin_grows_when_many_answer_late_and_not_for_one() {
+        let (mut cx, mut detector) = watching();
+        answer_late(&mut cx, &mut detector, 2..4, ms(0));
+        answer_late(&mut cx, &mut detector, 4..5, ms(900));
+        assert_eq!(detector.margin(&cx), MARGIN_MIN);
+        answer_late(&mut cx, &mut detector, 2..4, ms(200));
+        assert_eq!(detector.margin(&cx), ms(600));
+    }
+
+    #[test]
+    fn a_leader_that_had_only_stalled_lengthens_the_margin_for_a_while() {
+        let (mut cx, mut detector) = watching();
+        cx.now.monotonic += HEARTBEAT + ms(400);
+        detector.watch(&cx, &[peer(2)], &[]);
+        detector.on_message(&cx, peer(1));
+        assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
+        cx.now.monotonic += 2 * STALL_HALF_LIFE;
+        assert_eq!(detector.margin(&cx), MARGIN_MIN);
+    }
+
+    #[test]
+    fn a_peer_is_slow_if_it_keeps_answering_later_than_the_others() {
+        for (others, slow) in [(ms(0), true), (ms(200), false)] {
+            let (mut cx, mut detector) = watching();
+            for _ in 0..4 {
+                answer_late(&mut cx, &mut detector, 2..5, others);
+                answer_late(&mut cx, &mut detector, 1..2, ms(200));
+                cx.now.monotonic += ms(300);
+            }
+            assert_eq!(detector.is_slow(&peer(1)), slow);
+        }
+    }
+}

@@ -28,6 +28,8 @@ pub enum Fault {
     LeaderSlowDisk,
     /// It takes eight times as long over all its work.
     LeaderSlowCores,
+    /// Its host takes the core away in one turn of five, for up to 40 ms.
+    LeaderCrowded,
     /// It loses 5% of the packets that it sends.
     LeaderLossy,
     /// It can send, but not receive.
@@ -94,6 +96,7 @@ impl World {
             Fault::LeaderSlowDisk => self.machines[leaders].sync_time = 45 * MS,
             Fault::AggregatorSlowDisk => self.machines[aggregators].sync_time = 45 * MS,
             Fault::LeaderSlowCores => self.machines[leaders].slowness = 8,
+            Fault::LeaderCrowded => self.machines[leaders].steal = Some((5, 40 * MS)),
             Fault::LeaderLossy => self.machines[leaders].sending_loss_per_mille = 50,
             Fault::AggregatorLossy => self.machines[aggregators].sending_loss_per_mille = 50,
             Fault::LeaderDeaf => afflicted = (Health::Deaf, on(leaders)),

@@ -20,8 +20,6 @@ const PAIRING_NS: u64 = 1_400_000;
 const SHARE_NS: u64 = 250_000;
 const SYNC_NS: u64 = 100_000;
 const DISK_BYTES_PER_US: u64 = 300;
-const STEAL_ONE_IN: u64 = 40;
-const STEAL_MAX: Micros = 8 * MS;
 const INPUTS_PER_TURN_MAX: usize = 256;
 
 pub fn clock(now: Micros) -> Now {
@@ -109,7 +107,8 @@ impl World {
         let cores = self.machines[machine].cores.iter().copied().enumerate();
         let (core, free_at) = cores.min_by_key(|&(_, free_at)| free_at).expect("a machine has cores");
         let slowness = self.machines[machine].slowness;
-        let stolen = if self.scenario.noisy && self.draw(STEAL_ONE_IN) == 0 { self.draw(STEAL_MAX) } else { 0 };
+        let steal = self.machines[machine].steal.filter(|&(one_in, _)| self.draw(one_in) == 0);
+        let stolen = steal.map_or(0, |(_, longest)| self.draw(longest));
         let mut watch = Stopwatch { started_at: free_at.max(now) + stolen, spent_ns: WAKING_NS, slowness };
         Scheme::take_simulated_work();
 

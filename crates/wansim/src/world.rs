@@ -47,6 +47,8 @@ pub struct Machine {
     pub sending_loss_per_mille: u64,
     /// How many times longer than usual its work takes.
     pub slowness: u64,
+    /// In one of how many turns its host takes the core away, and for how long at most.
+    pub steal: Option<(u64, Micros)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,6 +121,7 @@ impl World {
             sync_time: MS,
             sending_loss_per_mille: 0,
             slowness: 1,
+            steal: scenario.noisy.then_some((40, 8 * MS)),
         };
         let mut world = World {
             scenario: scenario.clone(),

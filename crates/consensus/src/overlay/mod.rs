@@ -9,6 +9,8 @@ mod planner;
 mod resender;
 mod route;
 mod standbys;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

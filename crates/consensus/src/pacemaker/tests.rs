@@ -1,1 +1,220 @@
+use chimera_types::{Aggregate, Hash, Kind, SetId, Signers, Statement};
 
+use super::*;
+use crate::durations::{HEARTBEAT, MARGIN_MIN};
+use crate::testing::{A, B, Forest, context};
+use crate::{Message, Output};
+
+/// One of A's validators, which leads none of the first views.
+struct Bench {
+    cx: Context,
+    detector: FailureDetector,
+    pacemaker: Pacemaker,
+    situation: Situation,
+    /// These neither send heartbeats nor answer probes.
+    silent: Vec<Identity>,
+    votes: Vec<View>,
+    reasons: Vec<TimeoutReason>,
+}
+
+fn timeout_quorum(ledger: LedgerId, (term, round): View) -> Quorum {
+    let ballot = Ballot { term, round, sets: vec![SetId { ledger, epoch: 0 }] };
+    Quorum::new(
+        Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO },
+        Signers::default(),
+        Aggregate([0; 48]),
+    )
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let leads_soon = |cx: &Context| (0..4).any(|term| cx.members.everyone().leader(term, 0) == cx.me);
+        let cx = (0..4).map(context).find(|cx| !leads_soon(cx)).unwrap();
+        let (mut detector, mut pacemaker) = (FailureDetector::default(), Pacemaker::new(&cx));
+        pacemaker.restart(&cx);
+        cx.members.everyone().members().for_each(|member| detector.on_message(&cx, member));
+        let situation = Situation { reluctance: 1, ..Situation::default() };
+        let mut bench =
+            Bench { cx, detector, pacemaker, situation, silent: Vec::new(), votes: Vec::new(), reasons: Vec::new() };
+        bench.watch();
+        bench.run(100);
+        bench
+    }
+
+    fn leader(&self, steps: u32) -> Identity {
+        Exit::Term.leader(&self.cx, A, self.pacemaker.view(A), steps)
+    }
+
+    fn current_leader(&self) -> Identity {
+        self.cx.members.leader(&self.pacemaker.ballot(&self.cx, A))
+    }
+
+    fn watch(&mut self) {
+        self.detector.watch(&self.cx, &[self.current_leader()], &[self.current_leader()]);
+    }
+
+    fn enter(&mut self, view: View) {
+        for ledger in if view.1 == 0 { vec![A, B] } else { vec![A] } {
+            assert!(self.pacemaker.enter(&self.cx, &mut self.detector, ledger, view, &[timeout_quorum(ledger, view)]));
+        }
+        self.watch();
+    }
+
+    fn decide(&mut self) {
+        let mut forest = Forest::new();
+        let joint = self.pacemaker.view(A).1 == 0;
+        let block = if joint { forest.joint(forest.root(), 0) } else { forest.solo(A, forest.root(), 0) };
+        self.pacemaker.on_decided(&self.cx, A, &forest.node(block).block, joint, false);
+    }
+
+    /// Returns the views that got a timeout vote meanwhile.
+    fn run(&mut self, ms: u64) -> Vec<View> {
+        self.votes.clear();
+        for _ in 0..ms / 10 {
+            self.cx.now.monotonic += Duration::from_millis(10);
+            let (leader, mut outbox) = (self.current_leader(), Outbox::default());
+            if !self.silent.contains(&leader) {
+                self.detector.on_message(&self.cx, leader);
+                self.detector.on_heartbeat(&self.cx, leader, HEARTBEAT);
+            }
+            self.pacemaker.on_timer(&self.cx, &mut outbox, &mut self.detector, A, &self.situation, &[]);
+            for output in outbox.take() {
+                match output {
+                    Output::Send { message: Message::Vote(vote, _), .. } => {
+                        let ballot = vote.statement.ballot;
+                        assert!(ballot.ledgers().eq([A]), "a timeout vote names one ledger");
+                        self.votes.push((ballot.term, ballot.round));
+                    }
+                    Output::Send { to, message: Message::Ping { .. }, .. } => {
+                        let live = to.into_iter().filter(|peer| !self.silent.contains(peer));
+                        live.for_each(|peer| self.detector.on_message(&self.cx, peer));
+                    }
+                    Output::Noted(Note::TimedOut(reason)) => self.reasons.push(reason),
+                    _ => {}
+                }
+            }
+        }
+        self.votes.sort_unstable();
+        self.votes.dedup();
+        self.votes.clone()
+    }
+}
+
+#[test]
+fn a_leader_that_sends_heartbeats_stays_while_nothing_waits() {
+    assert_eq!(Bench::new().run(30_000), []);
+}
+
+#[test]
+fn a_silent_leader_is_voted_out_after_three_heartbeats_and_silent_successors_with_it() {
+    for gone in 1..=2 {
+        let mut bench = Bench::new();
+        bench.silent = (0..gone).map(|steps| bench.leader(steps)).collect();
+        assert_eq!(bench.run((HEARTBEAT + MARGIN_MIN).as_millis() as u64 - 10), []);
+        let live = (1..).find(|&steps| !bench.silent.contains(&bench.leader(steps))).unwrap();
+        assert_eq!(bench.run(10), (1..=live).map(|term| (term, 0)).collect::<Vec<_>>());
+        assert_eq!(bench.reasons, [TimeoutReason::LeaderSilent]);
+        assert_eq!(bench.pacemaker.heir(&bench.cx, &bench.detector, A), Some(bench.leader(live)));
+    }
+}
+
+#[test]
+fn without_progress_a_ledger_votes_for_the_term_and_then_for_a_solo_round_as_well() {
+    let mut bench = Bench::new();
+    bench.situation.undecided = true;
+    assert_eq!(bench.run(700), []);
+    assert_eq!(bench.run(700), [(1, 0)]);
+    assert_eq!(bench.run(1_200), [(0, 1), (1, 0)]);
+
+    // Progress ends both.
+    bench.decide();
+    assert_eq!(bench.run(700), []);
+}
+
+#[test]
+fn a_solo_round_that_has_done_its_work_votes_for_the_next_term() {
+    let mut bench = Bench::new();
+    bench.enter((0, 1));
+    assert_eq!(bench.run(600), []);
+    bench.decide();
+    assert_eq!(bench.run(5_000), [(1, 0)]);
+
+    // If that term fails too, the ledger goes solo again at once.
+    bench.enter((1, 0));
+    assert_eq!(bench.run(1_700), [(1, 1)]);
+}
+
+#[test]
+fn failed_terms_double_the_deadline_and_use_up_the_patience_with_partners() {
+    let mut bench = Bench::new();
+    let deadline = |bench: &Bench| bench.pacemaker.deadline(&bench.cx, &bench.detector, A);
+    let first = deadline(&bench);
+    (1..=4).for_each(|term| bench.enter((term, 0)));
+    assert_eq!(deadline(&bench), 4 * first);
+    let partner = timeout_quorum(B, (5, 0)).statement.ballot;
+    assert_eq!(bench.pacemaker.would_follow(&bench.cx, &partner, true), []);
+    assert_eq!(bench.run(3_200), [(4, 1)]);
+
+    bench.decide();
+    assert_eq!(deadline(&bench), first);
+    assert_eq!(bench.run(10), []);
+    assert_eq!(bench.pacemaker.would_follow(&bench.cx, &partner, true), [A]);
+}
+
+#[test]
+fn a_third_of_the_own_ledger_is_joined_and_only_a_quorum_of_a_partner_is_seconded() {
+    let mut bench = Bench::new();
+    let follows = |bench: &Bench, ledger, view, is_quorum| {
+        bench.pacemaker.would_follow(&bench.cx, &timeout_quorum(ledger, view).statement.ballot, is_quorum) == [A]
+    };
+    assert!(follows(&bench, A, (1, 0), false) && follows(&bench, A, (0, 1), false) && follows(&bench, B, (1, 0), true));
+    assert!(!follows(&bench, B, (1, 0), false) && !follows(&bench, B, (0, 1), true));
+    bench.enter((0, 1));
+    assert!(!follows(&bench, B, (1, 0), true), "a partner must not end a ledger's solo work");
+}
+
+#[test]
+fn a_term_needs_a_quorum_of_every_ledger_and_a_later_one_will_do() {
+    let Bench { cx, mut pacemaker, .. } = Bench::new();
+    pacemaker.on_term_quorum(&cx, timeout_quorum(B, (u32::MAX, 0)));
+    assert_eq!(pacemaker.certified_term(&cx), None);
+    pacemaker.on_term_quorum(&cx, timeout_quorum(A, (2, 0)));
+    pacemaker.on_term_quorum(&cx, timeout_quorum(A, (1, 0)));
+    assert_eq!(pacemaker.certified_term(&cx).map(|(term, quorums)| (term, quorums.len())), Some((2, 2)));
+}
+
+#[test]
+fn a_handoff_is_voted_for_at_once_and_passes_over_others_only_after_a_good_tenure() {
+    let mut bench = Bench::new();
+    bench.decide();
+    bench.pacemaker.on_heartbeat(&bench.cx, A, Some(3));
+    assert_eq!(bench.run(10), [(1, 0)]);
+    bench.pacemaker.on_heartbeat(&bench.cx, A, None);
+    assert_eq!(bench.run(TENURE_MIN.as_millis() as u64), []);
+    bench.pacemaker.on_heartbeat(&bench.cx, A, Some(3));
+    assert_eq!(bench.run(10), [(1, 0), (2, 0), (3, 0)]);
+}
+
+#[test]
+fn a_busy_leader_hands_off_after_its_tenure_but_not_to_one_that_was_evicted() {
+    let mut bench = Bench::new();
+    let handoff = |bench: &Bench, busy| bench.pacemaker.handoff(&bench.cx, A, false, busy, |_| true);
+    bench.run(TENURE_MIN.as_millis() as u64);
+    assert_eq!(handoff(&bench, true), None);
+    bench.run(TENURE.as_millis() as u64);
+    assert_eq!((handoff(&bench, true), handoff(&bench, false)), (Some(1), None));
+    let evicted = bench.leader(1);
+    bench.pacemaker.evictions.add(evicted, bench.cx.now.monotonic);
+    assert_eq!(handoff(&bench, true), Some(2));
+}
+
+#[test]
+fn a_leader_that_never_hands_off_is_voted_out() {
+    let mut bench = Bench::new();
+    bench.situation.undecided = true;
+    for _ in 0..2 * TENURE.as_secs() * 2 + 1 {
+        bench.decide();
+        bench.run(500);
+    }
+    assert_eq!(bench.reasons, [TimeoutReason::TenureOver]);
+}

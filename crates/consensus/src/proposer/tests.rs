@@ -1,1 +1,90 @@
+use chimera_types::{Link, SetId};
 
+use super::*;
+use crate::Timing;
+use crate::durations::{BASELINE_MAX, BASELINE_WINDOW};
+use crate::testing::{A, B, Forest, context, mark};
+
+const ROUND_TRIP: Duration = Duration::from_millis(90);
+const BLOCK_BYTES: usize = 30_000;
+
+/// The gap after each of these blocks, whose polkas come this many ms after the round trip.
+fn gaps(excesses_ms: impl IntoIterator<Item = u64>) -> Vec<Duration> {
+    let (mut tempo, mut now) = (Tempo::default(), Duration::from_secs(100));
+    let gap = |(excess, height)| {
+        tempo.on_proposal(height, BLOCK_BYTES, false, now);
+        tempo.on_polka(height, ROUND_TRIP, now + ROUND_TRIP + Duration::from_millis(excess));
+        now += Duration::from_millis(20);
+        tempo.gap_after(BLOCK_BYTES, &Timing::default(), Duration::ZERO)
+    };
+    excesses_ms.into_iter().zip(1..).map(gap).collect()
+}
+
+#[test]
+fn a_longer_way_and_lost_packets_do_not_slow_the_pace() {
+    let late = (0..500).map(|block| if block % 3 == 0 { 15 } else { 150 });
+    assert!(gaps(late).iter().all(|gap| *gap == Timing::default().block_interval));
+}
+
+#[test]
+fn a_standing_queue_slows_the_pace_for_as_long_as_it_lasts() {
+    let blocks = 3 * BASELINE_WINDOW.as_millis() as usize / 20;
+    let gaps = gaps([5; 10].into_iter().chain(vec![60; blocks]).chain([5]));
+    let (least, queued) = (Timing::default().block_interval, Duration::from_millis(50) - BASELINE_MAX);
+    assert!(gaps[20..10 + blocks].iter().all(|gap| *gap > least + queued));
+    assert_eq!(gaps.last(), Some(&least));
+}
+
+fn joint_ballot(term: u32) -> Ballot {
+    Ballot { term, round: 0, sets: [A, B].map(|ledger| SetId { ledger, epoch: 0 }).into() }
+}
+
+fn tips(forest: &Forest, polkas: [Hash; 2]) -> Vec<Tip> {
+    let tip = |(ledger, block)| Tip {
+        ledger,
+        decided: (0, forest.root()),
+        polka: Some(mark(forest, (0, 0), block)),
+        lock: None,
+    };
+    [A, B].into_iter().zip(polkas).map(tip).collect()
+}
+
+#[test]
+fn a_ballot_opens_on_a_quorums_reports_with_the_highest_polka_or_a_merge() {
+    let (mut forest, ballot, detector) = (Forest::new(), joint_ballot(1), FailureDetector::default());
+    let (joint, solo) = (forest.joint(forest.root(), 1), forest.solo(B, forest.root(), 1));
+    let cx = (0..8).map(context).find(|cx| cx.members.leader(&ballot) == cx.me).unwrap();
+    let mut proposer = Proposer::default();
+    proposer.on_new_ballots(&cx, &Overlay::new(&cx), [ballot.clone(), joint_ballot(2)].into_iter());
+    assert!(proposer.ballots().eq([&ballot]));
+    let opening = |proposer: &Proposer, polkas| {
+        proposer.leads[&ballot].opening(&cx, &detector, &forest.tree, (&ballot, &tips(&forest, polkas)), Duration::ZERO)
+    };
+    let report = |term| {
+        let side = |&set| SideStatus {
+            set,
+            line: Hash::ZERO,
+            disputed: false,
+            term,
+            round: 0,
+            standing: crate::Standing::Ready,
+            lock: None,
+        };
+        ballot.sets.iter().map(side).collect::<Vec<_>>()
+    };
+    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(0)));
+    assert_eq!(opening(&proposer, [joint; 2]), None);
+    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(1)));
+    assert_eq!(opening(&proposer, [joint; 2]), Some(Opening::Repropose(joint)));
+    let links = ballot.sets.iter().zip([joint, solo]).map(|(&set, parent)| Link { set, parent }).collect();
+    assert_eq!(opening(&proposer, [joint, solo]), Some(Opening::Build(links)));
+}
+
+#[test]
+fn only_a_block_above_every_known_polka_is_inherited() {
+    let mut forest = Forest::new();
+    let (first, rival) = (forest.joint(forest.root(), 1), forest.joint(forest.root(), 2));
+    let last = forest.joint(first, 3);
+    let inherits = |polka| can_inherit(&forest.tree, &joint_ballot(1), &tips(&forest, [polka; 2]), forest.node(last));
+    assert!(inherits(first) && !inherits(rival));
+}

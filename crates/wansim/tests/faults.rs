@@ -1,0 +1,62 @@
+//! Bounds on the longest wait and on the views, in ms of the simulated clock. `docs/simulation.md` has the figures.
+
+use chimera_wansim::{Fault, Report, Scenario, Transport, Validators, run};
+
+fn brief() -> Scenario {
+    Scenario { seconds: 4, ..Scenario::default() }
+}
+
+/// The waits from 3 s after the fault on must be `settled` again.
+#[track_caller]
+fn holds(scenario: Scenario, fault: Fault, terms: usize, longest: u64, settled: u64) {
+    let report = run(&scenario, fault);
+    let within = report.terms <= terms && report.longest <= longest && report.p99_settled <= settled;
+    assert!(within && report.unfinished == 0 && report.solo_rounds == 0, "\n{}\n{report}", Report::HEADINGS);
+}
+
+#[test]
+fn losing_nearly_a_third_of_the_machines_costs_a_repair_and_no_view() {
+    holds(brief(), Fault::CutThird, 0, 1_000, 460);
+}
+
+#[test]
+fn so_does_losing_a_third_of_equal_validators_when_messages_overtake_each_other() {
+    let (validators, transport) = (Validators::TesseraFlat, Transport::Datagrams);
+    holds(
+        Scenario { validators, transport, loss_per_mille: 10, seed: 1, ..brief() },
+        Fault::CutRandomValidators,
+        1,
+        1_500,
+        500,
+    );
+}
+
+#[test]
+fn a_silent_leader_costs_one_term() {
+    holds(brief(), Fault::SilentLeader, 1, 750, 350);
+}
+
+#[test]
+fn so_does_its_whole_region() {
+    holds(brief(), Fault::CutRegion, 1, 850, 450);
+}
+
+#[test]
+fn a_leader_that_is_stopped_hands_off() {
+    holds(brief(), Fault::StopLeader, 1, 500, 350);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_hands_off() {
+    holds(brief(), Fault::LeaderDeaf, 1, 850, 350);
+}
+
+#[test]
+fn a_gateway_that_loses_only_the_leader_goes_through_its_successor() {
+    holds(brief(), Fault::GatewayLink, 0, 600, 350);
+}
+
+#[test]
+fn a_surge_on_noisy_machines_deposes_nobody() {
+    holds(Scenario { noisy: true, rate: 60_000, ..brief() }, Fault::Surge, 0, 700, 400);
+}
