@@ -87,7 +87,12 @@ pub const SOLO_WORK_MAX: Duration = ms(2_000);
 /// How long a leader stays before it gives way to a better placed one, and to one that is as well placed.
 pub const TENURE_MIN: Duration = ms(10_000);
 pub const TENURE: Duration = ms(60_000);
-/// How long an evicted leader gets no handoff. It doubles at each eviction.
+/// A leader whose heartbeats go out this late on average is crowded, and gives way to one that is as well placed. At the
+/// second figure it gives way to any. No heartbeat counts for more than the third, so one stall never does.
+pub const CROWDED_BY: [Duration; 3] = [ms(4), ms(12), ms(20)];
+/// How long a crowded leader stays at least. That doubles with each such handoff, since all may be crowded.
+pub const CROWDED_TENURE_MIN: Duration = ms(1_000);
+/// How long a leader that was evicted, or left early, gets no handoff. It doubles at each eviction.
 pub const BAN_MIN: Duration = ms(20_000);
 pub const BAN_MAX: Duration = ms(3_600_000);
 
@@ -123,6 +128,7 @@ mod tests {
                 &[TAIL_DELAY, SETTLE_INTERVAL, BUSY_FOR],
                 "a promised block comes, and is settled, while heartbeats are frequent",
             ),
+            (&CROWDED_BY, "an average can reach each threshold"),
         ];
         for (durations, reason) in ascending {
             assert!(durations.is_sorted_by(|shorter, longer| shorter < longer), "{reason}: {durations:?}");

@@ -18,6 +18,7 @@ use chimera_types::{Ballot, Block, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
 use self::tenure::Evictions;
+pub(crate) use self::tenure::Fitness;
 use self::timeouts::{Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use crate::context::Context;
 use crate::durations::{BACKOFF_DECAY, SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, TENURE_MIN, progress_deadline};
@@ -36,6 +37,7 @@ const DOUBLINGS_MAX: u32 = 4;
 /// A view that fails within this many deadlines suggests that the deadline is too short.
 const SHORT_VIEW_DEADLINES: u32 = 4;
 const SOLO_DOUBLINGS_MAX: u32 = 3;
+const EARLY_HANDOFFS_MAX: u32 = 6;
 
 /// What the pacemaker needs to know of one ledger's chain and of the work that waits.
 #[derive(Default)]
@@ -64,6 +66,8 @@ struct History {
     /// Times gone solo since the last commit, and rounds that have failed in a row.
     solo_spells: u32,
     failed_rounds: u32,
+    /// Handoffs since a leader served its whole tenure.
+    early_handoffs: u32,
 }
 
 /// One ledger's current view.
@@ -212,6 +216,9 @@ impl Pacemaker {
         let mut history = old.history;
         history.backoff += u32::from(short && !left && !served && !old.certificate.is_empty());
         history.backoff = history.backoff.min(DOUBLINGS_MAX + 1);
+        let early = now < old.entered_at + TENURE * 9 / 10;
+        history.early_handoffs =
+            EARLY_HANDOFFS_MAX.min(history.early_handoffs + u32::from(old.handoff.is_some())) * u32::from(early);
         history.solo_spells += u32::from(is_solo && !was_solo);
         history.failed_rounds = if is_solo && was_solo { history.failed_rounds + 1 } else { 0 };
         history.strikes = match (is_solo, was_solo) {
@@ -224,7 +231,7 @@ impl Pacemaker {
         if merging {
             detector.acquit(&cx.members.leader(&cx.members.ballot_at(ledger, view)));
         }
-        if !was_solo && old.handoff.is_none() && ledger == cx.ledgers()[0] {
+        if !was_solo && (early || old.handoff.is_none()) && ledger == cx.ledgers()[0] {
             self.evictions.add(leader, now);
         }
         let certificate = certificate.to_vec();

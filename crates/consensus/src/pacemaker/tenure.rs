@@ -8,9 +8,9 @@ use chimera_types::{Identity, LedgerId};
 use super::Pacemaker;
 use super::timeouts::{Exit, SKIPS_MAX};
 use crate::context::Context;
-use crate::durations::{BAN_MAX, BAN_MIN, TENURE, TENURE_MIN};
+use crate::durations::{BAN_MAX, BAN_MIN, CROWDED_TENURE_MIN, TENURE, TENURE_MIN};
 
-/// The leaders that were thrown out: until when each gets no handoff, and how long that was. The best region may be
+/// The leaders that were thrown out or left early: until when each gets no handoff, and how long that was. The best region may be
 /// wholly faulty, so the time doubles.
 #[derive(Default)]
 pub(super) struct Evictions(BTreeMap<Identity, (Duration, Duration)>);
@@ -27,34 +27,51 @@ impl Evictions {
     }
 }
 
+/// How a leader is doing, by its own measure.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fitness {
+    Idle,
+    Busy,
+    /// Its thread waits for a core, or can't keep up.
+    Crowded,
+    Overwhelmed,
+    /// Its process is about to stop, or it can't hear.
+    Unable,
+}
+
 impl Pacemaker {
-    /// The steps to the term that a joint leader should hand off to now, if any.
-    ///
-    /// One that `must` go names the first successor that `is_fit`. Otherwise it gives way to a better placed one, and
-    /// once it has been `busy` for its tenure to one that is as well placed, so that nobody decides every rush.
+    /// The steps to the term that a joint leader should hand off to now, if any: that of the best placed successor who
+    /// `is_fit`. A busy leader gives way after its tenure, so that nobody decides every rush.
     pub fn handoff(
         &self,
         cx: &Context,
         ledger: LedgerId,
-        must: bool,
-        busy: bool,
+        fitness: Fitness,
         is_fit: impl Fn(&Identity) -> bool,
     ) -> Option<u32> {
         let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
         let age = now.saturating_sub(pace.entered_at);
-        if pace.view.1 > 0 || (age < TENURE_MIN && !must) {
+        let tenure = match fitness {
+            Fitness::Idle => Duration::MAX,
+            Fitness::Busy => TENURE,
+            Fitness::Crowded | Fitness::Overwhelmed => {
+                TENURE.min(CROWDED_TENURE_MIN * (1 << pace.history.early_handoffs))
+            }
+            Fitness::Unable => Duration::ZERO,
+        };
+        if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) {
             return None;
         }
         let placed = !cx.config.network.genesis().round_trips_ms.is_empty();
         let rank = |member: &Identity| cx.members.everyone().region_of(member).filter(|_| placed);
-        let successors = (1..=SKIPS_MAX).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
+        let reach = if age >= TENURE_MIN { SKIPS_MAX } else { 1 };
+        let successors = (1..=reach).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
         let fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next) && !self.evictions.bans(next, now));
-        let best = fit.map(|(steps, next)| (rank(&next), steps)).min();
-        let due =
-            |&(next, _): &(Option<usize>, u32)| next < rank(&cx.me) || (next == rank(&cx.me) && busy && age >= TENURE);
-        match must {
-            true => Some(best.filter(|_| age >= TENURE_MIN).map_or(1, |(_, steps)| steps)),
-            false => best.filter(due).map(|(_, steps)| steps),
-        }
+        let will_do = |&(next, _): &(Option<usize>, u32)| {
+            let urgent = matches!(fitness, Fitness::Overwhelmed | Fitness::Unable);
+            next < rank(&cx.me) || (age >= tenure && (urgent || next == rank(&cx.me)))
+        };
+        let best = fit.map(|(steps, next)| (rank(&next), steps)).min().filter(will_do);
+        best.map(|(_, steps)| steps).or((fitness == Fitness::Unable).then_some(1))
     }
 }

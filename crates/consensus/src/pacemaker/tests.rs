@@ -198,14 +198,14 @@ fn a_handoff_is_voted_for_at_once_and_passes_over_others_only_after_a_good_tenur
 #[test]
 fn a_busy_leader_hands_off_after_its_tenure_but_not_to_one_that_was_evicted() {
     let mut bench = Bench::new();
-    let handoff = |bench: &Bench, busy| bench.pacemaker.handoff(&bench.cx, A, false, busy, |_| true);
+    let handoff = |bench: &Bench, fitness| bench.pacemaker.handoff(&bench.cx, A, fitness, |_| true);
     bench.run(TENURE_MIN.as_millis() as u64);
-    assert_eq!(handoff(&bench, true), None);
+    assert_eq!(handoff(&bench, Fitness::Busy), None);
     bench.run(TENURE.as_millis() as u64);
-    assert_eq!((handoff(&bench, true), handoff(&bench, false)), (Some(1), None));
+    assert_eq!((handoff(&bench, Fitness::Busy), handoff(&bench, Fitness::Idle)), (Some(1), None));
     let evicted = bench.leader(1);
     bench.pacemaker.evictions.add(evicted, bench.cx.now.monotonic);
-    assert_eq!(handoff(&bench, true), Some(2));
+    assert_eq!(handoff(&bench, Fitness::Busy), Some(2));
 }
 
 #[test]
@@ -217,4 +217,21 @@ fn a_leader_that_never_hands_off_is_voted_out() {
         bench.run(500);
     }
     assert_eq!(bench.reasons, [TimeoutReason::TenureOver]);
+}
+
+#[test]
+fn crowded_leaders_hand_off_ever_less_often() {
+    let (mut bench, mut tenures) = (Bench::new(), Vec::new());
+    for term in 1..=4 {
+        let began = bench.cx.now.monotonic;
+        while bench.pacemaker.handoff(&bench.cx, A, Fitness::Crowded, |_| true).is_none() {
+            bench.decide();
+            bench.run(100);
+        }
+        tenures.push((bench.cx.now.monotonic - began + Duration::from_millis(100)).as_secs());
+        bench.pacemaker.on_heartbeat(&bench.cx, A, Some(1));
+        bench.enter((term, 0));
+        bench.pacemaker.evictions = Evictions::default();
+    }
+    assert_eq!(tenures, [1, 2, 4, 8]);
 }

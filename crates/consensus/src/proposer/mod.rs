@@ -15,9 +15,11 @@ pub(crate) use self::opening::{Opening, Tip, can_inherit};
 use self::tempo::Tempo;
 use crate::acceptor::Mark;
 use crate::context::Context;
-use crate::durations::{BUSY_FOR, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN};
+use crate::durations::{
+    BUSY_FOR, CROWDED_BY, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN,
+};
 use crate::overlay::{Outlook, Overlay, Planner};
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{Fitness, Pacemaker};
 use crate::peers::FailureDetector;
 use crate::tree::Tree;
 use crate::{Lack, Proposal, Route, SideStatus};
@@ -25,6 +27,10 @@ use crate::{Lack, Proposal, Route, SideStatus};
 /// The margin for votes grows by this many times their usual lag, which shows overload before any probe does. Waking the
 /// standbys and sending blocks again would only add to it.
 const LAGS_PER_MARGIN: u32 = 3;
+
+/// How long a block may keep a leader's thread from its timers, and the heartbeats over which its lateness is averaged.
+const BUSY_TIME_PER_BYTE: Duration = Duration::from_nanos(60);
+const BEATS_PER_AVERAGE: u32 = 24;
 
 /// A ballot's newest proposal.
 #[derive(Clone, Copy)]
@@ -161,6 +167,8 @@ pub(crate) struct Proposer {
     /// When heartbeats last went out, and whether they said that this leader was idle.
     beat_at: Duration,
     idle: bool,
+    /// A moving average of how late they went out, beyond what the size of a block explains.
+    lateness: Duration,
     /// The process is about to stop.
     leaving: bool,
 }
@@ -220,6 +228,9 @@ impl Proposer {
             };
             self.leads.insert(ballot, lead);
         }
+        if self.leads.is_empty() {
+            (self.beat_at, self.lateness) = (Duration::ZERO, Duration::ZERO);
+        }
     }
 
     /// Takes a member's status as its report, if it shows that the member has entered a led ballot.
@@ -278,6 +289,11 @@ impl Proposer {
 
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
     pub fn on_heartbeats(&mut self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
+        if !self.idle && !self.beat_at.is_zero() {
+            let bytes = self.leads.values().filter_map(|lead| lead.last).map(|last| last.bytes).max().unwrap_or(0);
+            let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT + BUSY_TIME_PER_BYTE * bytes as u32);
+            self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[2])) / BEATS_PER_AVERAGE;
+        }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
         self.idle
     }
@@ -287,8 +303,7 @@ impl Proposer {
         self.beat_at_once();
     }
 
-    /// The steps to the term that a led ballot is handed off to, if it is. The leader must go if its process is about
-    /// to stop, or if it can't hear.
+    /// The steps to the term that a led ballot is handed off to, if it is.
     pub fn handoff(
         &mut self,
         cx: &Context,
@@ -297,11 +312,18 @@ impl Proposer {
         ballot: &Ballot,
     ) -> Option<u32> {
         let (lead, now) = (self.leads.get_mut(ballot)?, cx.now.monotonic);
-        let must = self.leaving || lead.planner.is_deaf(lead.margin(cx, detector), now);
-        let pause = if must { 2 * detector.patience(cx) } else { TENURE_MIN };
+        // On a single host no other leader has cores of its own.
+        let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
+        let fitness = match () {
+            _ if self.leaving || lead.planner.is_deaf(lead.margin(cx, detector), now) => Fitness::Unable,
+            _ if self.idle => Fitness::Idle,
+            _ if lateness >= CROWDED_BY[1] => Fitness::Overwhelmed,
+            _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
+            _ => Fitness::Busy,
+        };
+        let pause = if fitness == Fitness::Unable { 2 * detector.patience(cx) } else { TENURE_MIN };
         if lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
-            let steps =
-                pacemaker.handoff(cx, ballot.sets[0].ledger, must, !self.idle, |next| lead.planner.is_fit(next));
+            let steps = pacemaker.handoff(cx, ballot.sets[0].ledger, fitness, |next| lead.planner.is_fit(next));
             lead.handoff = steps.map(|steps| (steps, now)).or(lead.handoff);
         }
         lead.handing_off(cx, detector)
