@@ -1,7 +1,10 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{Hash, Height, Identity, Network, PartitionId, Secret};
+
+use crate::placement::on_one_host;
 
 /// The usual, and the greatest, [`Timing::window`].
 pub const WINDOW: Height = 64;
@@ -49,18 +52,25 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// The timing of a partition with this many validators, unless its operator has set the time between blocks.
-    pub fn of(validators: usize, block_interval: Option<Duration>) -> Timing {
+    /// A partition's timing, by its validators in the genesis, unless the operator has set the time between blocks.
+    pub fn of(network: &Network, partition: PartitionId, block_interval: Option<Duration>) -> Timing {
         /// An aggregator handles every validator's votes on every block, so a large partition has fewer blocks.
-        const INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
+        const INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(100);
+        /// The same where all validators share one host's cores.
+        const SHARED_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
         const INTERVAL_DEFAULT_MAX: Duration = Duration::from_millis(80);
         const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
+        let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
+        let cards: BTreeMap<_, _> = sets.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card)).collect();
         let least = Timing::default();
-        let by_size = (INTERVAL_PER_VALIDATOR * validators as u32).clamp(least.block_interval, INTERVAL_DEFAULT_MAX);
-        let block_interval = block_interval.unwrap_or(by_size);
+        let by_size = |each: Duration| (each * cards.len() as u32).clamp(least.block_interval, INTERVAL_DEFAULT_MAX);
+        let shared = on_one_host(cards.values().copied());
+        let usual = by_size(if shared { SHARED_INTERVAL_PER_VALIDATOR } else { INTERVAL_PER_VALIDATOR });
+        // A round of questions costs validators about as many messages as a block does, and fewer wait for it.
+        let read_interval = block_interval.unwrap_or(by_size(SHARED_INTERVAL_PER_VALIDATOR));
+        let block_interval = block_interval.unwrap_or(usual);
         let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
-        // A round of questions costs validators about as many messages as a block does.
-        Timing { block_interval, read_interval: block_interval, timeout, ..least }
+        Timing { block_interval, read_interval, timeout, ..least }
     }
 }
 

@@ -11,6 +11,10 @@ const fn ms(count: u64) -> Duration {
 
 /// Between a busy leader's heartbeats.
 pub const HEARTBEAT: Duration = ms(50);
+/// Between those for a standby, while proposals reach it as signs of life.
+pub const STANDBY_HEARTBEAT: Duration = ms(250);
+/// So a standby has a sign of life this often.
+pub const STANDBY_PROMISED: Duration = ms(75);
 /// Between an idle leader's, and what it promises of them, so that one lost heartbeat doesn't matter.
 pub const IDLE_HEARTBEAT: Duration = ms(500);
 pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);
@@ -59,8 +63,10 @@ pub const TAIL_DELAY: Duration = ms(100);
 /// genesis's round trips at most.
 pub const BASELINE_WINDOW: Duration = ms(5_000);
 pub const BASELINE_MAX: Duration = ms(20);
-/// Polkas may be this much later than the best before the pace slows.
-pub const QUEUE_IGNORED: Duration = ms(3);
+/// Polkas may be this much later than the best before the pace slows. Separate machines have more jitter, and on one host
+/// every block takes cores from all.
+pub const QUEUE_IGNORED: Duration = ms(12);
+pub const SHARED_QUEUE_IGNORED: Duration = ms(3);
 /// Their lateness says nothing about the validators once they have had no block for this long.
 pub const QUEUE_LIFETIME: Duration = ms(4_000);
 /// Validators verify a decision, and record it, at least this often.
@@ -129,6 +135,7 @@ mod tests {
                 "a promised block comes, and is settled, while heartbeats are frequent",
             ),
             (&CROWDED_BY, "an average can reach each threshold"),
+            (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
         ];
         for (durations, reason) in ascending {
             assert!(durations.is_sorted_by(|shorter, longer| shorter < longer), "{reason}: {durations:?}");

@@ -72,6 +72,13 @@ impl FailureDetector {
         }
     }
 
+    /// A leader's proposal has come through others, and stands for a heartbeat.
+    pub fn on_sign_of_life(&mut self, cx: &Context, leader: Identity, promised: Duration) {
+        if let Some(peer) = self.peers.get_mut(&leader).filter(|peer| peer.leads) {
+            peer.heartbeat_due = peer.heartbeat_due.max(Some(cx.now.monotonic + promised));
+        }
+    }
+
     /// One stall can at most triple the margin, and one that no margin would cover was an outage.
     fn note_stall(&mut self, cx: &Context, overdue: Duration) {
         let counted = overdue.min(self.margin(cx) * 3 / STALLS_PER_MARGIN);
@@ -104,7 +111,10 @@ impl FailureDetector {
             peer.doubted_at = now;
         }
         for &leader in leaders.iter().filter(|&&leader| leader != cx.me) {
-            let first_due = now + self.time_to_answer(cx, &leader) + HEARTBEAT;
+            // One that has never been heard may be starting, and has every connection to make.
+            let cold = self.peers.get(&leader).is_none_or(|peer| peer.heard_at.is_none());
+            let first_due =
+                now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
                 peer.heartbeat_due = Some(first_due);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chimera_types::{Committee, Hash, Identity, Member, Network, PartitionId, SealKeys, Signers};
+use chimera_types::{Card, Committee, Hash, Identity, Member, Network, PartitionId, SealKeys, Signers};
 
 use crate::overlay::Standbys;
 
@@ -35,7 +35,6 @@ pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
-    /// All members have the same host in their address.
     pub on_one_host: bool,
     pub standbys: Standbys,
     /// This replica's keys with each member, made when it first votes.
@@ -60,6 +59,11 @@ fn in_turn(partition: PartitionId, mut members: Vec<&Member>) -> Vec<Identity> {
     members.iter().map(|member| member.card.identity).collect()
 }
 
+/// Whether all have the same host in their address.
+pub(crate) fn on_one_host<'a>(cards: impl Iterator<Item = &'a Card>) -> bool {
+    cards.map(|card| card.address.rsplit_once(':').map(|(host, _)| host)).collect::<BTreeSet<_>>().len() == 1
+}
+
 impl Placement {
     pub fn new(network: &Network, partition: PartitionId, committee: Arc<Committee>) -> Placement {
         let mut by_name = BTreeMap::<&str, Vec<&Member>>::new();
@@ -80,8 +84,7 @@ impl Placement {
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
         let standbys = Standbys::new(network, &committee, &regions);
-        let hosts = committee.members().iter().map(|member| member.card.address.rsplit_once(':').map(|(host, _)| host));
-        let on_one_host = hosts.collect::<BTreeSet<_>>().len() == 1;
+        let on_one_host = on_one_host(committee.members().iter().map(|member| &member.card));
         Placement { on_one_host, standbys, committee, regions, seal_keys: OnceLock::new() }
     }
 

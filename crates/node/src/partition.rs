@@ -1,6 +1,5 @@
 //! The loop of one partition's thread.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,7 +10,7 @@ use chimera_consensus::{Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, Store};
-use chimera_types::{Hash, Identity, Network, PartitionId, encode};
+use chimera_types::{Hash, Identity, PartitionId, encode};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::launcher::Launcher;
@@ -49,12 +48,6 @@ pub(crate) fn read_clocks(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall_ms: wall.as_millis() as u64 }
 }
 
-fn timing(network: &Network, partition: PartitionId, block_interval_ms: Option<u64>) -> Timing {
-    let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
-    let validators: BTreeSet<_> = sets.flat_map(|set| &set.validators).map(|v| v.card.identity).collect();
-    Timing::of(validators.len(), block_interval_ms.map(Duration::from_millis))
-}
-
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
@@ -69,7 +62,7 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = Inventory::new(network.clone(), partition, inventory);
-    let timing = timing(&network, partition, config.block_interval_ms);
+    let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let config = chimera_consensus::Config {
         network,
         partition,

@@ -41,7 +41,8 @@ pub struct Scenario {
     /// Packets lost on every path between regions, in thousandths.
     #[arg(long, default_value_t = 0)]
     pub loss_per_mille: u64,
-    /// Hosts take a core away now and then, for up to 8 ms, and the ways between regions are 5% longer than the genesis says.
+    /// As on rented machines: one turn in five waits up to 4 ms for its core, a sync takes 3 ms, and the ways between
+    /// regions are 2% longer than the genesis says.
     #[arg(long)]
     pub noisy: bool,
     /// The least time between blocks. The default is the node's.

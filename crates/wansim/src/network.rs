@@ -48,7 +48,7 @@ pub struct Links {
 impl World {
     fn round_trip(&self, seat: SeatId, other: SeatId) -> Micros {
         let [from, to] = [seat, other].map(|seat| self.layout.processes[self.seats[seat].process].region);
-        Micros::from(self.layout.round_trips_ms[from][to]) * if self.scenario.noisy { MS * 105 / 100 } else { MS }
+        Micros::from(self.layout.round_trips_ms[from][to]) * if self.scenario.noisy { MS * 102 / 100 } else { MS }
     }
 
     pub fn send(&mut self, seat: SeatId, peer: &Identity, message: &Rc<Message>, bytes: u64, at: Micros) {

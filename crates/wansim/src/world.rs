@@ -89,8 +89,7 @@ impl World {
         let (blocks, mut seats, mut seat_of) = (Blocks::default(), Vec::new(), HashMap::new());
         for &(partition, _) in &partitions {
             let votes = |weights: &[u32; 3]| network.ledgers_of(partition).iter().any(|&l| weights[usize::from(l)] > 0);
-            let validators = layout.processes.iter().filter(|process| votes(&process.weights)).count();
-            let timing = Timing::of(validators, scenario.block_interval_ms.map(Duration::from_millis));
+            let timing = Timing::of(network, partition, scenario.block_interval_ms.map(Duration::from_millis));
             let members = layout.processes.iter().enumerate().filter(|(_, p)| p.is_gateway() || votes(&p.weights));
             for (id, process) in members {
                 let config = Config {
@@ -118,10 +117,10 @@ impl World {
         let machine = |_| Machine {
             cores: vec![0; cores],
             card_free_at: 0,
-            sync_time: MS,
+            sync_time: if scenario.noisy { 3 * MS } else { MS },
             sending_loss_per_mille: 0,
             slowness: 1,
-            steal: scenario.noisy.then_some((40, 8 * MS)),
+            steal: scenario.noisy.then_some((5, 4 * MS)),
         };
         let mut world = World {
             scenario: scenario.clone(),

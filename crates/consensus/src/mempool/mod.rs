@@ -215,8 +215,11 @@ impl Mempool {
             let (cx, bytes, born_at) = (around.cx, entry.size(), around.cx.now.monotonic);
             let route = &around.routes[&admission.owner.unwrap_or(cx.ledgers()[0])];
             let leader = cx.members.leader(&route.ballot);
-            if matches!(payer, Payer::Party(_)) && leader != cx.me && route.heir.is_none() {
-                around.outbox.send([leader], Message::Submit(entry.clone()));
+            // A follower may have lost only its own link to the leader, and learns late that the leader hands off.
+            if let Some(next) =
+                route.heir.or(Some(leader)).filter(|&next| next != cx.me && matches!(payer, Payer::Party(_)))
+            {
+                around.outbox.send([next], Message::Submit(entry.clone()));
             }
             self.queue.push(Queued { entry, hash, bytes, admission, sender: from, payer, carried: false, born_at });
         }

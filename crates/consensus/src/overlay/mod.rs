@@ -20,6 +20,7 @@ use chimera_types::{Ballot, Height, Identity, LedgerId, Signers};
 
 pub(crate) use self::planner::{Outlook, Planner};
 use self::resender::Resender;
+pub(crate) use self::route::has_tree;
 use self::standbys::HeldBack;
 pub(crate) use self::standbys::Standbys;
 use crate::context::Context;
@@ -114,7 +115,10 @@ impl Overlay {
 
     /// How late this replica may be sent a current ballot's blocks.
     pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
-        HOLD * u32::from(self.rests(cx, ballot))
+        let placement = cx.members.placement(ballot);
+        let is_relayed =
+            || placement.region_of(&cx.me).is_some_and(|rank| has_tree(placement, &placement.regions[rank]));
+        HOLD * u32::from(self.rests(cx, ballot) && !is_relayed())
     }
 
     /// The aggregators stay, since timeout votes go to them and the next leader starts from them.
@@ -157,7 +161,10 @@ impl Overlay {
         }
         let mut to = route.audience(placement, &cx.me);
         let mut waiting = Vec::new();
-        match route.tree(placement, &cx.config.region).and_then(|tree| Some((tree.place_of(&cx.me)?, tree))) {
+        match route
+            .tree(placement, &cx.config.region, proposal.block.size())
+            .and_then(|tree| Some((tree.place_of(&cx.me)?, tree)))
+        {
             Some((place, tree)) => {
                 to.retain(|member| tree.place_of(member).is_none());
                 to.extend(tree.fed_by(place, &|member| detector.is_down(cx, member)));
@@ -236,7 +243,7 @@ impl Overlay {
         let near = near.filter(|near| ![cx.me, leader].contains(near) && !route.calls_absent(placement, near));
         let asks = gap.filter(|_| stream.lagging_since.is_some());
         // The direct feed is renewed for as long as its copies are the only ones.
-        let is_relayed = || route.tree(placement, &cx.config.region).is_some_and(|tree| !tree.is_trunk(&cx.me));
+        let is_relayed = || route.tree(placement, &cx.config.region, 0).is_some_and(|tree| !tree.is_trunk(&cx.me));
         let renews = stream.bypassed_at.take_if(|at| now >= *at + DIRECT_FEED_MIN / 2).is_some() && is_relayed();
         if asks.is_some() || renews {
             let lack = Lack::Proposals { from: asks.unwrap_or(Height::MAX), resend: true };
@@ -281,7 +288,7 @@ impl Overlay {
             let other = others.min_by_key(|other| cx.round_trip_to(other)).filter(|_| !is_up(&leader));
             return [other.unwrap_or(leader); 2];
         };
-        let leaf = route.tree(placement, &cx.config.region).and_then(|tree| tree.leaf_for(&cx.me));
+        let leaf = route.tree(placement, &cx.config.region, 0).and_then(|tree| tree.leaf_for(&cx.me));
         [leaf.filter(is_up).unwrap_or(near), near]
     }
 

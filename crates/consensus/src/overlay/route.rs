@@ -3,13 +3,22 @@
 use chimera_types::{Identity, Network};
 
 use crate::Route;
-use crate::placement::{AGGREGATORS_MAX, Placement};
+use crate::placement::{AGGREGATORS_MAX, Placement, Region};
 
 const FANOUT: usize = 2;
+/// For a small block a hop costs more than a copy, so a large region's aggregator sends it to most voters itself.
+const SMALL_BLOCK_BYTES: usize = 32 << 10;
+const MEMBERS_PER_TRUNK: usize = 4;
+const TRUNKS_MAX: usize = 4;
 /// An aggregator serves a region with no more other members than this by itself.
 const DIRECT_MAX: usize = 3;
 /// How much longer than the direct way from the leader a way through another aggregator may be.
 const DETOUR_PERCENT_MAX: u64 = 10;
+
+/// On a single host the bytes are free and the hops are not.
+pub(crate) fn has_tree(placement: &Placement, region: &Region) -> bool {
+    region.members.len() > 1 + DIRECT_MAX && !placement.on_one_host
+}
 
 impl Route {
     pub(crate) fn fits(&self, placement: &Placement, leader: &Identity) -> bool {
@@ -62,10 +71,10 @@ impl Route {
         Some(near_enough.map_or(*leader, |(_, feeder)| feeder))
     }
 
-    /// `None` if the region has no aggregator, or needs no tree. On a single host the bytes are free and the hops are not.
-    pub(crate) fn tree(&self, placement: &Placement, region: &str) -> Option<RelayTree> {
+    /// The tree for a block of this size. `None` if the region has no aggregator, or needs no tree.
+    pub(crate) fn tree(&self, placement: &Placement, region: &str, bytes: usize) -> Option<RelayTree> {
         let region = placement.regions.iter().find(|known| known.name == region)?;
-        if region.members.len() <= 1 + DIRECT_MAX || placement.on_one_host {
+        if !has_tree(placement, region) {
             return None;
         }
         let place = self.aggregators.iter().position(|aggregator| region.members.contains(aggregator))?;
@@ -76,8 +85,15 @@ impl Route {
             seated.take(region.members.len()).filter(|(member, _)| !self.aggregators.contains(member)).collect();
         others.sort_by_cached_key(|&(member, &seat)| (self.absent.contains(seat), placement.is_standby(member)));
         let present = 1 + others.iter().filter(|&&(_, &seat)| !self.absent.contains(seat)).count();
+        let wide = (region.members.len() / MEMBERS_PER_TRUNK).clamp(FANOUT, TRUNKS_MAX);
         // The leader has the other aggregators to feed as well.
-        let trunks = if place == 0 && self.aggregators.len() > FANOUT { 1 } else { FANOUT };
+        let trunks = if place == 0 && self.aggregators.len() > FANOUT {
+            1
+        } else if bytes <= SMALL_BLOCK_BYTES {
+            wide
+        } else {
+            FANOUT
+        };
         let members = [root].into_iter().chain(others.into_iter().map(|(member, _)| *member)).collect();
         Some(RelayTree { members, trunks, present })
     }

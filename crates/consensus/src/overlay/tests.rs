@@ -77,7 +77,7 @@ fn a_silent_aggregator_is_replaced_by_one_who_answers_and_the_absent_relay_nothi
     let before = leader.run(Duration::from_secs(1));
     assert!(before.absent.is_empty() && !before.resting.is_empty());
     let (placement, aggregator) = (leader.cx.members.everyone().clone(), before.aggregators[1]);
-    let trunks = before.tree(&placement, "b-far").unwrap().fed_by(0, &|_| false);
+    let trunks = before.tree(&placement, "b-far", 0).unwrap().fed_by(0, &|_| false);
     leader.gone = [vec![aggregator], trunks].concat();
     leader.unserved = far().collect();
 
@@ -85,7 +85,7 @@ fn a_silent_aggregator_is_replaced_by_one_who_answers_and_the_absent_relay_nothi
     let after = leader.run(2 * (ROUND_TRIP + MARGIN_MIN + HEARTBEAT));
     assert!(far().all(|member| after.calls_absent(&placement, &member) == leader.gone.contains(&member)));
     assert!(!leader.gone.contains(&after.aggregators[1]) && after.resting.is_empty());
-    let tree = after.tree(&placement, "b-far").unwrap();
+    let tree = after.tree(&placement, "b-far", 0).unwrap();
     for gone in &leader.gone {
         assert!(tree.fed_by(tree.place_of(gone).unwrap(), &|_| false).iter().all(|fed| leader.gone.contains(fed)));
     }

@@ -42,6 +42,9 @@ const EARLY_HANDOFFS_MAX: u32 = 6;
 /// What the pacemaker needs to know of one ledger's chain and of the work that waits.
 #[derive(Default)]
 pub(crate) struct Situation {
+    /// This validator is still rejoining. It doesn't judge a leader then, since its own votes may be what is missing.
+    pub rejoining: bool,
+    pub rests: bool,
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
@@ -59,6 +62,8 @@ pub(crate) struct Situation {
 #[derive(Default, Clone, Copy)]
 struct History {
     progressed_at: Duration,
+    /// When this validator was last rejoining.
+    rejoining_at: Option<Duration>,
     /// For the terms that have failed since one did its work.
     strikes: u32,
     /// Views that have failed in quick succession under a live leader. From the second on, each doubles the deadline.
@@ -382,9 +387,13 @@ impl Pacemaker {
         aggregators: &[Identity],
     ) {
         let (now, pace) = (cx.now.monotonic, self.pace(ledger));
+        if situation.rejoining {
+            (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
+            return;
+        }
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
         pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
-        pace.rested |= !situation.lag.is_zero();
+        pace.rested |= situation.rests;
         let failure = self.failure(cx, detector, ledger, situation);
         let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
         let leader = cx.members.leader(&self.ballot(cx, ledger));
@@ -461,6 +470,10 @@ impl Pacemaker {
     pub fn would_follow(&self, cx: &Context, ballot: &Ballot, is_quorum: bool) -> Vec<LedgerId> {
         let follows = |&ledger: &LedgerId| {
             let (pace, own) = (&self.paces[&ledger], ballot.sets[0] == cx.sets().latest(ledger).id);
+            // Others' complaints may be from before it could vote.
+            if pace.history.rejoining_at.is_some_and(|at| cx.now.monotonic < at + cx.config.timing.timeout) {
+                return false;
+            }
             let seconds = is_quorum && pace.view.1 == 0 && pace.history.strikes + STRIKES_PER_FAILURE < STRIKES_MAX;
             match ballot.is_joint() {
                 true => pace.view.0 < ballot.term && !pace.for_term.is_cast() && (own || seconds),

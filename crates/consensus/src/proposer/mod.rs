@@ -16,13 +16,14 @@ use self::tempo::Tempo;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::durations::{
-    BUSY_FOR, CROWDED_BY, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, TAIL_DELAY, TENURE_MIN,
+    BUSY_FOR, CROWDED_BY, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, STANDBY_HEARTBEAT, TAIL_DELAY,
+    TENURE_MIN,
 };
-use crate::overlay::{Outlook, Overlay, Planner};
+use crate::overlay::{Outlook, Overlay, Planner, has_tree};
 use crate::pacemaker::{Fitness, Pacemaker};
 use crate::peers::FailureDetector;
 use crate::tree::Tree;
-use crate::{Lack, Proposal, Route, SideStatus};
+use crate::{Heartbeat, Lack, Proposal, Route, SideStatus};
 
 /// The margin for votes grows by this many times their usual lag, which shows overload before any probe does. Waking the
 /// standbys and sending blocks again would only add to it.
@@ -57,6 +58,8 @@ pub(crate) struct Lead {
     settled_early_at: Duration,
     /// The steps to the term that it has named for its handoff, and when.
     handoff: Option<(u32, Duration)>,
+    /// When the standbys last got a heartbeat.
+    standbys_beat_at: Duration,
     planner: Planner,
     tempo: Tempo,
 }
@@ -128,7 +131,7 @@ impl Lead {
         (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
-        self.tempo.on_proposal(height, bytes, cx.members.placement(&proposal.ballot).on_one_host, now);
+        self.tempo.on_proposal(height, bytes, now);
     }
 
     /// How late a vote may be.
@@ -153,6 +156,24 @@ impl Lead {
 
     pub fn check_for_stall(&mut self, cx: &Context, detector: &FailureDetector, decided: Height) -> bool {
         self.planner.check_for_stall(cx, decided, self.margin(cx, detector))
+    }
+
+    /// The members who are sent a heartbeat. While all is well, a standby that has just been sent a proposal needs few.
+    pub fn audience(&mut self, cx: &Context, heartbeat: &Heartbeat) -> Vec<Identity> {
+        let Some(placement) = cx.members.placement_of(&heartbeat.ballot.sets) else { return Vec::new() };
+        let (route, now) = (&heartbeat.route, cx.now.monotonic);
+        let flowing = now < self.built_at + HEARTBEAT / 2 && self.last.is_some_and(|last| last.more);
+        let routine = flowing
+            && !heartbeat.stalled
+            && heartbeat.handoff.is_none()
+            && now < self.standbys_beat_at + STANDBY_HEARTBEAT;
+        self.standbys_beat_at = if routine { self.standbys_beat_at } else { now };
+        let members = placement.regions.iter().flat_map(|region| {
+            let spared =
+                move |member: &&Identity| routine && has_tree(placement, region) && route.lets_rest(placement, member);
+            region.members.iter().filter(move |member| !spared(member))
+        });
+        members.copied().collect()
     }
 
     /// The steps to the term that the ballot is being handed off to. If no certificate comes, the leader carries on.
@@ -222,8 +243,9 @@ impl Proposer {
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,
+                    standbys_beat_at: Duration::ZERO,
                     planner,
-                    tempo: Tempo::default(),
+                    tempo: Tempo::new(cx.members.placement(&ballot).on_one_host),
                 },
             };
             self.leads.insert(ballot, lead);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use chimera_types::Height;
 
 use crate::Timing;
-use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, QUEUE_IGNORED, QUEUE_LIFETIME};
+use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED};
 
 const POLKAS_PER_MEASURE: usize = 4;
 const FULL_BLOCK_BYTES: usize = 30_000;
@@ -23,6 +23,7 @@ const SENT_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Tempo {
+    on_one_host: bool,
     /// Recent proposals, when they went out, and the time that their size explains.
     sent: VecDeque<(Height, Duration, Duration)>,
     /// How much longer than the round trip and their size the last polkas took, and when the last came.
@@ -33,11 +34,15 @@ pub(super) struct Tempo {
 }
 
 impl Tempo {
-    pub fn on_proposal(&mut self, height: Height, bytes: usize, on_one_host: bool, now: Duration) {
+    pub fn new(on_one_host: bool) -> Tempo {
+        Tempo { on_one_host, ..Tempo::default() }
+    }
+
+    pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
         if now >= self.measured_at + QUEUE_LIFETIME {
             self.excesses.clear();
         }
-        let per_byte = if on_one_host { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
+        let per_byte = if self.on_one_host { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
         self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
         self.sent.push_back((height, now, per_byte * bytes.saturating_sub(LARGE_BLOCK_BYTES) as u32));
     }
@@ -66,17 +71,18 @@ impl Tempo {
     }
 
     /// How far behind the validators are. The baseline is bounded, so that a lasting overload never becomes it.
-    pub fn queue(&self) -> Duration {
+    fn queue(&self) -> Duration {
         let baseline = self.baselines.0.iter().flatten().min().map_or(BASELINE_MAX, |&least| least.min(BASELINE_MAX));
+        let ignored = if self.on_one_host { SHARED_QUEUE_IGNORED } else { QUEUE_IGNORED };
         let standing = self.excesses.iter().min().filter(|_| self.excesses.len() == POLKAS_PER_MEASURE);
-        standing.map_or(Duration::ZERO, |standing| standing.saturating_sub(baseline + QUEUE_IGNORED))
+        standing.map_or(Duration::ZERO, |standing| standing.saturating_sub(baseline + ignored))
     }
 
     /// The least time after a block of this size. A small block costs as much as a full one and keeps fewer clients
     /// waiting, so a quiet partition gives way most.
     pub fn gap_after(&self, bytes: usize, timing: &Timing, ambient_delay: Duration) -> Duration {
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
-        timing.block_interval * (tenths + 50) / 60
+        timing.block_interval * (tenths + 20).min(48) / 30
             + (self.queue() * tenths / 10).min(timing.timeout / 4)
             + ambient_delay * (tenths - 10) / 20
     }

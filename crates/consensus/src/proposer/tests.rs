@@ -12,7 +12,7 @@ const BLOCK_BYTES: usize = 30_000;
 fn gaps(excesses_ms: impl IntoIterator<Item = u64>) -> Vec<Duration> {
     let (mut tempo, mut now) = (Tempo::default(), Duration::from_secs(100));
     let gap = |(excess, height)| {
-        tempo.on_proposal(height, BLOCK_BYTES, false, now);
+        tempo.on_proposal(height, BLOCK_BYTES, now);
         tempo.on_polka(height, ROUND_TRIP, now + ROUND_TRIP + Duration::from_millis(excess));
         now += Duration::from_millis(20);
         tempo.gap_after(BLOCK_BYTES, &Timing::default(), Duration::ZERO)
@@ -30,7 +30,7 @@ fn a_longer_way_and_lost_packets_do_not_slow_the_pace() {
 fn a_standing_queue_slows_the_pace_for_as_long_as_it_lasts() {
     let blocks = 3 * BASELINE_WINDOW.as_millis() as usize / 20;
     let gaps = gaps([5; 10].into_iter().chain(vec![60; blocks]).chain([5]));
-    let (least, queued) = (Timing::default().block_interval, Duration::from_millis(50) - BASELINE_MAX);
+    let (least, queued) = (Timing::default().block_interval, Duration::from_millis(45) - BASELINE_MAX);
     assert!(gaps[20..10 + blocks].iter().all(|gap| *gap > least + queued));
     assert_eq!(gaps.last(), Some(&least));
 }

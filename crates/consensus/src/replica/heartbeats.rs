@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use super::{Replica, decided_in};
 use crate::acceptor::Mark;
-use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX};
+use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, STANDBY_PROMISED};
 use crate::overlay::Holdings;
 use crate::{Heartbeat, Lack, Message, Route};
 
@@ -52,9 +52,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let heartbeats: Vec<_> = ballots.into_iter().filter_map(|ballot| self.heartbeat(ballot)).collect();
         let idle = self.proposer.on_heartbeats(&self.cx, |ballot| decided_in(&self.sides, ballot));
         for heartbeat in heartbeats {
-            let members =
-                self.cx.members.placement_of(&heartbeat.ballot.sets).into_iter().flat_map(|all| all.members());
-            let to = members.chain(self.followers.subscribers(false)).filter(|peer| *peer != self.cx.me);
+            let members = self.proposer.get_mut(&heartbeat.ballot).map(|lead| lead.audience(&self.cx, &heartbeat));
+            let to = members
+                .into_iter()
+                .flatten()
+                .chain(self.followers.subscribers(false))
+                .filter(|peer| *peer != self.cx.me);
             self.outbox.send(to, Message::Heartbeat(Heartbeat { idle, ..heartbeat }.into()));
         }
     }
@@ -95,7 +98,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&self.cx.me).is_some());
-        self.detector.on_heartbeat(&self.cx, from, if heartbeat.idle { IDLE_HEARTBEAT_PROMISED } else { HEARTBEAT });
+        let promised = match heartbeat.route.lets_rest(placement, &self.cx.me) {
+            _ if heartbeat.idle => IDLE_HEARTBEAT_PROMISED,
+            true => STANDBY_PROMISED,
+            false => HEARTBEAT,
+        };
+        self.detector.on_heartbeat(&self.cx, from, promised);
         ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, heartbeat.handoff));
         if heartbeat.handoff.is_some() {
             self.next_step = self.cx.now.monotonic;

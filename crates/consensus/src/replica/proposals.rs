@@ -6,6 +6,7 @@ use chimera_types::{Application, Disk, Identity, Kind, Statement};
 
 use super::Replica;
 use crate::acceptor::Mark;
+use crate::durations::STANDBY_PROMISED;
 use crate::orphans::Whole;
 use crate::{Proposal, WINDOW};
 
@@ -111,6 +112,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.subscribe();
         }
         let rests = self.overlay.rests(&self.cx, ballot);
+        if rests && self.sides[&first].proposed < Mark::of(&statement, first) {
+            self.detector.on_sign_of_life(&self.cx, proposal.route.aggregators[0], STANDBY_PROMISED);
+        }
         for ledger in ballot.ledgers() {
             let (side, mark) = (self.side_mut(ledger), Mark::of(&statement, ledger));
             if side.proposed < mark {

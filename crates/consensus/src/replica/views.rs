@@ -8,7 +8,7 @@ use chimera_types::{
 
 use super::Replica;
 use crate::pacemaker::{Situation, View};
-use crate::{Message, Output, Payer, Record};
+use crate::{Message, Output, Payer, Record, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes in a verified quorum of `ledgers`, of any kind of vote in a ballot, and enters the view that it shows.
@@ -148,6 +148,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for ledger in self.cx.mine().to_vec() {
             let ballot = self.ballot_of(ledger);
             let situation = Situation {
+                rejoining: self.sides[&ledger].standing != Standing::Ready,
+                rests: self.overlay.rests(&self.cx, &ballot),
                 undecided: self.has_undecided(ledger),
                 omitted_since: self.mempool.watched_since(ledger, ballot.is_joint()),
                 lag: self.lag(ledger),
