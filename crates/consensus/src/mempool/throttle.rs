@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn an_account_is_held_back_only_while_another_is_active_and_validators_fall_behind() {
-        assert!(rate(true, 20).abs_diff(RATE_MIN) <= 1_000);
-        assert_eq!([rate(false, 20), rate(true, 0)], [6_000_000; 2]);
+        assert!(rate(true, 30).abs_diff(RATE_MIN) <= 1_000);
+        assert_eq!([rate(false, 30), rate(true, 0)], [6_000_000; 2]);
     }
 }
