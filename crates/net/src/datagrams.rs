@@ -17,8 +17,6 @@ use crate::peer::Outbox;
 use crate::poller::{Poller, Time, Watched};
 use crate::{HELD_BYTES_MAX, Lane};
 
-/// What each socket asks for. The kernel gives what its limits allow, and the peer is told how much that is.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel may join the packets of one burst, up to this much.
 const JOINED_BYTES_MAX: usize = 64 << 10;
 const PACKETS_PER_SEND_MAX: usize = 46;
@@ -83,8 +81,6 @@ impl Datagrams {
         let mut io = knocks::bind(own)?;
         io.connect(peer)?;
         let state = UdpSocketState::new((&io).into())?;
-        state.set_recv_buffer_size((&io).into(), SOCKET_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&io).into(), SOCKET_BUFFER_BYTES)?;
         // Half of what the kernel reports goes to its own records of the packets.
         let buffer_bytes = state.recv_buffer_size((&io).into())? / 2;
         poller.add(&mut io, Watched::Datagrams(token))?;

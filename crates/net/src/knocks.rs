@@ -19,6 +19,8 @@ use crate::link::PACKET_BYTES;
 use crate::mailbox::{Mail, Mailbox};
 use crate::poller::{self, Time};
 
+/// What each socket asks for. The kernel gives what its limits allow, and the peer is told how much that is.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const KNOCKS_PER_TURN_MAX: usize = 256;
 /// The least time between two knocks for one link, so that no peer can fill its endpoint's mailbox.
 const KNOCK_GAP: Duration = Duration::from_millis(50);
@@ -28,6 +30,8 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_reuse_address(address.port() != 0)?;
     socket.set_nonblocking(true)?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.bind(&address.into())?;
     Ok(UdpSocket::from_std(socket.into()))
 }

@@ -220,6 +220,10 @@ impl Link {
         self.congestion.slow_round_trip() + self.ack_period() + ANSWER_TIME
     }
 
+    fn copy_due(&self) -> Option<Time> {
+        Some(self.sender.copy_since()? + self.congestion.redundancy.copy_wait())
+    }
+
     fn tail_probe_at(&self) -> Option<Time> {
         (!self.sender.is_idle()).then(|| self.last_sent + self.timeout())
     }
@@ -231,7 +235,7 @@ impl Link {
             return ready;
         }
         let has_data = self.sender.has_ready() || (self.is_behind && self.sender.has_room());
-        let data = if has_data { Some(Time::ZERO) } else { self.sender.copy_due() };
+        let data = if has_data { Some(Time::ZERO) } else { self.copy_due() };
         let paced = data.zip(self.congestion.next_send(self.sender.in_flight())).map(|(due, free)| due.max(free));
         let doubt = self.route.deadline(self.sender.stalled_since(), self.timeout());
         [ready, paced, doubt, self.arrivals.ack_at(), self.route.probe_at(), self.tail_probe_at()]
@@ -271,7 +275,7 @@ impl Link {
             if !self.congestion.may_send(self.sender.in_flight(), now) {
                 break;
             }
-            if self.next_ready(&mut waiting, now).is_none() && !is_due(self.sender.copy_due()) {
+            if self.next_ready(&mut waiting, now).is_none() && !is_due(self.copy_due()) {
                 break;
             }
             self.send(out, now, |link, cargo, out| link.fill(&mut waiting, cargo, out, now));

@@ -1,5 +1,7 @@
 //! How many spares a part needs, so that it almost never waits for a retransmission.
 
+use std::time::Duration;
+
 /// The estimates are of about this many packets.
 const MEMORY: f64 = 4_000.0;
 /// What a long path is taken to lose even if it hasn't so far.
@@ -11,6 +13,11 @@ const NEAR_RISK: f64 = 2e-3;
 /// The same for long bursts, against which spares are dear.
 const BURST_RISK: f64 = 1e-3;
 const COPIES_MAX: usize = 4;
+/// How long a copy waits for a ride before it gets a packet of its own. On a clean path it waits for the next block's
+/// messages, since packets cost far more than bytes.
+const LOSSY_COPY_WAIT: Duration = Duration::from_millis(10);
+const CLEAN_COPY_WAIT: Duration = Duration::from_millis(60);
+const CLEAN_LOSS_MAX: f64 = 0.002;
 
 /// What was sent and lost during one round.
 #[derive(Debug, Clone, Copy, Default)]
@@ -34,6 +41,10 @@ impl Redundancy {
 
     pub fn loss(&self) -> f64 {
         (self.0.lost / self.0.packets.max(100.0)).min(LOSS_MAX)
+    }
+
+    pub fn copy_wait(&self) -> Duration {
+        if self.loss() < CLEAN_LOSS_MAX { CLEAN_COPY_WAIT } else { LOSSY_COPY_WAIT }
     }
 
     pub fn spares(&self, originals: usize, far: bool) -> usize {

@@ -12,8 +12,6 @@ use super::{SPAN_BYTES_MAX, SPAN_PARTS_MAX, Time};
 
 /// A copy rides in the next packet that leaves at least this much later, so that one burst of loss doesn't take both.
 const COPY_GAP_MIN: Duration = Duration::from_millis(1);
-/// If none has left by then, it gets a packet of its own.
-const COPY_GAP_MAX: Duration = Duration::from_millis(10);
 
 /// The shards in one packet, by part and index.
 pub(super) type Cargo = SmallVec<[(u64, u8); 3]>;
@@ -116,9 +114,9 @@ impl Sender {
         self.ready.iter().any(|&number| self.unsent(number).is_some())
     }
 
-    /// When a copy will need a packet of its own.
-    pub fn copy_due(&self) -> Option<Time> {
-        self.copies.iter().find(|(_, number)| self.unsent(*number).is_some()).map(|(since, _)| *since + COPY_GAP_MAX)
+    /// Since when a copy has waited for a packet to ride in.
+    pub fn copy_since(&self) -> Option<Time> {
+        self.copies.iter().find(|(_, number)| self.unsent(*number).is_some()).map(|(since, _)| *since)
     }
 
     pub fn put_ready(&mut self, cargo: &mut Cargo, out: &mut Packets, now: Time) {
