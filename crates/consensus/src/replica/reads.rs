@@ -19,6 +19,9 @@ const RECALL_INTERVAL: Duration = Duration::from_secs(2);
 /// Timeouts between rounds that go to every validator. In an outage each reader would otherwise keep asking them all.
 const WIDEN_TIMEOUTS: u32 = 4;
 const INTERVALS_BETWEEN_ROUNDS_MAX: u32 = 2;
+/// Rounds were half of all messages, and each wakes the voters that bundles wait for. More of them in the network's longest
+/// round trip would shorten a read by little.
+const ROUNDS_PER_TRIP_MAX: u32 = 5;
 const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
 /// How long after the last read a replica still asks.
 const ACTIVE_FOR: Duration = Duration::from_secs(10);
@@ -111,7 +114,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let awaits_block =
                 |&ledger: &LedgerId| self.pacemaker.promised_at(ledger).is_some_and(|since| since <= reads.asked_at);
             let intervals = if self.cx.ledgers().iter().all(awaits_block) { INTERVALS_BETWEEN_ROUNDS_MAX } else { 1 };
-            return Some(reads.asked_at + timing.read_interval * intervals + self.detector.ambient_delay());
+            let trips = self.cx.config.network.genesis().round_trips_ms.values().flat_map(BTreeMap::values);
+            let longest_trip = Duration::from_millis(trips.max().copied().unwrap_or(0).into());
+            let gap = (timing.read_interval * intervals).max(longest_trip / ROUNDS_PER_TRIP_MAX);
+            return Some(reads.asked_at + gap + self.detector.ambient_delay());
         }
         let waiting = self.cx.ledgers().iter().any(|&ledger| !self.read_is_fresh(reads.needed, ledger));
         (waiting && reads.is_active(self.cx.now.monotonic)).then_some(reads.asked_at + self.patience())
