@@ -19,6 +19,7 @@ export interface Book {
   traveler?: string;
   hold_ms?: number | bigint;
   replaces?: string;
+  terms?: string;
 }
 
 export interface Amount {
@@ -33,7 +34,10 @@ export interface ValidatorChange {
   card?: Card;
 }
 
-export type MarketplaceWrite = Book | { op: "cancel" | "confirm"; partition: string; booking: string };
+export type MarketplaceWrite =
+  | Book
+  | { op: "cancel"; partition: string; booking: string; legs?: number[] }
+  | { op: "confirm"; partition: string; booking: string };
 
 export type OperatorWrite = { ledger: string } & (
   | { op: "stock"; pool?: string; pools?: string[]; units: string; partition: string }
@@ -50,11 +54,27 @@ export type OperatorWrite = { ledger: string } & (
 
 export type Write = { key: string } & (MarketplaceWrite | OperatorWrite);
 
-export type Read = { partition: string; consistency?: "latest" | "local"; after?: (string | Certificate)[] } & (
+export interface ListBookings {
+  op: "list_bookings";
+  ledger: string;
+  pools: string[];
+  units?: number[] | string;
+  partition?: string;
+  cursor?: string;
+  limit?: number;
+}
+
+export type Read = { consistency?: "latest" | "local"; after?: (string | Certificate)[] } & (
+  | PartitionRead
+  | ListBookings
+);
+
+export type PartitionRead = { partition: string } & (
   | { op: "read_pool"; ledger: string; pool: string; counts?: boolean }
-  | { op: "read_booking"; booking: string }
+  | { op: "read_booking"; booking: string; ledger?: string; account?: string }
+  | { op: "read_account"; ledger: string; account?: string }
   | { op: "search"; ledger: string; pools?: string[]; prefix?: string; cursor?: string; limit?: number }
-  | { op: "feed"; ledger?: string; cursor?: string; limit?: number }
+  | { op: "feed"; ledger?: string; follow?: boolean; cursor?: string; limit?: number }
 );
 
 export type Operation = (Write | Read) & { wait_ms?: number | bigint; assurance?: Assurance };
@@ -82,6 +102,25 @@ export interface Certificate {
 
 export type BookingState = "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced";
 
+export interface Booking {
+  state: BookingState;
+  holds: Hold[];
+  expires_ms?: number;
+  terms?: string;
+}
+
+export interface Change {
+  height: number;
+  account: string;
+  booking: string;
+  state: BookingState;
+  holds: Hold[];
+  time_ms?: number;
+  released?: Hold[];
+  replaced_by?: string;
+  terms?: string;
+}
+
 /** A write's last word. It is a refusal if it has a reason. */
 export interface FinalOutcome {
   status: "committed" | "refused";
@@ -99,6 +138,7 @@ export interface FinalOutcome {
   assurance?: Assurance;
   holds?: Hold[];
   expires_ms?: number;
+  terms?: string;
   moved?: { pool: string; units: string }[];
   pages?: number;
   epoch?: number;
@@ -114,9 +154,11 @@ export interface ReadOutcome {
   free?: number[] | number;
   booked?: number[] | number;
   pending?: number[] | number;
-  booking?: { state: BookingState; holds: Hold[]; expires_ms?: number };
+  booking?: Booking;
+  bookings?: (Booking & { account: string; booking: string; partition: string })[];
+  account?: { name: string; admitted: boolean; suspended: boolean; max_units?: number; units: number };
   pools?: { pool: string; free: number; booked: number; pending: number; elsewhere?: Record<string, number> }[];
-  changes?: { height: number; account: string; booking: string; state: BookingState; holds: Hold[] }[];
+  changes?: Change[];
   /** Without `to`, a withdrawal. */
   moves?: { height: number; key: string; to?: string; moved: { pool: string; units: string }[] }[];
   next?: string;

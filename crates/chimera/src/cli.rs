@@ -41,11 +41,13 @@ enum Command {
     /// Books every leg or none
     Book(bookings::BookArgs),
     /// Cancels a booking, even one that hasn't arrived
-    Cancel(bookings::AmendArgs),
+    Cancel(bookings::CancelArgs),
     /// Turns a hold into a booking
     Confirm(bookings::AmendArgs),
     /// Shows a booking
-    Booking(bookings::BookingArgs),
+    Booking(bookings::ReadArgs),
+    /// Lists the bookings on a ledger's pools, for its operator
+    Bookings(bookings::ListArgs),
     /// Shows a pool's units
     Pool(pools::PoolArgs),
     /// Counts the units of many pools
@@ -54,7 +56,7 @@ enum Command {
     Feed(feed::Args),
     /// Sends any operation from a JSON file
     Send(bookings::SendArgs),
-    /// Checks a certificate, or evidence of double signing, offline
+    /// Checks a certificate, or evidence of double signing, and with --current whether its booking stands
     Verify(verify::Args),
 
     /// Loads inventory
@@ -68,7 +70,7 @@ enum Command {
     Withdraw(items::WithdrawArgs),
     /// Closes past pools for good
     Retire(retire::Args),
-    /// Admits, limits and suspends marketplaces, and rotates their keys
+    /// Shows, admits, limits and suspends marketplaces, and rotates their keys
     #[command(subcommand)]
     Account(accounts::AccountCommand),
     /// Rotates an operator's keys, and gives its consent to newer rules
@@ -125,14 +127,15 @@ impl Cli {
             Command::Demo => block_on(demo::run()),
             Command::Localnet(command) => block_on(localnet::run(command)),
             Command::Book(args) => block_on(bookings::book(args)),
-            Command::Cancel(args) => block_on(bookings::amend(args, Operation::Cancel)),
+            Command::Cancel(args) => block_on(bookings::cancel(args)),
             Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
             Command::Booking(args) => block_on(bookings::read(args)),
+            Command::Bookings(args) => block_on(bookings::list(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),
             Command::Feed(args) => block_on(feed::run(args)),
             Command::Send(args) => block_on(bookings::send(args)),
-            Command::Verify(args) => verify::run(args),
+            Command::Verify(args) => block_on(verify::run(args)),
             Command::Stock(command) => block_on(stock::run(command)),
             Command::Move(args) => block_on(items::move_items(args)),
             Command::Rebalance(args) => block_on(rebalance::run(args)),

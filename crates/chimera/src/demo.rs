@@ -53,7 +53,7 @@ async fn show(up: Up) -> Result<()> {
     running.supervisor.obey(Request::Kill(leader))?;
     timed(&connection, bundle("order-3", &NIGHTS), Status::Committed).await?;
 
-    let read = ReadBooking { partition: PARTITION.into(), booking: "order-1".into() };
+    let read = ReadBooking { partition: PARTITION.into(), booking: "order-1".into(), ..ReadBooking::default() };
     let booking = succeeded(connection.send(Operation::ReadBooking(read)).await?)?.booking;
     let kept = booking.is_some_and(|booking| booking.state == BookingState::Booked && booking.holds == outcome.holds);
     ensure!(kept, "the first booking did not survive");

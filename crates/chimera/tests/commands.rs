@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use chimera_node::read_key;
@@ -156,6 +157,43 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     net.run("operator rotate --ledger rail --card new/rail.operator.card.json", &[]).fails_with("gateway's own key");
     net.run("operator upgrade --ledger rail", &[]).ok();
     net.run("account limit marketplace --ledger rail --none", &[]).ok();
+}
+
+#[test]
+fn a_front_desk_learns_whether_a_certificate_still_stands() {
+    let net = Net::up(&[]);
+    let start = net.run("feed --json --partition hotel+rail --cursor now", &[]).ok().json()["next"].clone();
+    let mut follow = net.command("feed --follow --json --partition hotel+rail --cursor", &[start.as_str().unwrap()]);
+    let mut follower = Guard(follow.stdout(Stdio::piped()).spawn().unwrap());
+    let pages = BufReader::new(follower.0.stdout.take().unwrap()).lines();
+    let mut pages = pages.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+
+    let terms = "5e".repeat(32);
+    let outcome = net.run("book --json --key a --terms", &[&terms, &format!("rail:{TRAIN}"), &format!("hotel:{ROOM}")]);
+    net.write("a.json", outcome.ok().out);
+    let change = &pages.next().unwrap()["changes"][0];
+    assert_eq!((&change["booking"], &change["terms"], change["time_ms"].is_u64()), (&json!("a"), &json!(terms), true));
+    net.bundle("b", "air");
+    let listed = net.run("bookings --ledger hotel", &[ROOM]).ok().out;
+    assert!(
+        listed.contains("a of marketplace is booked in hotel+rail") && listed.ends_with("2 bookings\n"),
+        "{listed}"
+    );
+    assert!(!listed.contains(TRAIN));
+    net.run("bookings --ledger hotel --token", &[&net.manifest().token, ROOM]).fails_with("unauthorized");
+    let units = |whose| net.run("account show --json --ledger rail --partition hotel+rail", whose).ok().json();
+    assert_eq!([&units(&[])["account"]["units"], &units(&["marketplace"])["account"]["units"]], [1, 1]);
+
+    assert!(net.run("verify a.json", &[]).ok().out.contains("proves only that the booking was made"));
+    assert!(net.run("verify --current a.json", &[]).ok().out.contains("It still stands"));
+    net.run("cancel a --partition hotel+rail --legs 0", &[]).ok();
+    assert_eq!(pages.next().unwrap()["changes"][0]["released"][0]["pool"], TRAIN);
+    net.run("verify --current a.json", &[]).exits(3);
+    net.run("verify --current --ledger rail a.json", &[]).exits(3);
+    net.run("verify --current --ledger hotel a.json", &[]).ok();
+    net.run("cancel a --partition hotel+rail", &[]).ok();
+    let ended = net.run("verify --json --current --ledger hotel a.json", &[]).exits(3).json();
+    assert_eq!(ended["current"], json!({"stands": false, "state": "cancelled", "holds": []}));
 }
 
 #[test]

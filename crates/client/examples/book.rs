@@ -36,12 +36,17 @@ async fn main() -> anyhow::Result<()> {
     booked.holds.iter().for_each(|hold| println!("booked and verified: {} {:?}", hold.pool, hold.units));
 
     // A local read is fast, and still includes the booking, because the client carries its token.
-    let read = Operation::ReadBooking(ReadBooking { partition: partition.clone(), booking: key.clone() });
+    let read = Operation::ReadBooking(ReadBooking {
+        partition: partition.clone(),
+        booking: key.clone(),
+        ..ReadBooking::default()
+    });
     let seen = client.send(Request { consistency: Some(Consistency::Local), ..read.into() }).await?;
     println!("state: {:?}", seen.booking.context("the read failed")?.state);
 
-    let cancelled =
-        client.send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: key })).await?;
+    let cancelled = client
+        .send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: key, legs: None }))
+        .await?;
     println!("cancelled: {:?}", cancelled.effect.context("the cancellation failed")?);
     Ok(())
 }

@@ -9,6 +9,7 @@ use chimera_ops::codec::Var;
 use chimera_types::{Height, Rules};
 
 use crate::Config;
+use crate::caps::Recount;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Role, head_of};
 use crate::storage::{BlobReader, Probe};
 use crate::sweep::{Pruned, Sweep};
@@ -18,6 +19,7 @@ use crate::usage::Usage;
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct BookV2 {
+    pub recount: Recount,
     pub pruned: Pruned,
     /// By account.
     pub usage: Vec<Usage>,
@@ -78,6 +80,17 @@ impl Book {
     pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) -> usize {
         follow_holds(&mut self.holds, self.records.len(), head, true);
         self.records.append(probe, head, answer, self.summary.time_ms)
+    }
+
+    /// Appends a record that has no answer.
+    pub fn note(&mut self, head: &Head) {
+        let probe = self.records.probe(head.name.account, &head.name.key);
+        if self.summary.rules.dates_outcomes() && matches!(head.role, Role::Status(..) | Role::Legs(..)) {
+            follow_holds(&mut self.holds, self.records.len(), head, true);
+            self.records.append_dated_note(probe, head, self.summary.time_ms);
+        } else {
+            self.append(probe, head, None);
+        }
     }
 
     pub fn open_holds(&self, range: impl RangeBounds<Deadline>) -> impl Iterator<Item = Deadline> {

@@ -135,7 +135,7 @@ impl Office<'_> {
                 Ok(())
             }
             // No valid batch of an operator has these.
-            Body::Book(_) | Body::Cancel(_) | Body::Confirm(_) => Err(Reason::UnknownAccount),
+            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => Err(Reason::UnknownAccount),
         }
     }
 

@@ -129,6 +129,7 @@ impl Inventory {
                 market.end_lapsed_holds();
             }
             market.sweep();
+            market.recount();
             market.expire();
         }
         let mut footprint = Footprint::default();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Bookmark, Change, FeedCursor, Movement};
+use chimera_ops::{BookingState, Bookmark, Change, FeedCursor, Movement};
 use chimera_types::LedgerId;
 
 use crate::Inventory;
@@ -126,19 +126,53 @@ impl Inventory {
     }
 
     fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
-        let (state, booking) = match head.role {
-            Role::Booking => (None, ordinal),
-            Role::Status(state, booking) => (Some(state), booking.0),
+        let records = &self.book.state.records;
+        let (answer, state, releasing) = match head.role {
+            Role::Booking => {
+                let answer = records.answer(ordinal)?;
+                let state = first_state(&answer);
+                (answer, state, 0)
+            }
+            // The booking as it was just before this record, with the legs that it still had.
+            Role::Status(_, booking) | Role::Legs(booking, _) => {
+                let found = records.find(&head.name, ordinal);
+                let (_, _, answer, before) = found.booking(records).filter(|found| found.0 == booking.0)?;
+                match head.role {
+                    Role::Status(state, _) => (answer, state, 0),
+                    Role::Legs(_, legs) => (answer, before, legs),
+                    _ => return None,
+                }
+            }
             _ => return None,
         };
-        let answer = self.book.state.records.answer(booking).filter(|answer| !answer.holds.is_empty())?;
-        let shown = answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
+        let shown = |is_released: bool| -> Vec<_> {
+            let own =
+                answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
+            own.filter(|held| (releasing >> held.leg & 1 == 1) == is_released).map(|held| self.hold(held)).collect()
+        };
+        let (holds, released) = (shown(false), shown(true));
+        // A ledger hears nothing of others' legs, nor of a booking once its own are gone.
+        if if releasing == 0 { holds.is_empty() } else { released.is_empty() } {
+            return None;
+        }
+        let time_ms = if head.role == Role::Booking { Some(answer.time_ms.0) } else { records.note_time_ms(ordinal) };
         Some(Change {
             height: head.height.0,
             account: account.into(),
             booking: head.name.key.to_string(),
-            state: state.unwrap_or_else(|| first_state(&answer)),
-            holds: shown.map(|held| self.hold(held)).collect(),
+            state,
+            holds,
+            time_ms: time_ms.filter(|&time_ms| time_ms > 0),
+            released,
+            replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal)).flatten(),
+            terms: answer.trailer.remarks.terms,
         })
     }
+}
+
+/// A booking's own record, or that of its confirmation, comes right after those of the one or two that it replaces.
+fn replacer(records: &Records, replaced: Ordinal) -> Option<String> {
+    let mut following = (replaced + 1..records.len().min(replaced + 3)).map_while(|ordinal| records.head(ordinal));
+    let replacer = following.find(|head| !matches!(head.role, Role::Status(BookingState::Replaced, _)))?;
+    Some(replacer.name.key.to_string())
 }

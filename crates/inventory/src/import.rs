@@ -179,6 +179,9 @@ impl Side {
                 // Created if need be, since units of it may still be on their way from a third partition.
                 let pool = pools.find_or_create(&name);
                 pools.retire(pool);
+                if self.summary.rules.retiring_frees_caps() {
+                    self.summary.v2.retired_ms = self.summary.v2.retired_ms.max(pools.time_ms);
+                }
             }
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;

@@ -4,7 +4,9 @@
 //! and moves it between executed blocks by undoing and redoing their effects. Start reading at `execute.rs`.
 
 mod book;
+mod bookings;
 mod business;
+mod caps;
 mod catalog;
 mod channel;
 mod disputes;
@@ -51,6 +53,7 @@ use chimera_types::{
 };
 
 use crate::book::Book;
+pub use crate::bookings::BookingsPage;
 use crate::catalog::Catalog;
 use crate::channel::Heads;
 use crate::disputes::Disputes;
@@ -230,7 +233,15 @@ impl Application for Inventory {
         let expiry = book.first_deadline_ms();
         let keys = self.sides.iter().map(|side| side.state.summary.sweep.due_ms(&side.state.keys));
         let sweeps = keys.chain([book.summary.sweep.due_ms(&book.records)]);
-        sweeps.chain([self.after_merge.then_some(0), expiry]).flatten().min()
+        let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
+        sweeps
+            .chain([
+                self.after_merge.then_some(0),
+                expiry,
+                book.summary.v2.recount.due_ms(retired_ms, book.summary.time_ms),
+            ])
+            .flatten()
+            .min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {

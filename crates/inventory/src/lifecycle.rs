@@ -55,7 +55,13 @@ impl Market<'_> {
             ([alone], None) => Cow::Borrowed(alone.holds()),
             _ => Cow::Owned(units(&|_| true)),
         };
-        self.count(ending[0].name.account, &ended, u64::saturating_sub);
+        match *ending {
+            [replacement, original] => {
+                self.uncount(replacement, Some(original));
+                self.uncount(original, None);
+            }
+            _ => self.uncount(ending[0], staying),
+        }
         let has_lapsed = |hold: &Live| self.sides.iter().any(|side| side.state.summary.lapses.contains(hold.ordinal));
         if !ending.iter().copied().chain(staying).any(has_lapsed) {
             self.free(&ended);
@@ -82,16 +88,18 @@ impl Market<'_> {
     }
 
     fn note(&mut self, name: Name, hold_until: Var, role: Role) {
-        let probe = self.book.records.probe(name.account, &name.key);
-        self.book.append(probe, &Head { name, height: Var(self.height), hold_until, role }, None);
+        self.book.note(&Head { name, height: Var(self.height), hold_until, role });
     }
 
     pub fn amend(&mut self, standing: &Standing, body: &Body, verdict: &mut Verdict) -> Role {
-        let (Body::Cancel(key) | Body::Confirm(key)) = body else { return Role::Amendment(None) };
+        let Some(key) = body.booking() else { return Role::Amendment(None) };
         let booking = self.live(standing.account, key);
         let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
         let result = match (body, booking) {
-            (Body::Cancel(_), booking) => self.cancel(Name { account: standing.account, key: key.clone() }, booking),
+            (&Body::CancelLegs(_, legs), Ok(live)) => self.cancel_legs(live, legs, &mut verdict.leg),
+            (Body::Cancel(_) | Body::CancelLegs(..), booking) => {
+                self.cancel(Name { account: standing.account, key: key.clone() }, booking)
+            }
             (_, Ok(live)) => self.confirm(standing, &live),
             (_, Err((state, _))) => Err(why_not_live(state)),
         };
@@ -116,6 +124,29 @@ impl Market<'_> {
         }
         self.set_state(hold, BookingState::Booked);
         Ok(Effect::Confirmed)
+    }
+
+    /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.
+    fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
+        let standing = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        let beyond = legs & !(standing | booking.released);
+        if beyond != 0 {
+            *unknown = Some(beyond.trailing_zeros() as u8);
+            return Err(Reason::UnknownLeg);
+        }
+        if standing & !legs == 0 {
+            self.end(&booking, BookingState::Cancelled);
+        } else if standing & legs == 0 {
+            return Ok(Effect::AlreadyCancelled);
+        } else if self.partner(&booking).is_some() {
+            return Err(Reason::ReplacementOpen);
+        } else {
+            booking.answer.holds.retain(|held| legs >> held.leg & 1 == 1);
+            self.free(booking.holds());
+            self.uncount(&booking, None);
+            self.note(booking.name, Var(0), Role::Legs(Var(booking.ordinal), legs | booking.released));
+        }
+        Ok(Effect::Released)
     }
 
     fn cancel(&mut self, name: Name, booking: Result<Live, NotLive>) -> Result<Effect, Reason> {

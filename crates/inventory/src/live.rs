@@ -19,6 +19,8 @@ pub struct Live {
     pub link: Option<Link>,
     /// How many held replacements it has had.
     pub links: usize,
+    /// The legs that it has released, as bits.
+    pub released: u8,
 }
 
 /// The state of a key that holds nothing, and the ordinal of its answer if it has one.
@@ -40,7 +42,7 @@ impl Live {
         let links = || found.links.iter().filter(|(_, link)| link.other(ordinal).is_some());
         let link = links().max_by_key(|(at, _)| *at).map(|&(_, link)| link);
         let links = links().filter(|(_, link)| link.original.0 == ordinal).count();
-        Ok(Live { ordinal, name, hold_until, answer, link, links })
+        Ok(Live { ordinal, name, hold_until, answer, link, links, released: found.released_legs(ordinal) })
     }
 
     pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {

@@ -22,7 +22,7 @@ use crate::usage::Room;
 const HELD_REPLACEMENTS_MAX: usize = 32;
 
 /// Why a booking is refused, and the leg at fault.
-type Refusal = (Reason, Option<u8>);
+pub type Refusal = (Reason, Option<u8>);
 
 /// The state that a joint block gives its accounts' operations.
 pub struct Market<'a> {
@@ -130,6 +130,9 @@ impl Market<'_> {
         }
         if rules.dates_outcomes() {
             answer.date(self.book.summary.time_ms, self.book.summary.v2.pruned);
+            if let Body::Book(Bundle { terms: Some(terms), .. }) = body {
+                answer.trailer.remarks.terms = Some(**terms);
+            }
             answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
         }
         let head =
@@ -147,7 +150,7 @@ impl Market<'_> {
     #[inline]
     fn has_room(&mut self, standing: &Standing, suspended: bool, body: &Body) -> bool {
         match (self.book.summary.usage_mut(standing.account).room(standing.basic_room, suspended), body) {
-            (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::Confirm(_)) => true,
+            (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
             (_, Body::Cancel(key)) => self.live(standing.account, key).is_ok(),
             _ => false,
         }
@@ -194,7 +197,7 @@ impl Market<'_> {
         answer: &mut Answer,
     ) -> Result<Option<Box<Live>>, Refusal> {
         let Some(key) = &bundle.replaces else {
-            return self.take_instead(&[], standing, bundle, numbers, answer).map(|()| None);
+            return self.take_instead((&[], &[]), standing, bundle, numbers, answer).map(|()| None);
         };
         let old = self.live(standing.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
@@ -202,23 +205,29 @@ impl Market<'_> {
             Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
             Some(replacement) => {
                 let both = only_in([old.holds(), replacement.holds()], []);
-                self.take_instead(&both, standing, bundle, numbers, answer)?;
+                let added = only_in([replacement.holds()], [old.holds()]);
+                let counted =
+                    [self.counted(old.ordinal, old.holds()), self.counted(replacement.ordinal, &added)].concat();
+                self.take_instead((&both, &counted), standing, bundle, numbers, answer)?;
                 self.set_state(&replacement, BookingState::Replaced);
             }
             None if stands && old.links >= HELD_REPLACEMENTS_MAX => return Err((Reason::TooComplex, None)),
             None if stands => {
                 return self.take_beside(&old, standing, bundle, numbers, answer).map(|()| Some(Box::new(old)));
             }
-            None => self.take_instead(old.holds(), standing, bundle, numbers, answer)?,
+            None => {
+                let counted = self.counted(old.ordinal, old.holds());
+                self.take_instead((old.holds(), &counted), standing, bundle, numbers, answer)?
+            }
         }
         self.set_state(&old, BookingState::Replaced);
         Ok(None)
     }
 
-    /// Gives back the `released` units and takes the bundle's, or does neither.
+    /// Gives back the `released` units and takes the bundle's, or does neither. Some of them `counted` against a cap.
     fn take_instead(
         &mut self,
-        released: &[Held<Var>],
+        (released, counted): (&[Held<Var>], &[Held<Var>]),
         standing: &Standing,
         bundle: &Bundle,
         numbers: &[u32],
@@ -227,12 +236,12 @@ impl Market<'_> {
         let before = self.journals();
         self.free(released);
         let taken = self.take_legs(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
-        if let Err(refusal) = taken.and_then(|()| self.check_limits(standing, released, &answer.holds)) {
+        if let Err(refusal) = taken.and_then(|()| self.check_limits(standing, counted, &answer.holds)) {
             self.undo_to(before);
             return Err(refusal);
         }
         self.count(standing.account, &answer.holds, u64::saturating_add);
-        self.count(standing.account, released, u64::saturating_sub);
+        self.count(standing.account, counted, u64::saturating_sub);
         Ok(())
     }
 
@@ -266,29 +275,6 @@ impl Market<'_> {
 
     pub fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
         self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
-    }
-
-    fn check_limits(&self, standing: &Standing, old: &[Held<Var>], new: &[Held<Var>]) -> Result<(), Refusal> {
-        for (slot, (&ledger, limit)) in self.ledgers.iter().zip(standing.max_units).enumerate() {
-            let Some(limit) = limit else { continue };
-            let units = |holds: &[Held<Var>]| -> u64 {
-                holds.iter().filter(|held| held.ledger == ledger).map(|held| held.units.len() as u64).sum()
-            };
-            let held = self.book.summary.units_held[standing.account.0 as usize * self.ledgers.len() + slot];
-            if units(new) > units(old) && held + units(new) > u64::from(limit) + units(old) {
-                return Err((Reason::AccountLimit, new.iter().find(|held| held.ledger == ledger).map(|held| held.leg)));
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds to, or subtracts from, the units that an account holds.
-    pub fn count(&mut self, account: Var, holds: &[Held<Var>], combine: impl Fn(u64, u64) -> u64) {
-        for held in holds {
-            let at = account.0 as usize * self.ledgers.len() + self.slot(held.ledger);
-            let total = &mut self.book.summary.units_held[at];
-            *total = combine(*total, held.units.len() as u64);
-        }
     }
 
     pub fn free(&mut self, holds: &[Held<Var>]) {

@@ -6,13 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
-use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Booking, BookingState, Held, Hold, Place, PoolCounts, Search};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Author, Place, PoolCounts, Search};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
-use crate::records::{Name, head_of};
 use crate::side::{Side, SideMark};
 use crate::track::Track;
 use crate::{Inventory, PoolView, Receipts, validators};
@@ -182,54 +180,6 @@ impl Inventory {
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
         page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
-    }
-
-    /// A booking as the blocks have it.
-    pub fn read_booking(&self, account: &str, key: &str) -> Booking {
-        self.read_booking_at(account, key, 0)
-    }
-
-    /// A hold that is overdue at `now_ms` is pending, until it has expired or has lapsed on some side.
-    pub fn read_booking_at(&self, account: &str, key: &str, now_ms: u64) -> Booking {
-        let only = |state| Booking { state, holds: Vec::new(), expires_ms: None };
-        let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
-        let sides = || self.sides.iter().map(|side| &side.decided().summary);
-        let is_pending = sides().any(|side| self.awaits_verdict(side.book, account, &key));
-        let (committed, records) = (self.book.decided(), &self.book.state.records);
-        let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
-        let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
-        match found.booking(records) {
-            Some((hold, .., BookingState::Held)) if sides().any(|side| side.lapses.contains(hold)) => {
-                only(BookingState::Expired)
-            }
-            Some((_, head, _, BookingState::Held)) if head.hold_until.0 <= now_ms => only(BookingState::Pending),
-            _ if is_pending => only(BookingState::Pending),
-            Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
-                state,
-                holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
-                expires_ms: answer.verdict.expires_ms.filter(|_| state == BookingState::Held),
-            },
-            Some((.., state)) => only(state),
-            None => only(BookingState::Unknown),
-        }
-    }
-
-    /// Whether a block up to `tip` that isn't committed has a record under this key.
-    fn awaits_verdict(&self, tip: Hash, account: &str, key: &Key) -> bool {
-        let committed = self.book.decided().records.end;
-        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(self.book.decided_height()));
-        let Some(&number) = mark.and_then(|mark| mark.summary.accounts.get(account)) else { return false };
-        let Some((stashes, applied)) = self.book.branch(tip) else { return false };
-        let name = Name { account: Var(number.into()), key: key.clone() };
-        let mut stashed = stashes.iter().flat_map(|stash| &stash.appended).filter_map(|record| head_of(record));
-        self.book.state.records.find(&name, applied.records.end).newest.is_some_and(|newest| newest >= committed)
-            || stashed.any(|head| head.name == name)
-    }
-
-    pub(crate) fn hold(&self, held: &Held<Var>) -> Hold {
-        let pool = self.side(held.ledger).map(|side| side.state.pools.name_text(held.pool.0 as u32));
-        let ledger = self.network.ledger(held.ledger).name.clone();
-        Hold { leg: held.leg, ledger, pool: pool.unwrap_or_default(), units: held.units.iter().collect() }
     }
 }
 

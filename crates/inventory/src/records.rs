@@ -4,6 +4,7 @@
 //! is read by ignoring later records, and a block is undone by dropping them.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +51,8 @@ pub enum Role {
     Release(Option<PartitionId>),
     /// Follows a held replacement twice, under the key of each of the two bookings.
     Link(Link),
+    /// The booking at this ordinal has released some legs. Each that it has released so far has a bit.
+    Legs(Var, u8),
 }
 
 impl Role {
@@ -147,15 +150,25 @@ pub struct Found {
     status: Option<(Ordinal, BookingState, Ordinal)>,
     /// Each with its own ordinal, in no order.
     pub links: Vec<(Ordinal, Link)>,
+    /// For each cancel of some legs, the booking and the legs that it had released by then.
+    released: Vec<(Ordinal, u8)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
 
 impl Found {
-    /// The booking that the name belongs to, and its state.
+    /// The legs that a booking has released, as bits.
+    pub fn released_legs(&self, booking: Ordinal) -> u8 {
+        self.released.iter().filter(|(of, _)| *of == booking).fold(0, |all, (_, legs)| all | legs)
+    }
+
+    /// The booking that the name belongs to, less the legs that it has released, and its state.
     pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Answer, BookingState)> {
         let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
-        let answer = records.answer(*ordinal)?;
+        let (mut answer, released) = (records.answer(*ordinal)?, self.released_legs(*ordinal));
+        if released != 0 {
+            answer.holds.retain(|held| released >> held.leg & 1 == 0);
+        }
         let state = match self.status {
             Some((_, state, booking)) if booking == *ordinal => state,
             _ => first_state(&answer),
@@ -267,6 +280,35 @@ impl Records {
         self.chunks.full().get((ordinal / CHUNK_ITEMS) as usize).map(|full| full.time_ms)
     }
 
+    /// The time of a record that has no answer, unless 0.1.0 made it.
+    pub fn note_time_ms(&self, ordinal: Ordinal) -> Option<u64> {
+        borsh::from_slice::<(Head, Var)>(&self.chunks.get(ordinal)).ok().map(|(_, time_ms)| time_ms.0)
+    }
+
+    /// Shows `visit` the bookings that were taken, from the start of `range` to the end of that chunk at most, for as
+    /// long as it asks for more. Returns where it stopped.
+    pub fn visit_bookings(
+        &self,
+        range: Range<Ordinal>,
+        mut visit: impl FnMut(Ordinal, &Head, &Answer) -> bool,
+    ) -> Ordinal {
+        let number = range.start / CHUNK_ITEMS;
+        let end = range.end.min(self.len()).min(number.saturating_add(1).saturating_mul(CHUNK_ITEMS));
+        // A chunk that is on the disk is read once.
+        let full = (number < self.full_chunks().len() as u64).then(|| self.load_chunk(number as usize));
+        for ordinal in range.start..end {
+            let slot = (ordinal % CHUNK_ITEMS) as usize;
+            let record = full.as_ref().map_or_else(|| self.chunks.get(ordinal), |chunk| chunk.get(slot).into());
+            let Some(mut rest) = Some(&*record).filter(|record| !record.is_empty()) else { continue };
+            let head = Head::deserialize(&mut rest).expect(UNDECODABLE);
+            let answer = (head.role == Role::Booking).then(|| Answer::read(rest).expect(UNDECODABLE));
+            if answer.is_some_and(|answer| !answer.holds.is_empty() && !visit(ordinal, &head, &answer)) {
+                return ordinal + 1;
+            }
+        }
+        end
+    }
+
     /// Looks a name up in the records before `end`.
     pub fn find(&self, name: &Name, end: Ordinal) -> Found {
         self.find_at(self.probe(name.account, &name.key), name, end)
@@ -303,6 +345,7 @@ impl Records {
                 Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
                 Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
                 Role::Link(link) => found.links.push((ordinal, link)),
+                Role::Legs(booking, legs) => found.released.push((booking.0, legs)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }
@@ -317,6 +360,12 @@ impl Records {
             append(bytes, head);
             answer.into_iter().for_each(|answer| answer.write(bytes));
         })
+    }
+
+    /// Appends a record that has no answer, with its time.
+    pub fn append_dated_note(&mut self, probe: Probe, head: &Head, time_ms: u64) {
+        self.index.insert(probe, self.len());
+        self.chunks.push(time_ms, |bytes| append(bytes, &(head, Var(time_ms))));
     }
 
     /// Fills the open chunk up with empty records if it has become large.

@@ -39,6 +39,8 @@ pub struct Unsettled {
 /// What a side has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct SideV2 {
+    /// When a pool was last retired, or 0.
+    pub retired_ms: u64,
     /// The number of the newest rules that the ledger has consented to, or 0.
     pub consent: u32,
     /// Of the operator's keys.

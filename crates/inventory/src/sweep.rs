@@ -149,7 +149,7 @@ impl Market<'_> {
         let may_arrive = now < old.chunk.time_ms().saturating_add(PREEMPTION_MS);
         match head.role {
             Role::Booking => !self.write_off(ordinal, head),
-            Role::Amendment(Some(booking)) | Role::Status(_, booking) => remains(booking),
+            Role::Amendment(Some(booking)) | Role::Status(_, booking) | Role::Legs(booking, _) => remains(booking),
             Role::Link(link) => remains(link.original) && remains(link.replacement),
             // It stays for as long as the booking that it came before. One of 0.1.0 doesn't say which that was.
             Role::Amendment(None) if self.book.summary.rules.records_pruning() => {
@@ -166,10 +166,9 @@ impl Market<'_> {
     /// Says whether a booking can go, and if so stops counting its units against its account.
     fn write_off(&mut self, ordinal: Ordinal, head: &Head) -> bool {
         let (records, now) = (&self.book.records, self.book.summary.time_ms);
-        let Some(answer) = records.answer(ordinal).filter(|answer| is_past(answer, |ledger| self.pools(ledger), now))
-        else {
+        if !records.answer(ordinal).is_some_and(|answer| is_past(&answer, |ledger| self.pools(ledger), now)) {
             return false;
-        };
+        }
         // A feed can show a booking's later states only for as long as it has the booking.
         let newest =
             records.find(&head.name, Ordinal::MAX).newest.filter(|_| self.book.summary.rules.records_pruning());
@@ -178,7 +177,7 @@ impl Market<'_> {
         }
         match Live::find(records, head.name.clone(), Ordinal::MAX) {
             Ok(live) if live.hold_until.0 > 0 || self.partner(&live).is_some() => return false,
-            Ok(_) => self.count(head.name.account, &answer.holds, u64::saturating_sub),
+            Ok(live) => self.uncount(&live, None),
             Err(_) => {}
         }
         let Book { summary, records, .. } = &mut *self.book;

@@ -35,6 +35,10 @@ impl Side {
         if rules.records_pruning() && !old.records_pruning() {
             self.summary.v2.pruned = self.summary.sweep.farthest(&self.keys, self.pools.time_ms);
         }
+        if rules.retiring_frees_caps() && !old.retiring_frees_caps() && self.pools.mark().count > 0 {
+            // Any of them may have been retired.
+            self.summary.v2.retired_ms = 1;
+        }
         Ok(())
     }
 }

@@ -167,6 +167,7 @@ impl Receipt {
             pruned_ms: Some(remarks.pruned_ms.0).filter(|&ms| ms > 0),
             more: remarks.more.then_some(true),
             unsettled: remarks.unsettled,
+            terms: remarks.terms,
             assurance: Some(assurance),
             holds: holds.iter().map(hold).collect(),
             expires_ms: verdict.expires_ms,

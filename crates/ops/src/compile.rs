@@ -34,7 +34,12 @@ pub fn ledger_named(network: &Network, field: &str, name: &str) -> Result<Ledger
 }
 
 /// Looks up a partition, which must have `ledger` if one is given.
-fn partition_named(network: &Network, field: &str, name: &str, ledger: Option<&str>) -> Result<PartitionId, OpError> {
+pub(crate) fn partition_named(
+    network: &Network,
+    field: &str,
+    name: &str,
+    ledger: Option<&str>,
+) -> Result<PartitionId, OpError> {
     let unknown =
         || OpError::invalid(field, format_args!("there is no partition {name:.300}; its ledgers go in order"));
     let partition = network.partition_named(name).ok_or_else(unknown)?;
@@ -62,7 +67,9 @@ impl Operation {
             Operation::Move(op) => partition_named(network, "from", &op.from, Some(&op.ledger)),
             Operation::Withdraw(op) => named(&op.partition, Some(&op.ledger)),
             Operation::ReadPool(op) => named(&op.partition, Some(&op.ledger)),
-            Operation::ReadBooking(op) => named(&op.partition, None),
+            Operation::ReadBooking(op) => named(&op.partition, op.ledger.as_deref()),
+            Operation::ReadAccount(op) => named(&op.partition, Some(&op.ledger)),
+            Operation::ListBookings(op) => op.start(network).map(|(partition, _)| partition),
             Operation::Search(op) => named(&op.partition, Some(&op.ledger)),
             Operation::Feed(op) => named(&op.partition, op.ledger.as_deref()),
             _ => Ok(network.base_chain(ledger_named(network, "ledger", self.operator().unwrap_or_default())?)),
@@ -75,7 +82,10 @@ impl Operation {
         let digests = |names: &[String]| names.iter().map(|name| PoolDigest::of(&nfc(name))).collect();
         let body = match self {
             Operation::Book(book) => Body::Book(bundle(book, network, salt)?),
-            Operation::Cancel(op) => Body::Cancel(key(&op.booking)?),
+            Operation::Cancel(op) => match &op.legs {
+                None => Body::Cancel(key(&op.booking)?),
+                Some(legs) => Body::CancelLegs(key(&op.booking)?, legs.iter().fold(0, |bits, leg| bits | 1 << leg)),
+            },
             Operation::Confirm(op) => Body::Confirm(key(&op.booking)?),
             Operation::Stock(op) => Body::Stock {
                 pools: op.pool.iter().chain(&op.pools).map(|name| nfc(name).into_owned()).collect(),
@@ -109,7 +119,12 @@ impl Operation {
                 require_overlap: op.require_overlap,
             },
             Operation::Upgrade(op) => Body::Upgrade { rules: op.rules },
-            Operation::ReadPool(_) | Operation::ReadBooking(_) | Operation::Search(_) | Operation::Feed(_) => {
+            Operation::ReadPool(_)
+            | Operation::ReadBooking(_)
+            | Operation::ListBookings(_)
+            | Operation::ReadAccount(_)
+            | Operation::Search(_)
+            | Operation::Feed(_) => {
                 return Err(OpError::invalid("op", "is a read, which no ledger orders"));
             }
         };
@@ -148,5 +163,12 @@ fn bundle(book: &Book, network: &Network, salt: Option<Salt>) -> Result<Bundle, 
         }
     }
     let replaces = book.replaces.as_deref().map(key).transpose()?.map(Box::new);
-    Ok(Bundle { traveler, hold_ms: Var(book.hold_ms.unwrap_or(0)), replaces, choices, pools })
+    Ok(Bundle {
+        traveler,
+        terms: book.terms.map(Box::new),
+        hold_ms: Var(book.hold_ms.unwrap_or(0)),
+        replaces,
+        choices,
+        pools,
+    })
 }

@@ -50,7 +50,9 @@ fn alternatives(op: &str) -> Vec<Value> {
             given(&["all"], &["pools", "count", "units"]),
         ],
         "withdraw" => vec![given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])],
-        "retire" => vec![given(&["pools"], &[])],
+        "confirm" => vec![given(&[], &["legs"])],
+        "read_booking" => vec![given(&["ledger", "account"], &[]), given(&[], &["ledger", "account"])],
+        "retire" | "list_bookings" => vec![given(&["pools"], &[])],
         "set_validators" => ["validators", "min_margin", "require_overlap"].map(|one| given(&[one], &[])).into(),
         "search" => vec![given(&["pools"], &["prefix"]), given(&["prefix"], &["pools"])],
         _ => Vec::new(),
@@ -81,6 +83,13 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "pool") | ("search", "cursor") => text(POOL_NAME),
         (_, "prefix") => text(PREFIX),
         (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
+        (_, "terms") => json!({"pattern": "^[0-9a-fA-F]{64}$"}),
+        ("cancel" | "confirm", "legs") => {
+            let mut legs = items(LEGS);
+            (legs["uniqueItems"], legs["items"]) =
+                (true.into(), json!({"type": "integer", "minimum": 0, "maximum": LEGS.most - 1}));
+            legs
+        }
         (_, "legs") => items(LEGS),
         (_, "any_of") => json!({"maxItems": OPTIONS.most}),
         (_, "pools") => pools(if in_leg { OPTION_POOLS } else { POOLS }, parent != "search"),

@@ -1,5 +1,7 @@
 //! Where a feed goes on.
 
+use chimera_types::{Network, PartitionId};
+
 use std::fmt;
 
 use crate::{Feed, OpError};
@@ -60,5 +62,31 @@ impl fmt::Display for FeedCursor {
         let shown = rest.iter().rposition(|&number| number != 0).map_or(0, |last| last + 1);
         write!(f, "{}", self.changes.next)?;
         rest[..shown].iter().try_for_each(|number| write!(f, ".{number}"))
+    }
+}
+
+impl crate::ListBookings {
+    /// The partitions that it goes through, in order.
+    fn partitions(&self, network: &Network) -> Result<Vec<PartitionId>, OpError> {
+        let ledger = crate::ledger_named(network, "ledger", &self.ledger)?;
+        match &self.partition {
+            Some(name) => Ok(vec![crate::compile::partition_named(network, "partition", name, Some(&self.ledger))?]),
+            None => Ok(network.partitions().filter(|&id| network.ledgers_of(id).contains(&ledger)).collect()),
+        }
+    }
+
+    /// The partition of this page, and the position in its records.
+    pub fn start(&self, network: &Network) -> Result<(PartitionId, u64), OpError> {
+        let partitions = self.partitions(network)?;
+        let Some(cursor) = &self.cursor else { return Ok((partitions[0], 0)) };
+        let parsed = cursor.split_once('.').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
+        let known = parsed.filter(|(partition, _)| partitions.contains(partition));
+        known.ok_or_else(|| OpError::invalid("cursor", "must be an earlier page's `next`"))
+    }
+
+    /// The cursor that goes on at this position of the partition, or with none, in the next partition.
+    pub fn cursor_after(&self, network: &Network, partition: PartitionId, next: Option<u64>) -> Option<String> {
+        let following = || self.partitions(network).ok()?.into_iter().find(|&id| id > partition).map(|id| (id, 0));
+        next.map(|next| (partition, next)).or_else(following).map(|(partition, at)| format!("{partition}.{at}"))
     }
 }

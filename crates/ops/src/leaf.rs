@@ -79,6 +79,8 @@ pub struct Remarks {
     pub more: bool,
     /// It left free units whose release awaits a verdict.
     pub unsettled: bool,
+    /// Those of a booking.
+    pub terms: Option<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]

@@ -1,6 +1,6 @@
 //! The JSON shape of every operation.
 
-use chimera_types::{Card, Identity};
+use chimera_types::{Card, Hash, Identity};
 use serde::{Deserialize, Serialize};
 
 /// Declares request bodies, which all reject unknown fields.
@@ -32,6 +32,8 @@ pub enum Operation {
     Upgrade(Upgrade),
     ReadPool(ReadPool),
     ReadBooking(ReadBooking),
+    ListBookings(ListBookings),
+    ReadAccount(ReadAccount),
     Search(Search),
     Feed(Feed),
 }
@@ -59,6 +61,10 @@ bodies! {
         /// The key of a booking in the same partition, which ends if and only if this one succeeds.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaces: Option<String>,
+        /// 32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        pub terms: Option<Hash>,
     }
 
     /// Either `pools` with `count` or `units`, or `any_of`.
@@ -95,6 +101,9 @@ bodies! {
         pub partition: String,
         /// The booking's key.
         pub booking: String,
+        /// For a cancel: releases only these legs, numbered from 0, and keeps the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub legs: Option<Vec<u8>>,
     }
 
     /// Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
@@ -229,6 +238,37 @@ bodies! {
     pub struct ReadBooking {
         pub partition: String,
         pub booking: String,
+        /// For an operator, with `account`: that account's booking, with only this ledger's legs.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub ledger: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub account: Option<String>,
+    }
+
+    /// For an operator: the bookings that stand on these pools, one partition after another.
+    pub struct ListBookings {
+        pub ledger: String,
+        pub pools: Vec<String>,
+        /// Only the bookings that have any of these units.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<UnitList>,
+        /// Only those in this partition.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub partition: Option<String>,
+        /// The `next` of the page before.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cursor: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub limit: Option<u32>,
+    }
+
+    /// An account's standing with a ledger, and the units that count against its cap in a partition.
+    pub struct ReadAccount {
+        pub partition: String,
+        pub ledger: String,
+        /// For the ledger's operator. An account reads its own.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub account: Option<String>,
     }
 
     /// Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
@@ -252,6 +292,9 @@ bodies! {
         /// For an operator: every account's changes to this ledger's items instead.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub ledger: Option<String>,
+        /// Waits up to `wait_ms` for a change, in place of answering with an empty page.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub follow: bool,
         /// The `next` of the page before, from any replica, or `now` to skip every change so far.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cursor: Option<String>,
@@ -312,6 +355,18 @@ impl Operation {
         self.operator_fields().map(|(_, ledger)| ledger)
     }
 
+    /// The ledger whose operator's token this operation takes, a read too.
+    pub fn operator_role(&self) -> Option<&str> {
+        match self {
+            Operation::Feed(Feed { ledger, .. }) | Operation::ReadBooking(ReadBooking { ledger, .. }) => {
+                ledger.as_deref()
+            }
+            Operation::ListBookings(ListBookings { ledger, .. })
+            | Operation::ReadAccount(ReadAccount { ledger, account: Some(_), .. }) => Some(ledger),
+            _ => self.operator(),
+        }
+    }
+
     fn operator_fields(&self) -> Option<(&str, &str)> {
         match self {
             Operation::Stock(Stock { key, ledger, .. })
@@ -340,6 +395,7 @@ impl Operation {
             }
             Operation::Move(Move { pools, .. })
             | Operation::Withdraw(Withdraw { pools, .. })
+            | Operation::ListBookings(ListBookings { pools, .. })
             | Operation::Retire(Retire { pools, .. }) => pools.iter_mut().for_each(visit),
             Operation::ReadPool(read) => visit(&mut read.pool),
             _ => {}

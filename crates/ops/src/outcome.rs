@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::Hash;
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -76,6 +77,8 @@ words! {
         Busy,
         /// Only with `pending`: the ledgers keep no more of the account's keys.
         AccountFull,
+        /// The booking to cancel has no such leg.
+        UnknownLeg,
     }
 
     /// Whose decision makes an outcome final.
@@ -155,6 +158,30 @@ parts! {
         pub holds: Vec<Hold>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub expires_ms: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        pub terms: Option<Hash>,
+    }
+
+    /// One item of a list of bookings.
+    pub struct Listed {
+        pub account: String,
+        pub booking: String,
+        pub partition: String,
+        #[serde(flatten)]
+        pub details: Booking,
+    }
+
+    /// What one ledger allows an account.
+    pub struct AccountStanding {
+        pub name: String,
+        /// Whether any key may sign for it.
+        pub admitted: bool,
+        pub suspended: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub max_units: Option<u32>,
+        /// The ledger's units that count against `max_units` in this partition.
+        pub units: u64,
     }
 
     /// One pool of a search.
@@ -175,6 +202,18 @@ parts! {
         pub booking: String,
         pub state: BookingState,
         pub holds: Vec<Hold>,
+        /// That of its block, unless 0.1.0 made that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub time_ms: Option<u64>,
+        /// After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub released: Vec<Hold>,
+        /// The key of the booking that has replaced it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub replaced_by: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        pub terms: Option<Hash>,
     }
 
     /// In a ledger's feed: its operator took free units out of the partition.
@@ -235,6 +274,10 @@ pub struct Outcome {
     /// When a hold ends, in the partition's time, as milliseconds since 1970.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_ms: Option<u64>,
+    /// Those of the booking that this answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub terms: Option<Hash>,
     /// What a move of `all` moved.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved: Vec<Lot>,
@@ -256,6 +299,10 @@ pub struct Outcome {
     pub pending: Option<Tally>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub booking: Option<Booking>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bookings: Option<Vec<Listed>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<AccountStanding>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pools: Option<Vec<PoolCounts>>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -33,6 +33,8 @@ pub(crate) fn operation<'de, D: Deserializer<'de>>(name: &str, body: D) -> Resul
         "upgrade" => Operation::Upgrade(Deserialize::deserialize(body)?),
         "read_pool" => Operation::ReadPool(Deserialize::deserialize(body)?),
         "read_booking" => Operation::ReadBooking(Deserialize::deserialize(body)?),
+        "list_bookings" => Operation::ListBookings(Deserialize::deserialize(body)?),
+        "read_account" => Operation::ReadAccount(Deserialize::deserialize(body)?),
         "search" => Operation::Search(Deserialize::deserialize(body)?),
         "feed" => Operation::Feed(Deserialize::deserialize(body)?),
         _ => return Ok(None),

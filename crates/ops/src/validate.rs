@@ -16,7 +16,11 @@ impl Operation {
         self.key().map_or(Ok(()), |key| short_text("key", key))?;
         match self {
             Operation::Book(book) => check_book(book),
-            Operation::Cancel(amend) | Operation::Confirm(amend) => other_key("booking", &amend.booking, &amend.key),
+            Operation::Confirm(Amend { legs: Some(_), .. }) => Err(OpError::invalid("legs", "goes only with cancel")),
+            Operation::Cancel(amend) | Operation::Confirm(amend) => {
+                other_key("booking", &amend.booking, &amend.key)?;
+                amend.legs.as_deref().map_or(Ok(()), check_leg_numbers)
+            }
             Operation::Stock(stock) => {
                 match &stock.pool {
                     Some(_) if !stock.pools.is_empty() => Err(OpError::invalid("pools", "can't go with pool")),
@@ -49,7 +53,18 @@ impl Operation {
                 )),
             },
             Operation::ReadPool(read) => pool_name("pool", &read.pool),
-            Operation::ReadBooking(read) => short_text("booking", &read.booking),
+            Operation::ReadBooking(read) if read.ledger.is_some() != read.account.is_some() => {
+                Err(OpError::invalid("account", "an operator gives both ledger and account, and an account neither"))
+            }
+            Operation::ReadBooking(ReadBooking { booking, account, .. }) => account
+                .iter()
+                .try_for_each(|account| short_text("account", account))
+                .and(short_text("booking", booking)),
+            Operation::ReadAccount(read) => read.account.iter().try_for_each(|account| short_text("account", account)),
+            Operation::ListBookings(list) => {
+                distinct_pools(&list.pools, POOLS)?;
+                list.units.as_ref().map(UnitList::parse).transpose().and(page_size(list.limit))
+            }
             Operation::Search(search) => {
                 match &search.prefix {
                     Some(_) if !search.pools.is_empty() => Err(OpError::invalid("prefix", "can't go with pools")),
@@ -123,6 +138,15 @@ fn check_book(book: &Book) -> Checked {
     book.legs.iter().enumerate().try_for_each(check)
 }
 
+fn check_leg_numbers(legs: &[u8]) -> Checked {
+    within("legs", legs.len(), LEGS)?;
+    let is_bad = |(index, leg): (usize, &u8)| usize::from(*leg) >= LEGS.most || legs[..index].contains(leg);
+    match legs.iter().enumerate().position(is_bad) {
+        Some(index) => Err(OpError::invalid(format_args!("legs[{index}]"), "is listed twice, or is no leg's number")),
+        None => Ok(()),
+    }
+}
+
 fn check_leg(leg: &Leg) -> Checked {
     if leg.any_of.is_empty() {
         return leg.options().try_for_each(check_option);
@@ -186,6 +210,15 @@ fn few_ranges(units: Units) -> Result<Units, OpError> {
     within("units", units.runs().len(), RANGES).map(|()| units)
 }
 
+impl UnitList {
+    pub fn parse(&self) -> Result<Units, OpError> {
+        match self {
+            UnitList::Numbers(numbers) => few_ranges(listed(numbers)?),
+            UnitList::Ranges(text) => parse_ranges(text),
+        }
+    }
+}
+
 pub(crate) fn parse_ranges(text: &str) -> Result<Units, OpError> {
     few_ranges(text.parse().map_err(|problem| OpError::invalid("units", problem))?)
 }
@@ -195,8 +228,7 @@ pub(crate) fn amount(pools: &[String], count: Option<u32>, units: Option<&UnitLi
     distinct_pools(pools, POOLS)?;
     let (field, amount) = match (count, units) {
         (Some(count), None) => ("count", Amount::UpTo(count)),
-        (None, Some(UnitList::Numbers(numbers))) => ("units", Amount::Units(few_ranges(listed(numbers)?)?)),
-        (None, Some(UnitList::Ranges(text))) => ("units", Amount::Units(parse_ranges(text)?)),
+        (None, Some(units)) => ("units", Amount::Units(units.parse()?)),
         _ => return Err(count_or_units()),
     };
     within(field, amount.most(), moved_units(pools.len()))?;

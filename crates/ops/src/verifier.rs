@@ -227,7 +227,8 @@ fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, 
         return Err("it has a field that should be left out");
     }
     let [time_ms, pruned_ms] = [outcome.time_ms, outcome.pruned_ms].map(|ms| Var(ms.unwrap_or(0)));
-    let remarks = Remarks { pruned_ms, more: outcome.more.is_some(), unsettled: outcome.unsettled };
+    let remarks =
+        Remarks { pruned_ms, more: outcome.more.is_some(), unsettled: outcome.unsettled, terms: outcome.terms };
     let by_account = certificate.author.operator().is_none();
     match (certificate.scope, certificate.op) {
         (None, None) if time_ms.0 == 0 && remarks == Remarks::default() => Ok(None),
@@ -249,6 +250,8 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             booked: None,
             pending: None,
             booking: None,
+            bookings: None,
+            account: None,
             pools: None,
             changes: None,
             moves: None,

@@ -175,9 +175,10 @@ impl Choice {
 }
 
 /// A booking, flattened so that an ordinary one needs no allocation.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Bundle {
     pub traveler: Option<[u8; 16]>,
+    pub terms: Option<Box<Hash>>,
     /// 0 for a booking that needs no confirmation.
     pub hold_ms: Var,
     pub replaces: Option<Box<Key>>,
@@ -209,23 +210,73 @@ pub enum Body {
     Book(Bundle),
     Cancel(Key),
     Confirm(Key),
-    Stock { pools: Vec<String>, units: Units, to: PartitionId },
-    Move { pools: Vec<PoolDigest>, amount: Amount, to: PartitionId },
-    MoveAll { page: u32, to: PartitionId },
-    Withdraw { pools: Vec<PoolDigest>, amount: Amount },
-    Retire { pools: Vec<PoolDigest> },
-    AdmitAccount { account: String, identities: Vec<Identity> },
-    LimitAccount { account: String, max_units: Option<u32> },
-    SuspendAccount { account: String, suspended: bool },
-    RotateOperator { identities: Vec<Identity> },
-    SetValidators { changes: Vec<ValidatorChange>, min_margin: Option<u32>, require_overlap: Option<bool> },
-    Upgrade { rules: u32 },
+    Stock {
+        pools: Vec<String>,
+        units: Units,
+        to: PartitionId,
+    },
+    Move {
+        pools: Vec<PoolDigest>,
+        amount: Amount,
+        to: PartitionId,
+    },
+    MoveAll {
+        page: u32,
+        to: PartitionId,
+    },
+    Withdraw {
+        pools: Vec<PoolDigest>,
+        amount: Amount,
+    },
+    Retire {
+        pools: Vec<PoolDigest>,
+    },
+    AdmitAccount {
+        account: String,
+        identities: Vec<Identity>,
+    },
+    LimitAccount {
+        account: String,
+        max_units: Option<u32>,
+    },
+    SuspendAccount {
+        account: String,
+        suspended: bool,
+    },
+    RotateOperator {
+        identities: Vec<Identity>,
+    },
+    SetValidators {
+        changes: Vec<ValidatorChange>,
+        min_margin: Option<u32>,
+        require_overlap: Option<bool>,
+    },
+    Upgrade {
+        rules: u32,
+    },
+    /// With a bit for each leg to release.
+    CancelLegs(Key, u8),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Command {
     pub key: Key,
     pub body: Body,
+}
+
+/// The bits of a bundle's first byte. With no terms that is an `Option`'s tag, so older bookings keep their digests.
+const HAS_TRAVELER: u8 = 1;
+const HAS_TERMS: u8 = 2;
+
+impl BorshSerialize for Bundle {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Bundle { traveler, terms, hold_ms, replaces, choices, pools } = self;
+        (traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS)).serialize(writer)?;
+        traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
+        terms.iter().try_for_each(|terms| terms.serialize(writer))?;
+        (hold_ms, replaces, choices, pools).serialize(writer)
+    }
 }
 
 impl BorshDeserialize for Bundle {
@@ -268,7 +319,13 @@ impl Command {
 impl Bundle {
     #[inline]
     fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
-        self.traveler = BorshDeserialize::deserialize_reader(reader)?;
+        let parts = u8::deserialize_reader(reader)?;
+        if parts > HAS_TRAVELER | HAS_TERMS {
+            return Err(malformed("a booking has unknown parts"));
+        }
+        self.traveler =
+            (parts & HAS_TRAVELER != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        self.terms = (parts & HAS_TERMS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         self.hold_ms = Var::deserialize_reader(reader)?;
         self.replaces = BorshDeserialize::deserialize_reader(reader)?;
         self.choices.read_over(reader)?;
@@ -316,7 +373,7 @@ impl Body {
     pub fn kind(&self) -> OpKind {
         match self {
             Body::Book(_) => OpKind::Book,
-            Body::Cancel(_) => OpKind::Cancel,
+            Body::Cancel(_) | Body::CancelLegs(..) => OpKind::Cancel,
             Body::Confirm(_) => OpKind::Confirm,
             Body::Stock { .. } => OpKind::Stock,
             Body::Move { .. } | Body::MoveAll { .. } => OpKind::Move,
@@ -335,7 +392,7 @@ impl Body {
     pub fn booking(&self) -> Option<&Key> {
         match self {
             Body::Book(bundle) => bundle.replaces.as_deref(),
-            Body::Cancel(key) | Body::Confirm(key) => Some(key),
+            Body::Cancel(key) | Body::CancelLegs(key, _) | Body::Confirm(key) => Some(key),
             _ => None,
         }
     }
@@ -371,7 +428,7 @@ impl Body {
                 bundle.choices.iter().map(Choice::work).sum::<u64>() as usize
                     + bundle.replaces.as_ref().map_or(0, |_| RELEASE)
             }
-            Body::Cancel(_) | Body::Confirm(_) => RELEASE,
+            Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => RELEASE,
             Body::Stock { pools, units, .. } => pools.len() * (NEW_POOL + units.runs().len() / 16),
             Body::Move { pools, .. } | Body::Withdraw { pools, .. } | Body::Retire { pools } => pools.len() * NEW_POOL,
             Body::MoveAll { .. } => POOLS_PER_OPERATION_MAX * NEW_POOL,
@@ -389,7 +446,7 @@ impl Body {
         let Some(ledger) = operator else {
             return match self {
                 Body::Book(bundle) => bundle.is_valid(ledgers),
-                other => matches!(other, Body::Cancel(_) | Body::Confirm(_)),
+                other => matches!(other, Body::Cancel(_) | Body::CancelLegs(_, 1..) | Body::Confirm(_)),
             };
         };
         let on_base = ledgers == [ledger];
@@ -400,7 +457,7 @@ impl Body {
                 && Limit { most: UNITS_PER_MOVE_MAX / pools.len(), ..POOL_UNITS }.allows(amount.most())
         };
         match self {
-            Body::Book(_) | Body::Cancel(_) | Body::Confirm(_) => false,
+            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => false,
             Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
             Body::MoveAll { to, .. } => reaches(to) && *to != partition,
             Body::Withdraw { pools, amount } => picks(pools, amount),

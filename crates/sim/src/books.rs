@@ -154,9 +154,23 @@ impl World {
         for (leaf, signer) in leaves.iter().zip(signers) {
             if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
+                let confirms = match self.clients.operation(&leaf.key.to_string()) {
+                    Some(Operation::Confirm(confirm)) => self.books.live(&confirm.booking, &leaf.author),
+                    _ => None,
+                };
+                let confirms = confirms.map_or_else(Vec::new, |hold| hold.units.clone());
                 let repeat = self.is_repeat(leaf, draft)?;
                 let (partition, height, sets) = (draft.partition, draft.height, draft.sets());
-                self.rules.note(Deed { leaf: leaf.clone(), signer, partition, height, sets, repeat, would_hold });
+                self.rules.note(Deed {
+                    leaf: leaf.clone(),
+                    signer,
+                    partition,
+                    height,
+                    sets,
+                    repeat,
+                    would_hold,
+                    confirms,
+                });
                 if !repeat {
                     self.enter_outcome(draft, ledger, leaf)?;
                 }
@@ -223,16 +237,20 @@ impl World {
         let mut bounds = BTreeMap::new();
         for (leg, link) in book.legs.iter().zip(&draft.links) {
             let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
-            let [mut surely, mut perhaps, mut given_back] = [(); 3].map(|()| BTreeSet::<Unit>::new());
+            // A unit stops counting some time after its pool is retired.
+            let counts = |unit: &Unit| self.rules.retired_ms(unit.0, unit.1).is_none();
+            let [mut surely, mut perhaps, mut given_back, mut surely_given_back] =
+                [(); 4].map(|()| BTreeSet::<Unit>::new());
             let own = |(_, b): &(_, &Booking)| b.partition == draft.partition && b.author == leaf.author;
             for (key, booking) in self.books.bookings.iter().filter(own) {
                 let units = booking.units.iter().filter(|unit| unit.0 == ledger);
                 let replaced = |old| old == key || Some(old) == booking.original.as_ref();
                 if book.hold_ms.is_none() && book.replaces.as_ref().is_some_and(replaced) {
-                    given_back.extend(units);
+                    given_back.extend(units.clone());
+                    surely_given_back.extend(units.filter(|unit| counts(unit)));
                 } else {
                     perhaps.extend(units.clone());
-                    surely.extend(units.filter(|_| !self.may_be_pruned(key, draft.time_ms)));
+                    surely.extend(units.filter(|unit| counts(unit)));
                 }
             }
             // A held replacement adds only what its original lacks. A refusal doesn't say what that would have been.
@@ -240,8 +258,8 @@ impl World {
             let shared = |unit: &&Unit| unit.0 == ledger && original.is_some_and(|old| old.units.contains(unit));
             let kept = units_of(leaf, ledger).iter().filter(shared).count();
             let added = if book.hold_ms.is_some() { wanted - kept } else { wanted };
-            bounds
-                .extend((added > given_back.len()).then_some((ledger, (surely.len() + added, perhaps.len() + added))));
+            let least = if added > given_back.len() { surely.len() + added } else { 0 };
+            bounds.extend((added > surely_given_back.len()).then_some((ledger, (least, perhaps.len() + added))));
         }
         bounds
     }
@@ -287,6 +305,7 @@ impl World {
 
     fn enter_booking(&mut self, book: &Book, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
         let (key, partition) = (&book.key, draft.partition);
+        ensure!(leaf.notes.is_some_and(|notes| notes.remarks.terms == book.terms), "{key} has other terms in its leaf");
         let is_open = |old: &String| {
             self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some())
                 || (book.hold_ms.is_some() && self.books.is_changing(old))
@@ -325,7 +344,35 @@ impl World {
         Ok(Some(path))
     }
 
-    fn enter_cancellation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
+    fn enter_cancellation(&mut self, cancel: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
+        let Amend { key, booking, legs, .. } = cancel;
+        // Only a booking that was pruned can be live in the books and not found.
+        let is_found = leaf.verdict.reason.is_some()
+            || self.is_surely_live(booking, leaf, draft)
+            || leaf.verdict.effect == Some(Effect::Released);
+        if let Some((legs, live)) = legs.as_ref().zip(self.books.live(booking, &leaf.author).filter(|_| is_found)) {
+            // Each booking has one leg for each ledger, in order.
+            let ledgers: Option<Vec<_>> =
+                legs.iter().map(|&leg| Some(draft.links.get(usize::from(leg))?.set.ledger)).collect();
+            let goes = |unit: &Unit| ledgers.as_ref().is_some_and(|ledgers| ledgers.contains(&unit.0));
+            let expected = match (live.units.iter().any(goes), live.units.iter().all(goes)) {
+                _ if ledgers.is_none() => Err(Reason::UnknownLeg),
+                (false, _) => Ok(Effect::AlreadyCancelled),
+                (_, false) if live.original.is_some() || self.books.is_changing(booking) => {
+                    Err(Reason::ReplacementOpen)
+                }
+                _ => Ok(Effect::Released),
+            };
+            let got = (leaf.verdict.effect, leaf.verdict.reason);
+            ensure!(got == (expected.ok(), expected.err()), "{key} got {got:?}, and not {expected:?}");
+            if expected != Ok(Effect::Released) {
+                return Ok(None);
+            }
+            if !live.units.iter().all(goes) {
+                self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.retain(|unit| !goes(unit)));
+                return Ok(Some(Path::LegsCancelled));
+            }
+        }
         ensure!(leaf.verdict.reason.is_none(), "the cancellation {key} was refused: {:?}", leaf.verdict.reason);
         if leaf.verdict.effect != Some(Effect::Released) {
             ensure!(!self.is_surely_live(booking, leaf, draft), "{key} left {booking} live: {:?}", leaf.verdict.effect);

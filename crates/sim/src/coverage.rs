@@ -19,6 +19,8 @@ paths! {
     Booked,
     Refused,
     Cancelled,
+    /// A booking released some of its legs, and kept the rest.
+    LegsCancelled,
     Replaced,
     /// A replacement was held, while its original stood.
     ReplacementHeld,

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use chimera_ops::{Author, Effect, Leaf, Operation, Reason, Sent};
 use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
+use crate::books::{Unit, units_of};
 use crate::workload::pool_named;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -62,8 +63,10 @@ pub struct Deed {
     /// It only repeats its key's outcome.
     pub repeat: bool,
     /// For each ledger on which a bundle wants more than it gives back, the least and the most that its account would
-    /// then hold. They differ by the bookings that may have been pruned.
+    /// then hold. They differ by the bookings that are on retired pools.
     pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
+    /// The units of the live booking that it would confirm.
+    pub confirms: Vec<Unit>,
 }
 
 pub struct Rules {
@@ -205,24 +208,20 @@ impl World {
             deed.would_hold.get(&ledger).is_some_and(|units| rules.caps_below(author, bound(units)))
         };
         let books = matches!(self.clients.operation(&key.to_string()), Some(Operation::Book(_)));
-        let confirmed = match self.clients.operation(&key.to_string()) {
-            Some(Operation::Confirm(confirm)) => self.books.outcomes(&confirm.booking),
-            _ => &[],
+        let is_retired = |ledger, rules: &Version, units: &[Unit]| {
+            units.iter().any(|unit| unit.0 == ledger && rules.retired_ms.contains_key(&unit.1))
         };
-        let is_retired = |ledger, rules: &Version, leaf: &Leaf| {
-            let taken = crate::books::units_of(leaf, sides[0].0);
-            taken.iter().any(|unit| unit.0 == ledger && rules.retired_ms.contains_key(&unit.1))
-        };
-        let confirms_retired = |ledger, rules: &Version| confirmed.iter().any(|hold| is_retired(ledger, rules, hold));
+        let confirms_retired = |ledger, rules: &Version| is_retired(ledger, rules, &deed.confirms);
         let (justified, path) = match verdict.reason {
             _ if deed.repeat => return Ok(None),
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
-            Some(Reason::Retired) if !confirmed.is_empty() => (may_any(&confirms_retired), Path::Refused),
+            Some(Reason::Retired) if !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
             Some(_) => return Ok(None),
             None => {
-                ensure!(may_all(&|l, rules| !is_retired(l, rules, &deed.leaf)), "it took units of a retired pool");
+                let taken = units_of(&deed.leaf, sides[0].0);
+                ensure!(may_all(&|l, rules| !is_retired(l, rules, &taken)), "it took units of a retired pool");
                 let confirms = verdict.effect == Some(Effect::Confirmed);
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
                 let binds = books || confirms;

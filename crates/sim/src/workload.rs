@@ -6,7 +6,7 @@ use chimera_ops::{
     AdmitAccount, Amend, Author, Book, Leg, LimitAccount, Move, Operation, Retire, RotateOperator, SetValidators,
     Stock, SuspendAccount, ValidatorChange, Withdraw,
 };
-use chimera_types::{Card, Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
+use chimera_types::{Card, Hash, Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
 
 use crate::Verdict;
 use crate::cast::{ACCOUNTS, KEYS, Weights, weigh};
@@ -83,8 +83,13 @@ impl World {
         let anyone = Author::Account(self.dice.pick(&[0, 0, 1, 1, 1, 2].map(|index| ACCOUNTS[index])).into());
         let (key, name) = (self.clients.next_key(), self.network.partition_name(partition).into());
         let (operation, owner) = match (draw, earlier) {
-            (0..30, Some((booking, owner))) => (Operation::Cancel(Amend { key, partition: name, booking }), owner),
-            (30..42, Some((booking, owner))) => (Operation::Confirm(Amend { key, partition: name, booking }), owner),
+            (0..30, Some((booking, owner))) => {
+                let legs = (draw < 10).then(|| self.dice.shuffled(0..3).into_iter().take(1 + draw % 2).collect());
+                (Operation::Cancel(Amend { key, partition: name, booking, legs }), owner)
+            }
+            (30..42, Some((booking, owner))) => {
+                (Operation::Confirm(Amend { key, partition: name, booking, legs: None }), owner)
+            }
             (42..52, Some((old, owner))) => {
                 let hold_ms = self.dice.percent(50).then(|| self.dice.within(1..4_000));
                 (Operation::Book(Book { replaces: Some(old), hold_ms, ..self.bundle(partition) }), owner)
@@ -158,7 +163,9 @@ impl World {
             ..Leg::default()
         };
         let legs = self.network.ledgers_of(partition).iter().map(leg).collect();
-        Book { key: self.clients.next_key(), legs, ..Book::default() }
+        let key = self.clients.next_key();
+        let terms = key.ends_with('7').then(|| Hash::of("terms", &key));
+        Book { key, legs, terms, ..Book::default() }
     }
 
     pub fn order_all_moved(&mut self, ledger: LedgerId, from: PartitionId, to: PartitionId) {

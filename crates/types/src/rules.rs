@@ -122,6 +122,11 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Units of retired pools stop counting against an account's cap. They used to count until they were pruned.
+    pub fn retiring_frees_caps(self) -> bool {
+        self >= Rules::V2
+    }
+
     /// A hold on a retired pool can't be confirmed. It used to be possible.
     pub fn retiring_bars_confirmation(self) -> bool {
         self >= Rules::V2

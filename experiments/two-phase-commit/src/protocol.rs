@@ -79,7 +79,13 @@ impl Relayer {
     /// Writes to the coordinator's log. Cancelling a key that was never booked is the cheapest certified write.
     async fn record(&self, step: &str, grounds: &[Outcome]) -> Result<Outcome> {
         let (key, partition) = (self.key(step, grounds), self.trip.legs[0].ledger.clone());
-        self.commit(Operation::Cancel(Amend { key, partition, booking: format!("{}.no-{step}", self.trip.key) })).await
+        self.commit(Operation::Cancel(Amend {
+            key,
+            partition,
+            booking: format!("{}.no-{step}", self.trip.key),
+            legs: None,
+        }))
+        .await
     }
 
     async fn prepare(&self, leg: &Leg, grounds: &[Outcome]) -> Result<Outcome> {
@@ -87,7 +93,9 @@ impl Relayer {
             || Leg { pools: leg.pools.iter().map(|pool| lock_of(pool)).collect(), count: Some(1), ..leg.clone() };
         let legs = (self.isolation == Isolation::Locks).then(locks).into_iter().chain([leg.clone()]).collect();
         let (key, traveler) = (self.key("prepare", grounds), self.trip.traveler.clone());
-        self.port.certify(Operation::Book(Book { key, traveler, legs, hold_ms: Some(HOLD_MS), replaces: None })).await
+        self.port
+            .certify(Operation::Book(Book { key, traveler, legs, hold_ms: Some(HOLD_MS), ..Book::default() }))
+            .await
     }
 
     fn verdict(&self, votes: &[Outcome]) -> Verdict {
@@ -102,11 +110,13 @@ impl Relayer {
     }
 
     async fn finish(&self, leg: &Leg, prepare: String, verdict: Verdict, grounds: &[Outcome]) -> Result<Outcome> {
-        let amend = Amend { key: self.key("finish", grounds), partition: leg.ledger.clone(), booking: prepare };
+        let amend =
+            Amend { key: self.key("finish", grounds), partition: leg.ledger.clone(), booking: prepare, legs: None };
         let op = match (verdict, self.isolation) {
             (Verdict::Committed, Isolation::Escrow) => Operation::Confirm(amend),
             // One operation keeps the units and frees the locks.
             (Verdict::Committed, Isolation::Locks) => Operation::Book(Book {
+                terms: None,
                 key: amend.key,
                 traveler: self.trip.traveler.clone(),
                 legs: vec![leg.clone()],

@@ -50,12 +50,14 @@ class Book(_Write):
     traveler: NotRequired[str]
     hold_ms: NotRequired[int]
     replaces: NotRequired[str]
+    terms: NotRequired[str]
 
 
 class Amend(_Write):
     op: Literal["cancel", "confirm"]
     partition: str
     booking: str
+    legs: NotRequired[list[int]]
 
 
 class Stock(_OperatorWrite):
@@ -142,6 +144,26 @@ class ReadPool(_Read):
 class ReadBooking(_Read):
     op: Literal["read_booking"]
     booking: str
+    ledger: NotRequired[str]
+    account: NotRequired[str]
+
+
+class ReadAccount(_Read):
+    op: Literal["read_account"]
+    ledger: str
+    account: NotRequired[str]
+
+
+class ListBookings(_Request, total=False):
+    op: Required[Literal["list_bookings"]]
+    ledger: Required[str]
+    pools: Required[list[str]]
+    units: list[int] | str
+    partition: str
+    cursor: str
+    limit: int
+    consistency: Literal["latest", "local"]
+    after: list[str | dict[str, Json]]
 
 
 class _Paged(_Read, total=False):
@@ -158,6 +180,7 @@ class Search(_Paged):
 
 class Feed(_Paged):
     op: Literal["feed"]
+    follow: NotRequired[bool]
     ledger: NotRequired[str]
 
 
@@ -176,6 +199,8 @@ Operation: TypeAlias = (
     | Upgrade
     | ReadPool
     | ReadBooking
+    | ReadAccount
+    | ListBookings
     | Search
     | Feed
 )
@@ -193,6 +218,21 @@ class Booking(TypedDict):
     state: BookingState
     holds: list[Hold]
     expires_ms: NotRequired[int]
+    terms: NotRequired[str]
+
+
+class Listed(Booking):
+    account: str
+    booking: str
+    partition: str
+
+
+class AccountStanding(TypedDict):
+    name: str
+    admitted: bool
+    suspended: bool
+    max_units: NotRequired[int]
+    units: int
 
 
 class Lot(TypedDict):
@@ -214,6 +254,10 @@ class Change(TypedDict):
     booking: str
     state: BookingState
     holds: list[Hold]
+    time_ms: NotRequired[int]
+    released: NotRequired[list[Hold]]
+    replaced_by: NotRequired[str]
+    terms: NotRequired[str]
 
 
 class Movement(TypedDict):
@@ -254,7 +298,10 @@ class Outcome(TypedDict, total=False):
     free: list[int] | int
     booked: list[int] | int
     pending: list[int] | int
+    terms: str
     booking: Booking
+    bookings: list[Listed]
+    account: AccountStanding
     pools: list[PoolCounts]
     changes: list[Change]
     moves: list[Movement]

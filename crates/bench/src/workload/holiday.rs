@@ -23,7 +23,7 @@ pub fn fresh_key(keys: &mut Rng) -> String {
 }
 
 pub fn cancel(keys: &mut Rng, partition: &str, booking: String) -> Request {
-    Operation::Cancel(Amend { key: fresh_key(keys), partition: partition.into(), booking }).into()
+    Operation::Cancel(Amend { key: fresh_key(keys), partition: partition.into(), booking, legs: None }).into()
 }
 
 pub struct Bookings {
@@ -58,7 +58,8 @@ impl Bookings {
             _ if due > self.length => return,
             lot if lot < CANCELLED_SHARE => (cancel(&mut self.keys, partition, booking.into()), "cancel"),
             lot if lot < CANCELLED_SHARE + LOOKED_UP_SHARE => {
-                let read = ReadBooking { partition: partition.into(), booking: booking.into() };
+                let read =
+                    ReadBooking { partition: partition.into(), booking: booking.into(), ..ReadBooking::default() };
                 (Operation::ReadBooking(read).into(), "read-booking")
             }
             _ => return,

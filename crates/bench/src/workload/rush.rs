@@ -124,14 +124,22 @@ impl Source for Trips {
         if confirms {
             // Paying takes from half a second to two.
             at += Duration::from_micros(self.rng.u64(500_000..2_000_000));
-            let confirm =
-                Amend { key: fresh_key(&mut self.keys), partition: partition.into(), booking: booking.clone() };
+            let confirm = Amend {
+                key: fresh_key(&mut self.keys),
+                partition: partition.into(),
+                booking: booking.clone(),
+                legs: None,
+            };
             self.plan(at, Operation::Confirm(confirm).into(), "confirm");
         }
         let (due, tag) = match then {
             None => return,
             Some(Later::LookUp) => {
-                let read = Operation::ReadBooking(ReadBooking { partition: partition.into(), booking });
+                let read = Operation::ReadBooking(ReadBooking {
+                    partition: partition.into(),
+                    booking,
+                    ..ReadBooking::default()
+                });
                 return self.plan(at + FOLLOW_UP_AFTER, read.into(), "read-booking");
             }
             Some(Later::Cancel) => (at + FOLLOW_UP_AFTER, "cancel"),

@@ -3,16 +3,40 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
-use chimera_ops::{AdmitAccount, LimitAccount, Operation, RotateOperator, SuspendAccount, Upgrade};
+use anyhow::{Context, Result, bail};
+use chimera_ops::{
+    AccountStanding, AdmitAccount, LimitAccount, Operation, Outcome, ReadAccount, RotateOperator, SuspendAccount,
+    Upgrade,
+};
 use chimera_types::{Identity, Rules};
 
-use super::output::show;
-use super::target::Operator;
+use super::output::{print_json, print_table, show, succeeded};
+use super::target::{Operator, Target};
 use crate::setup::keygen::PublicCard;
 
 #[derive(clap::Subcommand)]
 pub enum AccountCommand {
+    /// Shows an account's standing with a ledger, its cap, and the units that count against that
+    Show(ShowArgs),
+    #[command(flatten)]
+    Change(Change),
+}
+
+#[derive(clap::Args)]
+pub struct ShowArgs {
+    /// For the ledger's operator [default: the token's own account]
+    account: Option<String>,
+    #[arg(long)]
+    ledger: String,
+    /// [default: every partition of the ledger]
+    #[arg(long)]
+    partition: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Change {
     /// Admits an account, or rotates its keys: from now on exactly these may sign for it. It keeps its bookings
     Admit {
         #[command(flatten)]
@@ -59,7 +83,44 @@ pub enum OperatorCommand {
 }
 
 pub async fn account(command: AccountCommand) -> Result<ExitCode> {
-    use AccountCommand::*;
+    match command {
+        AccountCommand::Show(args) => show_account(args).await.map(|()| ExitCode::SUCCESS),
+        AccountCommand::Change(command) => change_account(command).await,
+    }
+}
+
+/// As JSON each partition is a line.
+async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs) -> Result<()> {
+    let connection = target.connect()?;
+    let (id, ledger) = connection.ledger(&ledger)?;
+    let named = partition.map(|name| connection.partition(&name)).transpose()?;
+    let mut rows = Vec::new();
+    for partition in named.map_or_else(|| connection.partitions_of(id), |name| vec![name]) {
+        let read = ReadAccount { partition: partition.clone(), ledger: ledger.clone(), account: account.clone() };
+        let outcome = succeeded(connection.send(Operation::ReadAccount(read)).await?)?;
+        let AccountStanding { admitted, suspended, max_units, units, .. } =
+            outcome.account.clone().context("the answer shows no account")?;
+        let standing = if !admitted {
+            "removed"
+        } else if suspended {
+            "suspended"
+        } else {
+            "admitted"
+        };
+        let cap = max_units.map_or("none".into(), |cap| cap.to_string());
+        rows.push([partition.clone(), standing.into(), units.to_string(), cap]);
+        if target.json {
+            print_json(&Outcome { partition: Some(partition), ..outcome })?;
+        }
+    }
+    if !target.json {
+        print_table(["PARTITION", "STANDING", "UNITS", "CAP"], rows);
+    }
+    Ok(())
+}
+
+async fn change_account(command: Change) -> Result<ExitCode> {
+    use Change::*;
     let (Admit { of, .. } | Remove(of) | Limit { of, .. } | Suspend(of) | Resume(of)) = &command;
     let ((connection, ledger, key), account) = (of.by.connect()?, of.account.clone());
     let op = match &command {

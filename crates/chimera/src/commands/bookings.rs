@@ -1,13 +1,17 @@
-//! A marketplace's commands: `book`, `cancel`, `confirm`, `booking` and `send`.
+//! A marketplace's commands: `book`, `cancel`, `confirm`, `booking` and `send`. Also an operator's `bookings`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chimera_ops::{Amend, Book, BookingState, Effect, Leg, Operation, ReadBooking, Request, Units};
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{
+    Amend, Book, BookingState, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request, UnitList, Units,
+};
+use chimera_types::Hash;
 
-use super::output::{EXIT_REFUSED, printable, show};
+use super::output::{EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
 use super::target::{Connection, Key, Target};
 use crate::files;
 
@@ -27,6 +31,9 @@ pub struct BookArgs {
     /// The key of a booking that ends if and only if this one succeeds
     #[arg(long, value_name = "BOOKING")]
     replaces: Option<String>,
+    /// 32 bytes in hexadecimal to bind into the certificate, such as the hash of a quoted price
+    #[arg(long, value_name = "HEX")]
+    terms: Option<Hash>,
     /// Takes the same unit numbers from each pool of a leg, such as one room for every night
     #[arg(long)]
     same_units: bool,
@@ -48,7 +55,7 @@ pub fn parse_leg(text: &str) -> Result<Leg> {
 }
 
 pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, same_units, key, target } = args;
+    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, key, target } = args;
     let mut merged: Vec<Leg> = Vec::new();
     for leg in legs {
         let continues = |last: &&mut Leg| {
@@ -60,7 +67,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
             None => merged.push(Leg { same_units, ..leg }),
         }
     }
-    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces };
+    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
     show(&target.connect()?.send(Operation::Book(book)).await?, target.json)
 }
 
@@ -83,11 +90,24 @@ pub struct AmendArgs {
     of: BookingArgs,
 }
 
-/// `operation` is [`Operation::Cancel`] or [`Operation::Confirm`].
-pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: fn(Amend) -> Operation) -> Result<ExitCode> {
+#[derive(clap::Args)]
+pub struct CancelArgs {
+    /// Releases only these legs, numbered from 0, and keeps the rest
+    #[arg(long, value_delimiter = ',', value_name = "NUMBERS")]
+    legs: Option<Vec<u8>>,
+    #[command(flatten)]
+    amend: AmendArgs,
+}
+
+pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<ExitCode> {
+    amend(args, |amend| Operation::Cancel(Amend { legs, ..amend })).await
+}
+
+/// `operation` makes a cancel or a confirm.
+pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
     let connection = of.target.connect()?;
     let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
-    let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone() };
+    let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;
     let code = show(&outcome, of.target.json)?;
     // A repeated cancel finds the key that the first one preempted.
@@ -110,7 +130,11 @@ async fn standing_elsewhere(connection: &Connection, own: &str, booking: &str) -
     let network = &connection.network;
     let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != own);
     let reads = others.map(async |partition| {
-        let read = Operation::ReadBooking(ReadBooking { partition: partition.into(), booking: booking.into() });
+        let read = Operation::ReadBooking(ReadBooking {
+            partition: partition.into(),
+            booking: booking.into(),
+            ..ReadBooking::default()
+        });
         let outcome = tokio::time::timeout(LOOKUP_WAIT_MAX, connection.client.send(read)).await.ok()?.ok()?;
         let stands =
             matches!(outcome.booking?.state, BookingState::Booked | BookingState::Held | BookingState::Pending);
@@ -119,10 +143,72 @@ async fn standing_elsewhere(connection: &Connection, own: &str, booking: &str) -
     futures_util::future::join_all(reads).await.into_iter().flatten().next()
 }
 
-pub async fn read(BookingArgs { booking, partition, target }: BookingArgs) -> Result<ExitCode> {
+#[derive(clap::Args)]
+pub struct ReadArgs {
+    /// For an operator: shows this ledger's legs of the booking of --account
+    #[arg(long, requires = "account")]
+    ledger: Option<String>,
+    #[arg(long, requires = "ledger")]
+    account: Option<String>,
+    #[command(flatten)]
+    of: BookingArgs,
+}
+
+pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode> {
+    let connection = of.target.connect()?;
+    let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
+    let read = ReadBooking { partition: connection.partition(&of.partition)?, booking: of.booking, ledger, account };
+    show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
+}
+
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[arg(required = true, value_name = "POOL")]
+    pools: Vec<String>,
+    #[arg(long)]
+    ledger: String,
+    /// Only the bookings that have any of these units, such as 3-4,9
+    #[arg(long)]
+    units: Option<String>,
+    /// [default: every partition of the ledger]
+    #[arg(long)]
+    partition: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn list(ListArgs { pools, ledger, units, partition, target }: ListArgs) -> Result<()> {
     let connection = target.connect()?;
-    let read = ReadBooking { partition: connection.partition(&partition)?, booking };
-    show(&connection.send(Operation::ReadBooking(read)).await?, target.json)
+    let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
+    let partition = partition.map(|name| connection.partition(&name)).transpose()?;
+    let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
+    print_bookings(&connection, list, target.json).await
+}
+
+/// Prints every page of a list. As JSON each booking is a line.
+pub async fn print_bookings(connection: &Connection, mut list: ListBookings, json: bool) -> Result<()> {
+    let mut count = 0;
+    list.limit = Some(PAGE_MAX);
+    loop {
+        let page = succeeded(connection.send(Operation::ListBookings(list.clone())).await?)?;
+        for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
+            count += 1;
+            if json {
+                print_json(listed)?;
+                continue;
+            }
+            println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
+            details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
+        }
+        list.cursor = page.next;
+        if list.cursor.is_none() {
+            break;
+        }
+    }
+    if !json {
+        println!("{}", counted(count, "booking"));
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]

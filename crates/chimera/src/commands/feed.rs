@@ -17,16 +17,19 @@ pub struct Args {
     /// Continues an earlier run, or starts at `now` [default: from the beginning]
     #[arg(long)]
     cursor: Option<String>,
+    /// Goes on printing changes as they come, until interrupted
+    #[arg(long)]
+    follow: bool,
     #[command(flatten)]
     target: Target,
 }
 
 /// Prints every change up to now. As JSON each page is a line, whose `next` resumes after it.
-pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()> {
+pub async fn run(Args { partition, ledger, cursor, follow, target }: Args) -> Result<()> {
     let connection = target.connect()?;
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let client = ledger.as_ref().map_or(&connection.client, |ledger| connection.operator(ledger));
-    let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, limit: Some(PAGE_MAX) };
+    let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
     // Only the first page asks a quorum: the rest follow its token.
     let mut consistency = Consistency::Latest;
     loop {
@@ -40,7 +43,7 @@ pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()>
             }
         }
         (feed.cursor, consistency) = (page.next, Consistency::Local);
-        if page.more != Some(true) {
+        if page.more != Some(true) && !follow {
             break;
         }
     }
@@ -50,9 +53,14 @@ pub async fn run(Args { partition, ledger, cursor, target }: Args) -> Result<()>
     Ok(())
 }
 
-fn describe_change(Change { height, account, booking, state, holds, .. }: &Change) -> String {
+fn describe_change(Change { height, account, booking, state, holds, released, replaced_by, .. }: &Change) -> String {
+    let (deed, holds) = match replaced_by {
+        _ if !released.is_empty() => ("has released these".into(), released),
+        Some(other) => (format!("is replaced by {}", printable(other)), holds),
+        None => (format!("is {}", words(state)), holds),
+    };
     let holds: String = holds.iter().map(|hold| hold_line(hold) + "\n").collect();
-    format!("Height {height}: {} of {} is {}\n{holds}", printable(booking), printable(account), words(state))
+    format!("Height {height}: {} of {} {deed}\n{holds}", printable(booking), printable(account))
 }
 
 fn describe_move(Movement { height, key, to, moved }: &Movement) -> String {

@@ -45,6 +45,8 @@ pub fn describe(outcome: &Outcome) -> String {
     lines.extend(
         expiry.and_then(|ms| jiff::Timestamp::from_millisecond(ms as i64).ok()).map(|at| format!("  held until {at}")),
     );
+    let terms = outcome.booking.as_ref().map_or(outcome.terms, |booking| booking.terms);
+    lines.extend(terms.map(|terms| format!("  terms {terms}")));
     lines.join("\n")
 }
 

@@ -50,12 +50,15 @@ pub struct Target {
 impl Target {
     /// For work that needs the genesis, and no gateway.
     pub fn network(&self) -> Result<Arc<Network>> {
-        let path = match (&self.genesis, &self.dir) {
-            (Some(path), _) => path.clone(),
-            (None, Some(dir)) => Manifest::read(dir)?.genesis,
+        chimera_node::read_genesis(&self.genesis()?)
+    }
+
+    pub fn genesis(&self) -> Result<PathBuf> {
+        match (&self.genesis, &self.dir) {
+            (Some(path), _) => Ok(path.clone()),
+            (None, Some(dir)) => Ok(Manifest::read(dir)?.genesis),
             (None, None) => bail!("give --dir for a localnet, or else --genesis"),
-        };
-        chimera_node::read_genesis(&path)
+        }
     }
 
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
@@ -129,7 +132,7 @@ impl Connection {
         let request = request.into();
         let op = &request.op;
         op.validate()?;
-        let client = op.operator().map_or(&self.client, |ledger| self.operator(ledger));
+        let client = op.operator_role().map_or(&self.client, |ledger| self.operator(ledger));
         let key = op.key().map(str::to_owned);
         client.send(request).await.with_context(|| match key {
             Some(key) => format!("the outcome is unknown; to learn it, repeat the command with the key {key}"),

@@ -1,16 +1,21 @@
 //! `chimera verify`: checks an outcome, or evidence of double signing, with no network at hand.
+//! It can also ask the network whether a booking still stands.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_client::Verifier;
-use chimera_ops::{Author, Effect, Expected, Outcome, Request};
+use chimera_ops::{
+    Author, Booking, BookingState, Certificate, Effect, Expected, Operation, Outcome, ReadAccount, ReadBooking, Request,
+};
 use chimera_types::Evidence;
 use serde_json::{Map, Value, json};
 
 use super::bookings::read_request;
-use super::output::{describe, print_json, printable, words};
+use super::output::{EXIT_PENDING, EXIT_REFUSED, describe, print_json, printable, succeeded, words};
+use super::target::{Connection, Target};
 use crate::files;
 use crate::setup::genesis;
 
@@ -19,8 +24,6 @@ pub struct Args {
     /// Outcomes with their certificates, or evidence of double signing
     #[arg(required = true, value_name = "OUTCOME.json")]
     files: Vec<PathBuf>,
-    #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
-    genesis: PathBuf,
     /// The answer of /v1/sets, which is needed once validators have changed
     #[arg(long, value_name = "FILE")]
     sets: Option<PathBuf>,
@@ -30,22 +33,36 @@ pub struct Args {
     /// The account whose outcome it must be. Keys are unique only within an account
     #[arg(long, value_name = "NAME")]
     account: Option<String>,
-    /// Prints JSON
+    /// Also asks the network whether the booking still stands, and exits with 3 if it doesn't
     #[arg(long)]
-    json: bool,
+    current: bool,
+    /// With --current: asks as this ledger's operator, about its own legs
+    #[arg(long, requires = "current")]
+    ledger: Option<String>,
+    #[command(flatten)]
+    target: Target,
 }
 
 /// Reports on every file, in order. Checking the genesis is most of the work, and is done once.
-pub fn run(args: Args) -> Result<ExitCode> {
-    let (basis, mut code) = (args.basis(), ExitCode::SUCCESS);
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let (basis, mut codes) = (args.basis(), BTreeSet::new());
+    let connection = args.current.then(|| args.target.connect()).transpose()?;
     for file in &args.files {
         let basis = basis.as_ref().map_err(|error| anyhow!("{error:#}"));
-        let verdict = basis.and_then(|(verifier, request)| {
+        let mut verdict = basis.and_then(|(verifier, request)| {
             let expected = request.as_ref().map(Expected::from).unwrap_or_default();
             check(file, Expected { account: args.account.as_deref(), ..expected }, verifier)
         });
+        if let (Ok(verified), Some(connection)) = (&mut verdict, &connection) {
+            match verified.ask_network(connection, args.ledger.as_deref()).await {
+                Ok(code) => codes.extend(code),
+                Err(error) => verdict = Err(error),
+            }
+        } else if let Ok(Verified { text, booking: Some(_), .. }) = &mut verdict {
+            text.push_str("\nThis proves only that the booking was made. --current asks whether it still stands.");
+        }
         let label = if args.files.len() > 1 { format!("{}: ", file.display()) } else { String::new() };
-        match (&verdict, args.json) {
+        match (&verdict, args.target.json) {
             (Ok(verified), true) => print_json(&verified.json)?,
             (Err(error), true) => print_json(&json!({ "valid": false, "reason": format!("{error:#}") }))?,
             (Ok(verified), false) => println!("{label}{}", verified.text),
@@ -53,15 +70,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         if let Err(error) = verdict {
             eprintln!("error: {label}not verified: {error:#}");
-            code = ExitCode::FAILURE;
+            codes.insert(1);
         }
     }
-    Ok(code)
+    Ok(codes.first().map_or(ExitCode::SUCCESS, |&code| code.into()))
 }
 
 impl Args {
     fn basis(&self) -> Result<(Verifier, Option<Request>)> {
-        let verifier = Verifier::new(genesis::read_checked(&self.genesis)?);
+        let verifier = Verifier::new(genesis::read_checked(&self.target.genesis()?)?);
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;
         Ok((verifier, self.op.as_deref().map(read_request).transpose()?))
@@ -72,6 +89,44 @@ impl Args {
 struct Verified {
     text: String,
     json: Value,
+    /// The outcome, if it is a booking that was committed.
+    booking: Option<Outcome>,
+}
+
+impl Verified {
+    /// Adds what has become of the booking. Returns an exit code, unless it stands with the units of its certificate.
+    async fn ask_network(&mut self, connection: &Connection, ledger: Option<&str>) -> Result<Option<u8>> {
+        let outcome = self.booking.as_ref().context("--current takes the outcome of a booking that was committed")?;
+        let (Some(key), Some(partition), Some(Certificate { author: Author::Account(account), .. })) =
+            (&outcome.key, &outcome.partition, &outcome.certificate)
+        else {
+            bail!("the outcome is no account's");
+        };
+        let ledger = ledger.map(|name| connection.ledger(name)).transpose()?.map(|(_, name)| name);
+        if ledger.is_none() {
+            // Keys are unique only within an account, so another's gateway would speak of another booking.
+            let first = outcome.holds[0].ledger.clone();
+            let read = ReadAccount { partition: partition.clone(), ledger: first, account: None };
+            let own = succeeded(connection.send(Operation::ReadAccount(read)).await?)?.account;
+            let advice = "the booking is another account's; an operator gives --ledger";
+            ensure!(own.is_some_and(|own| own.name == *account), advice);
+        }
+        let promised = outcome.holds.iter().filter(|hold| ledger.as_ref().is_none_or(|own| *own == hold.ledger));
+        let account = ledger.as_ref().map(|_| account.clone());
+        let read = ReadBooking { partition: partition.clone(), booking: key.clone(), ledger: ledger.clone(), account };
+        let now = succeeded(connection.send(Operation::ReadBooking(read)).await?)?;
+        let Booking { state, holds, .. } = now.booking.context("the answer shows no booking")?;
+        let is_live = matches!(state, BookingState::Booked | BookingState::Held);
+        let (news, code) = match state {
+            BookingState::Pending => ("Whether it stands awaits a verdict.".into(), Some(EXIT_PENDING)),
+            _ if !is_live => (format!("It no longer stands: it is {}.", words(state)), Some(EXIT_REFUSED)),
+            _ if !promised.eq(&holds) => ("It no longer stands whole: legs were cancelled.".into(), Some(EXIT_REFUSED)),
+            _ => (format!("It still stands, and is {}.", words(state)), None),
+        };
+        self.text = format!("{}\n{news}", self.text);
+        self.json["current"] = json!({ "stands": code.is_none(), "state": state, "holds": holds });
+        Ok(code)
+    }
 }
 
 fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verified> {
@@ -83,7 +138,7 @@ fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verifie
             "the file is evidence, which answers no operation"
         );
         let text = check_evidence(&files::parse_json(&text, file)?, verifier)?;
-        return Ok(Verified { text, json: json!({ "valid": true }) });
+        return Ok(Verified { text, json: json!({ "valid": true }), booking: None });
     }
     let outcome = Outcome::parse_exact(&text).with_context(|| format!("cannot understand {}", file.display()))?;
     check_outcome(&outcome, expected, verifier)
@@ -127,7 +182,8 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     let json = json!({
         "valid": true, "author": { role: author }, "op": kind, "time_ms": time_ms, "assurance": assurance, "retired": retired,
     });
-    Ok(Verified { text: lines.join("\n"), json })
+    let booking = (role == "account" && !outcome.holds.is_empty()).then(|| outcome.clone());
+    Ok(Verified { text: lines.join("\n"), json, booking })
 }
 
 /// A certificate of format 1 has only its operation's digest, but most outcomes can come from just one kind.

@@ -118,7 +118,11 @@ async fn an_answer_without_a_certificate_passes_on_nothing_that_looks_like_a_res
 }
 
 fn local_read() -> Request {
-    let read = Operation::ReadBooking(ReadBooking { partition: "hotel+rail".into(), booking: "k".into() });
+    let read = Operation::ReadBooking(ReadBooking {
+        partition: "hotel+rail".into(),
+        booking: "k".into(),
+        ..ReadBooking::default()
+    });
     Request { consistency: Some(Consistency::Local), ..read.into() }
 }
 
@@ -244,7 +248,11 @@ async fn a_local_read_carries_the_highest_token_of_its_partition() {
             send(&config, streamed, Record::bundle(key).op.into()).await.unwrap();
         }
         for (partition, after) in [("hotel+rail", at("50").token), ("hotel", None)] {
-            let read = Operation::ReadBooking(ReadBooking { partition: partition.into(), booking: "50".into() });
+            let read = Operation::ReadBooking(ReadBooking {
+                partition: partition.into(),
+                booking: "50".into(),
+                ..ReadBooking::default()
+            });
             send(&config, streamed, Request { consistency: Some(Consistency::Local), ..read.into() }).await.unwrap();
             assert_eq!(gateway.received().pop().unwrap().after, Vec::from_iter(after.map(After::Token)));
         }

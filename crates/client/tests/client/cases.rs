@@ -92,6 +92,7 @@ fn operators(cases: &mut Cases) {
         json!({"op": "limit_account", "account": "new", "max_units": 0}),
         json!({"op": "limit_account", "account": "new"}),
         json!({"op": "suspend_account", "account": "new", "suspended": true}),
+        json!({"op": "upgrade", "rules": 2}),
         json!({"op": "rotate_operator", "identities": [card.identity]}),
         json!({"op": "set_validators", "min_margin": 500, "require_overlap": false,
             "validators": [{"name": "v0", "weight": 0}, {"name": card.name, "weight": 4, "card": card}]}),
@@ -152,7 +153,12 @@ fn notes(cases: &mut Cases) {
         "from": "hotel+rail", "to": "hotel"});
     let (bundle, moved, none) =
         (Record::bundle("order-81"), Record::of(op).holding(0, HOTEL, "a", "3"), Remarks::default());
-    let every = Remarks { pruned_ms: codec::Var(1_600_000_000_000), more: true, unsettled: true };
+    let every = Remarks {
+        pruned_ms: codec::Var(1_600_000_000_000),
+        more: true,
+        unsettled: true,
+        terms: Some(chimera_types::Hash([9; 32])),
+    };
     let (own, shared) = (noted(&moved, Scope::Own, OpKind::Move, every), noted(&moved, Scope::All, OpKind::Move, none));
     for (name, expect, record, voters) in [
         ("format 2: a bundle", "valid", &noted(&bundle, Scope::All, OpKind::Book, none), EVERYONE),

@@ -21,6 +21,8 @@ pub struct Read {
     pub consistency: Consistency,
     /// How often a search has started over; see [`Survey`].
     pub restarts: u8,
+    /// It has passed its barrier, and only looks further.
+    is_fresh: bool,
     after: Places,
     /// By the clock. Holds that were overdue then don't read as live.
     begun_ms: u64,
@@ -66,6 +68,11 @@ struct Undecided {
     committed: Height,
 }
 
+/// Queues the task anew, so that the partition's other work gets its turn.
+fn again(task: Task, partition: PartitionId) -> Step {
+    Step::Forward(partition, task)
+}
+
 impl Read {
     pub fn new(op: Operation, side: Option<LedgerId>, consistency: Consistency, after: Places) -> Read {
         let subject = match op {
@@ -73,11 +80,11 @@ impl Read {
             op => Subject::Other(Box::new(op)),
         };
         let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Read { subject, side, consistency, restarts: 0, after, begun_ms, undecided: None }
+        Read { subject, side, consistency, restarts: 0, is_fresh: false, after, begun_ms, undecided: None }
     }
 
     pub fn needs_barrier(&self) -> bool {
-        self.consistency == Consistency::Latest && self.restarts == 0
+        self.consistency == Consistency::Latest && self.restarts == 0 && !self.is_fresh
     }
 
     /// Whether it is local, and short enough to keep the partition's thread waiting.
@@ -106,12 +113,36 @@ impl Read {
             self.undecided = Some(Undecided { side, committed });
             return Step::Wait(Task::Read(self));
         }
+        if patient && let Some(step) = self.look_further(&answer, vantage) {
+            return step(Task::Read(self), partition);
+        }
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
                 Survey::begin(self, ledger, view, *page, vantage)
             }
             (answer, _) => Step::Answer(answer),
         }
+    }
+
+    /// Moves the cursor past an empty page that the client would rather not get, and says how the read goes on.
+    fn look_further(&mut self, answer: &Answer, vantage: Vantage) -> Option<fn(Task, PartitionId) -> Step> {
+        let (Subject::Other(op), Answer::Ready(page)) = (&mut self.subject, answer) else { return None };
+        let step: fn(Task, PartitionId) -> Step = match &mut **op {
+            Operation::Feed(feed) if feed.follow => {
+                page.changes.as_ref().filter(|changes| changes.is_empty() && page.moves.iter().all(Vec::is_empty))?;
+                feed.cursor.clone_from(&page.next);
+                if page.more == Some(true) { again } else { |task, _| Step::Wait(task) }
+            }
+            Operation::ListBookings(list) => {
+                page.bookings.as_ref().filter(|bookings| bookings.is_empty())?;
+                list.cursor = Some(page.next.clone()?);
+                list.start(&vantage.office.network).ok().filter(|(next, _)| *next == vantage.partition)?;
+                again
+            }
+            _ => return None,
+        };
+        (self.is_fresh, self.undecided) = (true, None);
+        Some(step)
     }
 
     /// The answer, and whether some of it awaits a verdict.
@@ -130,7 +161,8 @@ impl Read {
             (Subject::Other(op), _) => {
                 let outcome = self.fill(source, op, view, vantage);
                 let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
-                    || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending);
+                    || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending)
+                    || outcome.bookings.iter().flatten().any(|listed| listed.details.state == BookingState::Pending);
                 (outcome.into(), awaits_verdict)
             }
             (Subject::Pool { .. }, None) => unreachable!("a pool has a ledger"),
@@ -140,18 +172,42 @@ impl Read {
     fn fill(&self, source: Source, op: &Operation, view: View, vantage: Vantage) -> Outcome {
         let mut outcome = source.outcome(&vantage.office.network);
         let (app, account) = (vantage.replica.app(), vantage.office.authority.account.as_deref().unwrap_or_default());
+        let network = &vantage.office.network;
+        let operator = op.operator_role().and_then(|name| network.ledger_named(name));
         match (op, self.side) {
+            (Operation::ListBookings(list), _)
+                if let (Some(ledger), Ok((_, start))) = (operator, list.start(network)) =>
+            {
+                let (units, limit) =
+                    (list.units.as_ref().and_then(|units| units.parse().ok()), list.limit.unwrap_or(PAGE_DEFAULT));
+                let page =
+                    app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, self.begun_ms);
+                (outcome.bookings, outcome.next) =
+                    (Some(page.bookings), list.cursor_after(network, vantage.partition, page.next));
+                outcome.partition = Some(network.partition_name(vantage.partition).into());
+            }
+            (Operation::ReadAccount(read), _) => {
+                let name = read.account.as_deref().unwrap_or(account);
+                outcome.account = network.ledger_named(&read.ledger).and_then(|ledger| app.read_account(ledger, name));
+                if outcome.account.is_none() {
+                    return Outcome::error(None, OpError::invalid("account", "the ledger has never admitted it"));
+                }
+            }
             (Operation::Search(search), Some(ledger)) => {
                 let page = app.search(view.at(self.begun_ms), ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
             }
             (Operation::ReadBooking(read), _) => {
-                let state = outcome.booking.insert(app.read_booking_at(account, &read.booking, self.begun_ms)).state;
+                let booking = match operator.zip(read.account.as_deref()) {
+                    Some((ledger, account)) => app.read_legs(ledger, account, &read.booking, self.begun_ms),
+                    None => app.read_booking_at(account, &read.booking, self.begun_ms),
+                };
+                let state = outcome.booking.insert(booking).state;
                 outcome.pruned_ms =
                     app.pruned_ms().filter(|_| matches!(state, BookingState::Unknown | BookingState::Refused));
             }
             (Operation::Feed(feed), _) => {
-                let ledger = feed.ledger.as_deref().and_then(|name| vantage.office.network.ledger_named(name));
+                let ledger = operator;
                 let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);

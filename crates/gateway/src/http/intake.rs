@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use chimera_ops::limits::{OPERATION_BYTES_MAX, PAGE_DEFAULT};
-use chimera_ops::{ErrorCode, Feed, OpError, Operation, PoolNames, Request, Search, ledger_named};
+use chimera_ops::{ErrorCode, Feed, ListBookings, OpError, Operation, PoolNames, Request, Search, ledger_named};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::Api;
@@ -153,13 +153,15 @@ impl<'a> Intake<'a> {
                 (Some(ledger), limit.unwrap_or(u32::MAX).min(pools.len() as u32))
             }
             Operation::Search(search) => (Some(&search.ledger), search.limit.unwrap_or(PAGE_DEFAULT)),
-            Operation::Feed(feed) => (None, feed.limit.unwrap_or(PAGE_DEFAULT)),
+            Operation::Feed(Feed { limit, .. }) | Operation::ListBookings(ListBookings { limit, .. }) => {
+                (None, limit.unwrap_or(PAGE_DEFAULT))
+            }
             _ => (None, 1),
         };
         let side = self.ledger(side.map(String::as_str))?;
         match &request.op {
-            Operation::Feed(Feed { ledger: Some(ledger), .. }) => self.require(self.ledger(Some(ledger))?)?,
-            Operation::Feed(_) | Operation::ReadBooking(_) => {
+            op if op.operator_role().is_some() => self.require(self.ledger(op.operator_role())?)?,
+            Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_) => {
                 self.require(None)?;
                 self.office.authority.account.as_ref().ok_or_else(|| unauthorized("this node serves no account"))?;
             }

@@ -112,7 +112,7 @@ fn a_ledgers_feed_has_its_operators_decided_moves_and_withdrawals() {
     let chain = world.main();
     let undecided = chain.joint(vec![chain.batch(&[move_rooms("later", 1, "hotel+rail", "hotel")])]);
 
-    let mut query = Feed { partition: "hotel+rail".into(), ledger: None, cursor: None, limit: None };
+    let mut query = Feed { partition: "hotel+rail".into(), ledger: None, cursor: None, limit: None, follow: false };
     let now = Feed { cursor: Some(Feed::NOW.into()), ..query.clone() }.start().unwrap();
     let mut read_on = |chain: &Chain| {
         let (mut seen, mut more) = (Vec::new(), true);

@@ -150,7 +150,9 @@ impl Rebalancer {
         let mut names = BTreeSet::new();
         for (at, partition) in self.partitions.iter().cloned().enumerate().filter(|(_, name)| !solo.contains(name)) {
             let (ledger, cursor) = (Some(self.ledger.clone()), Some(self.feeds[at].clone()));
-            let page = self.read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX) })).await?;
+            let page = self
+                .read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX), follow: false }))
+                .await?;
             self.feeds[at] = page.next.filter(|_| page.more != Some(true)).unwrap_or(Feed::NOW.into());
             let pools = page.changes.into_iter().flatten().flat_map(|change| change.holds).map(|hold| hold.pool);
             names.extend(pools.filter(|pool| pool.starts_with(&self.args.prefix)).take(PAGE_MAX as usize));
