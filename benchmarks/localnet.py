@@ -9,7 +9,7 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,10 @@ PARTITION = "hotel+rail"
 START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
 THROTTLE_TIMEOUT_S = 15
-FAULTS = ["kill-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
+FAULTS = ["kill-leader", "stop-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
+FAULTS += ["half-the-cores"]
+SIGNALS = {"stop-leader": signal.SIGTERM, "pause-leader": signal.SIGSTOP}
+HALVED_FOR_S = 10
 
 
 @dataclass
@@ -50,7 +53,9 @@ class Localnet:
         return [line for path in paths for line in path.read_text(errors="replace").splitlines()]
 
     def inject(self, fault: str) -> str:
-        """Injects a fault that lasts for the rest of the run, and says whom it hit."""
+        """Injects a fault, which mostly lasts for the rest of the run, and says whom it hit."""
+        if fault == "half-the-cores":
+            return self.halve_the_cores()
         leaders = self.leaders()
         validators = self.manifest()["validators"]
         if fault.endswith("-other"):
@@ -66,8 +71,19 @@ class Localnet:
             return str(victim["region"])
         if fault == "slow-leader":
             return self.throttle(victim)
-        os.kill(victim["pid"], signal.SIGSTOP if fault == "pause-leader" else signal.SIGKILL)
+        os.kill(victim["pid"], SIGNALS.get(fault, signal.SIGKILL))
         return self.restart_wiped(victim) if fault == "wipe-other" else str(victim["name"])
+
+    def halve_the_cores(self) -> str:
+        """Confines validators and gateways to half of the cores for a while, and says how many leaders that cost."""
+        before, manifest, cores = self.leaders(), self.manifest(), sorted(os.sched_getaffinity(0))
+        for allowed, seconds in [(cores[: len(cores) // 2], HALVED_FOR_S), (cores, 0)]:
+            for process in manifest["validators"] + manifest["gateways"]:
+                for thread in Path(f"/proc/{process['pid']}/task").iterdir():
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread.name), allowed)
+            time.sleep(seconds)
+        return f"all, {sum(before[name] != leader for name, leader in self.leaders().items())} leaders changed"
 
     def throttle(self, victim: Json) -> str:
         """Lets a leader run for a tenth of the time, in spells too short for any timeout, until it is replaced."""
