@@ -87,7 +87,7 @@ pub const TIMEOUT_REPEAT_MAX: Duration = ms(1_000);
 /// How long the same validators collect the repeats.
 pub const COLLECTORS_TURN: Duration = ms(2_000);
 /// How long a collector counts a timeout vote. Those of different minorities, long apart, must not add up.
-pub const TIMEOUT_LIFETIME: Duration = ms(4_000);
+pub const TIMEOUT_LIFETIME: Duration = ms(1_500);
 /// How long own business may put off a solo ledger's vote to be joint again.
 pub const SOLO_WORK_MAX: Duration = ms(2_000);
 /// How long a leader stays before it gives way to a better placed one, and to one that is as well placed.
@@ -124,7 +124,7 @@ mod tests {
                 &[TIMEOUT_REPEAT_MIN, timeout],
                 "a timeout vote is repeated, and can be joined, before a ledger goes solo",
             ),
-            (&[TIMEOUT_REPEAT_MAX, COLLECTORS_TURN, TIMEOUT_LIFETIME], "one collector gets every repeated vote"),
+            (&[TIMEOUT_REPEAT_MAX, TIMEOUT_LIFETIME, COLLECTORS_TURN], "one collector gets every repeated vote"),
             (&[TIMEOUT_REPEAT_MAX, SUSPICION_LIFETIME], "the probes that go with the repeats keep a suspicion alive"),
             (
                 &[SETTLE_INTERVAL + progress_deadline(timeout), TENURE_MIN, BAN_MIN, TENURE],

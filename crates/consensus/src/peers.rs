@@ -34,7 +34,9 @@ struct Peer {
     /// When it should have answered the oldest probe, and when it was last probed or found broken.
     answer_due: Option<Duration>,
     doubted_at: Duration,
+    /// When its next heartbeat is due, and how long before that it should be sent.
     heartbeat_due: Option<Duration>,
+    slack: Duration,
     leads: bool,
     slow_answers: u32,
 }
@@ -62,13 +64,14 @@ impl FailureDetector {
         }
     }
 
-    /// A leader promises its next heartbeat within this time.
-    pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, promised: Duration) {
+    /// A leader will send its next heartbeat after `interval`, and promises it within `promised`.
+    pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, interval: Duration, promised: Duration) {
         let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
         if peer.leads
             && let Some(due) = peer.heartbeat_due.replace(now + promised)
         {
-            self.note_stall(cx, now.saturating_sub(due));
+            let slack = std::mem::replace(&mut peer.slack, promised - interval);
+            self.note_stall(cx, (now + slack).saturating_sub(due));
         }
     }
 
@@ -117,7 +120,7 @@ impl FailureDetector {
                 now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
-                peer.heartbeat_due = Some(first_due);
+                (peer.heartbeat_due, peer.slack) = (Some(first_due), Duration::ZERO);
             }
         }
     }
@@ -188,7 +191,7 @@ impl FailureDetector {
 
     /// How long to wait for what takes a few round trips and some work.
     pub fn patience(&self, cx: &Context) -> Duration {
-        cx.config.timing.timeout + 2 * DELAYS_PER_MARGIN * self.ambient_delay
+        cx.config.timing.timeout + 2 * (DELAYS_PER_MARGIN * self.ambient_delay).max(self.margin(cx) - MARGIN_MIN)
     }
 
     /// Whether the peer's connection has broken lately, and nothing has come since.
@@ -251,7 +254,7 @@ mod tests {
         let (cx, mut detector) = (context(0), FailureDetector::default());
         (1..8).for_each(|index| detector.on_message(&cx, peer(index)));
         detector.watch(&cx, &[peer(1)], &[]);
-        detector.on_heartbeat(&cx, peer(1), HEARTBEAT);
+        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
         (cx, detector)
     }
 
@@ -267,7 +270,7 @@ mod tests {
         cx.now.monotonic += HEARTBEAT + MARGIN_MIN;
         detector.on_message(&cx, peer(1));
         assert!(detector.is_suspected(&cx, &peer(1)) && !detector.is_suspected(&cx, &peer(2)));
-        detector.on_heartbeat(&cx, peer(1), HEARTBEAT);
+        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
         assert!(!detector.is_suspected(&cx, &peer(1)));
     }
 

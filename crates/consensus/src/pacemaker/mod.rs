@@ -97,6 +97,8 @@ struct Pace {
     rested: bool,
     /// The steps to the term that the leader hands off to.
     handoff: Option<u32>,
+    /// When this validator first saw that the leader was late.
+    noticed_at: Option<Duration>,
     /// Since when the leader has been in doubt, and since when the view has failed.
     doubted_at: Option<Duration>,
     failed_at: Option<Duration>,
@@ -333,10 +335,12 @@ impl Pacemaker {
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
         let missed = pace.busy_since.or(situation.omitted_since).is_some();
+        // After a stall of this validator's own, the heartbeats are probably waiting to be read.
+        let has_listened = pace.noticed_at.is_some_and(|at| now >= at + detector.margin(cx) / 2);
         let apart = pace.view.1 == 0 && self.paces.values().any(|other| other.view != pace.view);
         [
             (missed && detector.is_down(cx, &leader), TimeoutReason::LeaderDown),
-            (detector.is_silent(cx, &leader), TimeoutReason::LeaderSilent),
+            (detector.is_silent(cx, &leader) && has_listened, TimeoutReason::LeaderSilent),
             (
                 pace.busy_since.is_some_and(|since| expired(since.max(pace.history.progressed_at) + unseen)),
                 TimeoutReason::NoProgress,
@@ -417,6 +421,7 @@ impl Pacemaker {
         }
         let missed_at = detector.overdue_at(cx, &leader).filter(|_| late).unwrap_or(now);
         pace.doubted_at = pace.doubted_at.or(Some(missed_at)).filter(|_| late || failure.is_some());
+        pace.noticed_at = pace.noticed_at.or(Some(now)).filter(|_| late);
         pace.failed_at = pace.failed_at.or(Some(now)).filter(|_| failure.is_some());
 
         let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));

@@ -75,7 +75,7 @@ impl Bench {
             let (leader, mut outbox) = (self.current_leader(), Outbox::default());
             if !self.silent.contains(&leader) {
                 self.detector.on_message(&self.cx, leader);
-                self.detector.on_heartbeat(&self.cx, leader, HEARTBEAT);
+                self.detector.on_heartbeat(&self.cx, leader, HEARTBEAT, HEARTBEAT);
             }
             self.pacemaker.on_timer(&self.cx, &mut outbox, &mut self.detector, A, &self.situation, &[]);
             for output in outbox.take() {

@@ -81,7 +81,7 @@ impl Timeouts {
             return None;
         }
         (self.steps, self.attempts) = (steps, self.attempts + 1);
-        self.next_at = now + (TIMEOUT_REPEAT_MIN * self.attempts.min(100) as u32).min(TIMEOUT_REPEAT_MAX) + delay;
+        self.next_at = now + (TIMEOUT_REPEAT_MIN * self.attempts.min(100) as u32 + delay).min(TIMEOUT_REPEAT_MAX);
         Some(self.attempts - 1)
     }
 }

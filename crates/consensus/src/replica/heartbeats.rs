@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use super::{Replica, decided_in};
 use crate::acceptor::Mark;
-use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, STANDBY_PROMISED};
+use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, STANDBY_PROMISED};
 use crate::overlay::Holdings;
 use crate::{Heartbeat, Lack, Message, Route};
 
@@ -98,12 +98,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&self.cx.me).is_some());
-        let promised = match heartbeat.route.lets_rest(placement, &self.cx.me) {
-            _ if heartbeat.idle => IDLE_HEARTBEAT_PROMISED,
-            true => STANDBY_PROMISED,
-            false => HEARTBEAT,
+        let (interval, promised) = match heartbeat.route.lets_rest(placement, &self.cx.me) {
+            _ if heartbeat.idle => (IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED),
+            true => (STANDBY_PROMISED, STANDBY_PROMISED),
+            false => (HEARTBEAT, HEARTBEAT),
         };
-        self.detector.on_heartbeat(&self.cx, from, promised);
+        self.detector.on_heartbeat(&self.cx, from, interval, promised);
         ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, heartbeat.handoff));
         if heartbeat.handoff.is_some() {
             self.next_step = self.cx.now.monotonic;
