@@ -10,8 +10,8 @@ const LOSS_MAX: f64 = 0.1;
 /// The share of parts that may need a retransmission. On a short path that costs only a few milliseconds.
 const FAR_RISK: f64 = 1e-5;
 const NEAR_RISK: f64 = 2e-3;
-/// The same for long bursts, against which spares are dear.
-const BURST_RISK: f64 = 1e-3;
+/// Against bursts, a spare is added while it lowers that share by this much. Very long ones are left to retransmission.
+const BURST_GAIN_MIN: f64 = 2.5e-4;
 const COPIES_MAX: usize = 4;
 /// How long a copy waits for a ride before it gets a packet of its own. On a clean path it waits for the next block's
 /// messages, since packets cost far more than bytes.
@@ -43,6 +43,12 @@ impl Redundancy {
         (self.0.lost / self.0.packets.max(100.0)).min(LOSS_MAX)
     }
 
+    /// The mean length of a burst, erring on the long side while few have been seen.
+    fn burst(&self) -> f64 {
+        let Tally { lost, bursts, .. } = self.0;
+        1.0 + (lost - bursts).max(0.0) / (bursts + 1.0) * (1.0 + 2.0 / (bursts + 1.0).sqrt())
+    }
+
     pub fn copy_wait(&self) -> Duration {
         if self.loss() < CLEAN_LOSS_MAX { CLEAN_COPY_WAIT } else { LOSSY_COPY_WAIT }
     }
@@ -52,12 +58,12 @@ impl Redundancy {
         // Copies go out some milliseconds apart, but parity follows its part at once, and must outlast a burst.
         let (burst, most) = match originals {
             1 => (1.0, COPIES_MAX - 1),
-            _ => (((self.0.lost + 1.0) / (self.0.bursts + 1.0)).max(1.0), originals / 4 + 10),
+            _ => (self.burst(), originals / 4 + 14),
         };
         let enough = |&spares: &usize| {
             let (packets, starts) = (originals + spares, loss / burst);
-            let outlasted = packets as f64 * starts * (1.0 - 1.0 / burst).powi(spares as i32);
-            chance_of_more(spares, packets, starts) <= risk && outlasted <= BURST_RISK
+            let gain_of_another = packets as f64 * starts * (1.0 - 1.0 / burst).powi(spares as i32) / burst;
+            chance_of_more(spares, packets, starts) <= risk && gain_of_another < BURST_GAIN_MIN
         };
         (0..most).find(enough).unwrap_or(most)
     }
@@ -89,7 +95,8 @@ mod tests {
         assert_eq!(spares(0.0, 0.0, true), [1, 2, 4]);
         assert_eq!(spares(40.0, 40.0, false), [1, 2, 3]);
         assert_eq!(spares(40.0, 40.0, true), [2, 3, 5]);
-        assert_eq!(spares(40.0, 13.0, true), [2, 10, 13]);
-        assert_eq!(spares(2_000.0, 1_000.0, true), [3, 10, 12]);
+        assert_eq!(spares(40.0, 13.0, true), [2, 14, 18]);
+        assert_eq!(spares(100.0, 1.0, true), [3, 1, 2]);
+        assert_eq!(spares(2_000.0, 1_000.0, true), [3, 12, 13]);
     }
 }
