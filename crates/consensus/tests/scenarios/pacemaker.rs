@@ -1,0 +1,80 @@
+//! How soon a partition works again after its leader or its partner has gone.
+
+use chimera_consensus::{Note, TimeoutReason};
+
+use crate::cluster::{A, Cluster, GATEWAY};
+use crate::fakes::Command;
+use crate::{disjoint, overlapping};
+
+/// Runs until the gateway holds a proof of the command, and returns the milliseconds that took.
+fn time(cluster: &mut Cluster, command: Command) -> u128 {
+    let (entry, began) = (cluster.submit(command), cluster.now);
+    while cluster.proven(&entry).is_none() {
+        cluster.run(10);
+        assert!((cluster.now - began).as_secs() < 30, "{:?}", cluster.notes);
+    }
+    (cluster.now - began).as_millis()
+}
+
+fn term(cluster: &mut Cluster) -> u32 {
+    cluster.replica(GATEWAY).status().ledgers[0].term
+}
+
+#[test]
+fn a_partner_that_keeps_going_dark_costs_no_more_each_time() {
+    for (dark_ms, light_ms) in [(0, 0), (3_000, 300), (500, 5_000)] {
+        let mut cluster = disjoint();
+        for spell in 0..6 {
+            cluster.cut.extend(4..8);
+            let wait = time(&mut cluster, Command::Own(A, spell));
+            assert!(wait <= 2_300, "own business took {wait} ms in spell {spell} of {dark_ms} ms");
+            cluster.run(dark_ms);
+            cluster.cut.clear();
+            let wait = time(&mut cluster, Command::Bundle(spell));
+            assert!(wait <= 3_000, "a bundle took {wait} ms after spell {spell} of {dark_ms} ms");
+            cluster.run(light_ms);
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_steps_down_is_replaced_with_no_timeout() {
+    let mut cluster = overlapping();
+    let leader = cluster.leader();
+    let wait = cluster.load(1_500, |cluster, ms| {
+        if ms == 500 {
+            cluster.replica(leader).step_down();
+        }
+    });
+    assert!(wait <= 260 && !cluster.replica(leader).is_leader(), "{wait}");
+    assert!(
+        cluster.notes.iter().all(|(_, note)| *note == Note::TimedOut(TimeoutReason::Handoff)),
+        "{:?}",
+        cluster.notes
+    );
+}
+
+#[test]
+fn leaders_take_turns_under_load_and_an_idle_one_stays() {
+    let mut cluster = Cluster::base_chain(0..4);
+    cluster.run(70_000);
+    assert_eq!(term(&mut cluster), 0);
+    let waits: Vec<_> = (0..700).map(|number| time(&mut cluster, Command::Bundle(number))).collect();
+    assert!(waits.iter().all(|&wait| wait <= 260), "{waits:?}");
+    assert_eq!(term(&mut cluster), 2);
+}
+
+#[test]
+fn validators_that_start_one_by_one_keep_their_first_leader() {
+    let mut cluster = overlapping();
+    cluster.load(100, |_, _| {});
+    let leader = cluster.leader();
+    (0..GATEWAY).for_each(|index| cluster.kill(index));
+    for index in [leader].into_iter().chain((0..GATEWAY).filter(|&index| index != leader)) {
+        cluster.start(index);
+        cluster.run(400);
+    }
+    cluster.run(6_000);
+    cluster.load(100, |_, _| {});
+    assert!(term(&mut cluster) <= 1 && cluster.replica(GATEWAY).is_joint(), "{:?}", cluster.notes);
+}
