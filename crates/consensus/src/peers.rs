@@ -85,7 +85,7 @@ impl FailureDetector {
     /// One stall can at most triple the margin, and one that no margin would cover was an outage.
     fn note_stall(&mut self, cx: &Context, overdue: Duration) {
         let counted = overdue.min(self.margin(cx) * 3 / STALLS_PER_MARGIN);
-        if overdue < MARGIN_MAX && counted > self.recent_stall(cx) {
+        if overdue * STALLS_PER_MARGIN < MARGIN_MAX && counted > self.recent_stall(cx) {
             self.stall = (counted, cx.now.monotonic);
         }
     }
@@ -191,7 +191,7 @@ impl FailureDetector {
 
     /// How long to wait for what takes a few round trips and some work.
     pub fn patience(&self, cx: &Context) -> Duration {
-        cx.config.timing.timeout + 2 * (DELAYS_PER_MARGIN * self.ambient_delay).max(self.margin(cx) - MARGIN_MIN)
+        cx.config.timing.timeout + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(self.margin(cx) - MARGIN_MIN)
     }
 
     /// Whether the peer's connection has broken lately, and nothing has come since.

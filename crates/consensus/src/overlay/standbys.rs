@@ -12,11 +12,13 @@ use chimera_types::{Committee, Identity, Network, Signers};
 use crate::context::Context;
 use crate::durations::HOLD;
 use crate::outbox::Outbox;
-use crate::placement::Region;
+use crate::placement::{Region, on_one_host};
 use crate::{Message, Proposal};
 
-/// The weight beyond a quorum that keeps voting, in thousandths: near each region, and at least in all.
-const SPARE_NEARBY: u64 = 10;
+/// The weight beyond a quorum that keeps voting, in thousandths: near each region, and at least in all. Without the first,
+/// one slow machine makes a region wait for the farthest votes. On one host, more voters only take cores from the rest.
+const SPARE_NEARBY: u64 = 70;
+const SHARED_SPARE_NEARBY: u64 = 10;
 const SPARE_IN_ALL: u64 = 80;
 const HELD_BYTES_MAX: usize = 512 << 10;
 
@@ -56,6 +58,8 @@ struct Room(Vec<Circle>);
 impl Room {
     /// `regions` begins with the usual leader's.
     fn new(network: &Network, committee: &Committee, regions: &[Region]) -> Room {
+        let shared = on_one_host(committee.members().iter().map(|member| &member.card));
+        let nearby = if shared { SHARED_SPARE_NEARBY } else { SPARE_NEARBY };
         let everyone = (0..committee.members().len()).collect();
         let mut circles =
             vec![Circle::new(committee, everyone, |total, heaviest| heaviest.max(total * SPARE_IN_ALL / 1_000))];
@@ -67,7 +71,7 @@ impl Room {
             };
             let suffices = |&radius: &u64| committee.quorate(within(radius)).len() == committee.sets().len();
             let radius = regions.iter().map(arrival).filter(suffices).min().unwrap_or(u64::MAX);
-            let circle = Circle::new(committee, within(radius).collect(), |total, _| total * SPARE_NEARBY / 1_000);
+            let circle = Circle::new(committee, within(radius).collect(), |total, _| total * nearby / 1_000);
             circles.extend((!circles.contains(&circle)).then_some(circle));
         }
         Room(circles)

@@ -37,6 +37,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.cx.mine().contains(&l)) {
                     continue;
                 }
+                // A proposal that was sent again may come after its descendants' decision.
+                if offer.height < self.decided_in(&offer.ballot) {
+                    continue;
+                }
                 // A vote on an empty block's child covers it too.
                 let is_child = |next: &Statement| self.tree.extends(ledger, &next.block, &offer.block);
                 if node.block.entries.is_empty()
