@@ -92,7 +92,7 @@ fn the_excess_is_turned_away_and_what_was_accepted_commits() {
     cluster.stock("0-65535");
     let stopped = ["s0", "s1"];
     stopped.iter().for_each(|name| cluster.stop(name));
-    let option = json!({"pools": vec!["room"; 31], "count": 1});
+    let option = json!({"pools": Vec::from_iter((0..31).map(|night| format!("unknown-{night}"))), "count": 1});
     let large = |number| {
         let legs = json!([{"ledger": "hotel", "any_of": vec![&option; 32]}]);
         json!({"op": "book", "key": format!("b-{number}"), "legs": legs, "wait_ms": 0}).to_string()

@@ -1,7 +1,8 @@
 //! Measures what a booking, a read, stock and a snapshot cost one replica, on skewed data.
 //!
-//! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK]`
+//! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK] [FLAG]...`
 //!
+//! With `--leader` each batch is admitted first. With `--brief` it stops after the bookings on warm and cold caches.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
 mod replica;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use chimera_inventory::View;
 use chimera_ops::{Author, BatchSigner, Operation, Stock};
-use chimera_types::{Entry, LedgerId, Sets};
+use chimera_types::{Application, Entry, LedgerId, Sets};
 
 use crate::replica::{JOINT, LEDGERS, Replica, cpu_time, network, secret};
 use crate::traffic::{Traffic, pool_name};
@@ -24,7 +25,7 @@ const UNDECIDED_BLOCKS: usize = 10;
 const GATEWAYS: usize = 5;
 const BATCHES_PER_BLOCK: usize = 50;
 const BOOKINGS_PER_BATCH_MIN: usize = 5;
-const COLD_BLOCKS: usize = 400;
+const COLD_BLOCKS: usize = 200;
 const ROUNDS: usize = 5;
 /// More than a core's caches, which it shares with other validators in a large localnet.
 const EVICTION_BYTES: usize = 64 << 20;
@@ -64,6 +65,10 @@ fn memory(field: &str) -> usize {
     value.map_or(0, |kibibytes: usize| kibibytes * 1_024 / 1_000_000)
 }
 
+fn has_flag(flag: &str) -> bool {
+    std::env::args().any(|argument| argument == flag)
+}
+
 fn micros(time: Duration, count: usize) -> f64 {
     time.as_secs_f64() * 1e6 / count as f64
 }
@@ -89,6 +94,11 @@ fn book(
         let entries: Vec<Entry> = (0..per_block).step_by(per_batch).enumerate().map(seal).collect();
         bytes += entries.iter().map(Entry::size).sum::<usize>();
         black_box(&mut *eviction).iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+        if has_flag("--leader") {
+            let start = cpu_time();
+            entries.iter().for_each(|entry| drop(joint.app.admit(entry).unwrap()));
+            joint.busy += cpu_time() - start;
+        }
         joint.extend(&entries, UNDECIDED_BLOCKS);
     }
     (micros(joint.busy, blocks * per_block), bytes / (blocks * per_block))
@@ -114,6 +124,9 @@ fn main() {
     for per_block in [per_block, GATEWAYS * BOOKINGS_PER_BATCH_MIN] {
         let (each, _) = book(&mut joint, &mut traffic, COLD_BLOCKS, per_block, &mut vec![0; EVICTION_BYTES]);
         println!("booking on cold caches, {per_block} in a block: {each:.2} µs");
+    }
+    if has_flag("--brief") {
+        return;
     }
     joint.evict_pieces();
     let (each, _) = book(&mut joint, &mut traffic, COLD_BLOCKS, per_block, &mut []);

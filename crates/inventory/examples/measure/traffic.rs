@@ -41,7 +41,8 @@ impl Traffic {
         for (leg, most_pools) in [(0, 6.0), (1, 2.0)] {
             let (pools, count) = (1 + (self.uniform() * most_pools) as u8, 1 + (self.uniform() * 3.0) as u8);
             bundle.choices.push(Choice { leg, ledger: leg, pools, want: Want::Lowest(count) });
-            bundle.pools.extend((0..pools).map(|_| PoolRef::Number(self.pool() as u32)));
+            let first = self.pool();
+            bundle.pools.extend((first..).take(pools.into()).map(|night| PoolRef::Number((night % self.pools) as u32)));
         }
         commands.push(Command { key: key(0, self.bookings), body: Body::Book(bundle) });
         if self.uniform() < 0.12 {
