@@ -61,15 +61,15 @@ impl Market<'_> {
 
     /// Executes a batch whose pool numbers exist.
     pub fn run(&mut self, standing: &Standing, commands: &mut [Command], scratch: &mut Scratch, leaves: &mut Leaves) {
-        self.prepare(standing.account, commands, scratch, leaves);
-        let Scratch { numbers, probes, bytes, meter } = scratch;
+        self.prepare(standing.account, commands, scratch);
+        let Scratch { numbers, probes, operations, meter, .. } = scratch;
         let (mut numbers, mut answer, rules) = (&numbers[..], Answer::default(), self.book.summary.rules);
         let mut work = self.work();
-        for (command, &probe) in commands.iter().zip(&*probes) {
+        for ((command, &probe), &operation) in commands.iter().zip(&*probes).zip(&*operations) {
             let Command { key, body } = command;
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
             let own = numbers.split_off(..pools).unwrap_or_default();
-            let subject = Subject { author: standing.author, key, operation: body.digest(bytes), kind: body.kind() };
+            let subject = Subject { author: standing.author, key, operation, kind: body.kind() };
             let answered = match rules.meters_work() && meter.is_spent() {
                 true => Err(Reason::Busy),
                 false => self.answer(standing, (&subject, body, own, probe), leaves.next_index(), &mut answer),

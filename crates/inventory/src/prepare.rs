@@ -3,13 +3,12 @@
 use chimera_ops::Author;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command, PoolRef};
-use chimera_types::{BLOCK_WORK_MAX, LedgerId};
+use chimera_types::{BLOCK_WORK_MAX, Hash, LedgerId};
 
 use crate::Inventory;
 use crate::entries::Opened;
 use crate::market::Market;
 use crate::pools::Pools;
-use crate::receipts::Leaves;
 use crate::storage::Probe;
 use crate::work::Meter;
 
@@ -24,6 +23,8 @@ pub struct Scratch {
     pub numbers: Vec<u32>,
     /// One for each command's key, and then one for each booking that a command refers to.
     pub probes: Vec<Probe>,
+    /// The digest of each command's body.
+    pub operations: Vec<Hash>,
     pub bytes: Vec<u8>,
     pub meter: Meter,
 }
@@ -83,8 +84,8 @@ impl Inventory {
 
 impl Market<'_> {
     /// Fills `scratch`, and puts each pool's digest in its command.
-    pub fn prepare(&self, account: Var, commands: &mut [Command], scratch: &mut Scratch, leaves: &mut Leaves) {
-        let Scratch { numbers, probes, .. } = scratch;
+    pub fn prepare(&self, account: Var, commands: &mut [Command], scratch: &mut Scratch) {
+        let Scratch { numbers, probes, bytes, operations, .. } = scratch;
         numbers.clear();
         for_each_option(commands, |ledger, references| {
             let pools = self.pools(ledger);
@@ -102,8 +103,6 @@ impl Market<'_> {
         keys.for_each(|key| probes.push(self.book.records.probe(account, key)));
         self.book.records.prefetch(probes);
 
-        leaves.hash();
-
         for_each_option(commands, |ledger, references| {
             let pools = self.pools(ledger);
             for reference in references {
@@ -112,5 +111,6 @@ impl Market<'_> {
                 }
             }
         });
+        Body::digest_each(commands.iter().map(|command| &command.body), bytes, operations);
     }
 }

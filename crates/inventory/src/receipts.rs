@@ -8,7 +8,7 @@ use chimera_types::{Hash, Height, LedgerId, PartitionId, Rules};
 
 use crate::records::{Answer, Found, Records};
 
-const UNHASHED_MAX: usize = 16;
+const UNHASHED_MAX: usize = chimera_types::SIDE_BY_SIDE;
 
 /// The outcomes of an executed block. They can be read on any thread.
 pub struct Receipts {
@@ -136,13 +136,12 @@ impl Leaves {
         }
     }
 
-    /// Hashes the leaves that were added since the last call. It is work to do while waiting for memory.
+    /// Hashes the leaves that were added since the last call.
     pub fn hash(&mut self) {
         let mut start = self.hashed_bytes;
-        for &end in &self.leaf_ends[self.hashes.len()..] {
-            self.hashes.push(merkle::leaf(&self.bytes[start..end]));
-            start = end;
-        }
+        let leaves =
+            self.leaf_ends[self.hashes.len()..].iter().map(|&end| &self.bytes[std::mem::replace(&mut start, end)..end]);
+        merkle::leaves(leaves, &mut self.hashes);
         if self.keep { self.hashed_bytes = start } else { self.bytes.clear() }
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Rules, byte_string};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Rules, SIDE_BY_SIDE, byte_string};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
@@ -36,6 +36,7 @@ impl PoolDigest {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Key([u8; 1 + KEY_BYTES_MAX]);
 
+const BODY_DOMAIN: &[u8; 12] = b"chimera/1/op";
 const UUID_BYTES: usize = 16;
 
 /// Only the one spelling that is written back.
@@ -413,9 +414,24 @@ impl Body {
     /// The operation's digest, if every pool in it is a digest. `scratch` only saves an allocation.
     pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
         scratch.clear();
-        scratch.extend_from_slice(b"chimera/1/op");
+        scratch.extend_from_slice(BODY_DOMAIN);
         append(scratch, self);
         Hash(Sha256::digest(scratch).into())
+    }
+
+    /// Replaces the contents of `digests` with the [`Body::digest`] of each, in less time.
+    pub fn digest_each<'a>(bodies: impl Iterator<Item = &'a Body>, scratch: &mut Vec<u8>, digests: &mut Vec<Hash>) {
+        let (mut bodies, mut bounds) = (bodies.peekable(), [0; SIDE_BY_SIDE + 1]);
+        digests.clear();
+        while bodies.peek().is_some() {
+            scratch.clear();
+            let write = |(end, body): (&mut usize, &Body)| {
+                append(scratch, &(BODY_DOMAIN, body));
+                *end = scratch.len();
+            };
+            let count = bounds[1..].iter_mut().zip(&mut bodies).map(write).count();
+            Hash::of_each(&[], bounds[..=count].windows(2).map(|bounds| &scratch[bounds[0]..bounds[1]]), digests);
+        }
     }
 
     /// The cost of executing it, in the unit of [`chimera_types::Admission::work`].

@@ -56,6 +56,9 @@ byte_string!(
     32
 );
 
+/// The most messages that [`Hash::of_each`] hashes at once.
+pub const SIDE_BY_SIDE: usize = 32;
+
 struct Hasher(Sha256);
 
 impl std::io::Write for Hasher {
@@ -80,6 +83,21 @@ impl Hash {
         Hash(hasher.0.finalize().into())
     }
 
+    /// Appends the SHA-256 of `prefix` and each message. They are hashed side by side, with the vector or hash
+    /// instructions that the processor has. See journal/booking-cost.md.
+    pub fn of_each<'a>(prefix: &[u8], messages: impl IntoIterator<Item = &'a [u8]>, hashes: &mut impl Extend<Hash>) {
+        let (mut messages, mut group, mut digests) =
+            (messages.into_iter(), [&[][..]; SIDE_BY_SIDE], [[0; 32]; SIDE_BY_SIDE]);
+        loop {
+            let count = group.iter_mut().zip(&mut messages).map(|(slot, message)| *slot = message).count();
+            tape_sha256::hash_many_prefixed(prefix, &group[..count], &mut digests[..count]);
+            hashes.extend(digests[..count].iter().copied().map(Hash));
+            if count < SIDE_BY_SIDE {
+                return;
+            }
+        }
+    }
+
     /// BLAKE3 of bytes that only replicas hash.
     pub fn of_bulk(bytes: &[u8]) -> Hash {
         Hash(blake3::hash(bytes).into())
@@ -89,4 +107,24 @@ impl Hash {
 /// The borsh encoding of `value`.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashing_side_by_side_agrees_with_hashing_one_by_one() {
+        let bytes: Vec<u8> = (0..700u32).map(|at| (at * at % 251) as u8).collect();
+        for (prefix, count, step) in
+            (0..70).flat_map(|count| [(0, count, 0), (1, count, 1), (12, count, 7), (1, count, 0)])
+        {
+            let messages = (0..count).map(|at| &bytes[at..][..count + at * step]);
+            let one =
+                |message| Hash(Sha256::new().chain_update(&bytes[..prefix]).chain_update(message).finalize().into());
+            let mut hashes = Vec::new();
+            Hash::of_each(&bytes[..prefix], messages.clone(), &mut hashes);
+            assert_eq!(hashes, messages.map(one).collect::<Vec<_>>());
+        }
+    }
 }

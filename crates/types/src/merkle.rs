@@ -3,10 +3,15 @@
 
 use sha2::{Digest, Sha256};
 
-use crate::Hash;
+use crate::{Hash, SIDE_BY_SIDE};
 
 pub fn leaf(bytes: &[u8]) -> Hash {
     Hash(Sha256::new().chain_update([0]).chain_update(bytes).finalize().into())
+}
+
+/// Appends the hash of each leaf.
+pub fn leaves<'a>(leaves: impl IntoIterator<Item = &'a [u8]>, hashes: &mut Vec<Hash>) {
+    Hash::of_each(&[0], leaves, hashes);
 }
 
 fn node(left: &Hash, right: &Hash) -> Hash {
@@ -24,8 +29,14 @@ impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let above = level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| node(&pair[0], right)));
-            levels.push(above.collect());
+            let ((pairs, last), mut above) = (level.as_chunks::<2>(), Vec::with_capacity(level.len().div_ceil(2)));
+            for group in pairs.chunks(SIDE_BY_SIDE) {
+                let mut joined = [[[0; 32]; 2]; SIDE_BY_SIDE];
+                joined.iter_mut().zip(group).for_each(|(bytes, pair)| *bytes = pair.map(|hash| hash.0));
+                Hash::of_each(&[1], joined[..group.len()].iter().map(|pair| pair.as_flattened()), &mut above);
+            }
+            above.extend(last);
+            levels.push(above);
         }
         Tree(levels)
     }
