@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK] [FLAG]...`
 //!
-//! With `--leader` each batch is admitted first. With `--brief` it stops after the bookings on warm and cold caches.
+//! With `--leader` each batch is admitted first. With `--warm` or `--brief` it stops after the bookings on warm or on cold caches.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
 mod replica;
@@ -96,7 +96,7 @@ fn book(
         black_box(&mut *eviction).iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
         if has_flag("--leader") {
             let start = cpu_time();
-            entries.iter().for_each(|entry| drop(joint.app.admit(entry).unwrap()));
+            assert!(entries.iter().all(|entry| joint.app.admit(entry).is_ok()));
             joint.busy += cpu_time() - start;
         }
         joint.extend(&entries, UNDECIDED_BLOCKS);
@@ -119,6 +119,9 @@ fn main() {
         let (each, bytes) = book(&mut joint, &mut traffic, bookings.div_ceil(ROUNDS * per_block), per_block, &mut []);
         let (longest, memory) = (joint.longest, memory("VmRSS"));
         println!("booking: {each:.2} µs, {bytes} bytes in a block; longest block {longest:.1?}; {memory} MB");
+    }
+    if has_flag("--warm") {
+        return;
     }
     println!("memory, with both base chains: {} MB at most", memory("VmHWM"));
     for per_block in [per_block, GATEWAYS * BOOKINGS_PER_BATCH_MIN] {
