@@ -7,6 +7,7 @@ use chimera_types::Workers;
 use prefetch_index::prefetch_index;
 use siphasher::sip::SipHasher13;
 
+const SLOTS_PER_LINE: usize = 8;
 const SHARDS: usize = 256;
 /// A shard is one table up to this many entries, and then [`TABLES_PER_LARGE_SHARD`].
 const SMALL_SHARD_ENTRIES: usize = 1 << 12;
@@ -153,11 +154,13 @@ impl Index {
         }
     }
 
-    /// Starts loading the probe's slot.
+    /// Starts loading the probe's slot, and the cache line after it, into which a search for a new name often runs.
     #[inline]
     pub fn prefetch(&self, probe: Probe) {
         let table = self.shards[probe.shard].table(probe.tag);
-        prefetch_index(&*table.slots, table.home(probe.tag));
+        let home = table.home(probe.tag);
+        prefetch_index(&*table.slots, home);
+        prefetch_index(&*table.slots, home + SLOTS_PER_LINE);
     }
 
     /// The positions of the name, modulo 2^32, and seldom those of another.
