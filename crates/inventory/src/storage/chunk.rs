@@ -10,13 +10,14 @@ use super::{Blob, PREFIX_BYTES};
 pub const CHUNK_ITEMS: u64 = 8_192;
 pub const GROUP_ITEMS: usize = 16;
 /// Where the table of groups starts in the whole blob.
-const GROUPS_AT: usize = PREFIX_BYTES + size_of::<u64>() + WORD_BYTES;
-const WORD_BYTES: usize = size_of::<u32>();
+pub(super) const GROUPS_AT: usize = PREFIX_BYTES + size_of::<u64>() + WORD_BYTES;
+pub(super) const WORD_BYTES: usize = size_of::<u32>();
 
 #[derive(Clone)]
 pub struct Chunk(pub(super) Blob);
 
-fn word(bytes: &[u8], at: usize) -> usize {
+#[inline]
+pub(super) fn word(bytes: &[u8], at: usize) -> usize {
     bytes.get(at..).and_then(<[u8]>::first_chunk).map_or(0, |word| u32::from_le_bytes(*word) as usize)
 }
 

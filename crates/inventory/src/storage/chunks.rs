@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Hash, Piece};
 
-use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS};
+use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk};
 
 /// A chunk that is no longer appended to.
 #[derive(Clone)]
@@ -61,8 +61,7 @@ impl Full {
 #[derive(Default)]
 pub struct Chunks {
     full: Vec<Full>,
-    ends: Vec<u32>,
-    data: Vec<u8>,
+    open: OpenChunk,
     /// Without one, every chunk stays in memory.
     cold: Option<ColdReader>,
 }
@@ -73,7 +72,7 @@ impl Chunks {
     }
 
     pub fn len(&self) -> u64 {
-        self.full.len() as u64 * CHUNK_ITEMS + self.ends.len() as u64
+        self.full.len() as u64 * CHUNK_ITEMS + self.open.count() as u64
     }
 
     /// In memory and on disk together.
@@ -82,7 +81,7 @@ impl Chunks {
             Place::Hot(chunk, _) => chunk.0.whole().len(),
             Place::Cold(address) => address.length,
         };
-        self.full.iter().map(length).sum::<usize>() + self.data.len()
+        self.full.iter().map(length).sum::<usize>() + self.open.item_bytes()
     }
 
     #[inline]
@@ -92,7 +91,7 @@ impl Chunks {
             Some(Place::Hot(chunk, _)) => chunk.get(slot),
             Some(Place::Cold(address)) => return Cow::Owned(self.reader().item(address, slot)),
             None if ordinal >= self.len() => &[],
-            None => self.open_item(slot),
+            None => self.open.get(slot),
         })
     }
 
@@ -107,7 +106,7 @@ impl Chunks {
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.data.len()
+        self.open.item_bytes()
     }
 
     /// If an item is on the disk, starts fetching it, and returns the bytes of its group.
@@ -121,12 +120,8 @@ impl Chunks {
         self.cold.as_mut().map_or(0, |cold| std::mem::take(cold.reads.get_mut()))
     }
 
-    fn open_item(&self, slot: usize) -> &[u8] {
-        &self.data[slot.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[slot] as usize]
-    }
-
     fn open_chunk(&self, time_ms: u64) -> Full {
-        Chunk::new(time_ms, self.ends.len(), |slot| self.open_item(slot)).into()
+        Chunk::new(time_ms, self.open.count(), |slot| self.open.get(slot)).into()
     }
 
     fn reader(&self) -> &ColdReader {
@@ -143,33 +138,26 @@ impl Chunks {
 
     /// Returns the size of the item.
     pub fn push(&mut self, time_ms: u64, write: impl FnOnce(&mut Vec<u8>)) -> usize {
-        let start = self.data.len();
-        write(&mut self.data);
-        let size = self.data.len() - start;
-        self.ends.push(self.data.len() as u32);
-        if self.ends.len() as u64 == CHUNK_ITEMS {
-            self.full.push(self.open_chunk(time_ms));
-            self.ends.clear();
-            self.data.clear();
+        let size = self.open.push(write);
+        if self.open.count() as u64 == CHUNK_ITEMS {
+            self.full.push(self.open.close(time_ms).into());
         }
         size
     }
 
     pub fn pop(&mut self) -> Vec<u8> {
-        if self.ends.is_empty()
+        if self.open.count() == 0
             && let Some(last) = self.full.len().checked_sub(1)
         {
             self.reopen(&self.load(last));
             self.full.pop();
         }
-        self.ends.pop();
-        self.data.split_off(self.ends.last().map_or(0, |&end| end as usize))
+        self.open.pop()
     }
 
     fn reopen(&mut self, chunk: &Chunk) {
         for slot in 0..chunk.count() {
-            self.data.extend_from_slice(chunk.get(slot));
-            self.ends.push(self.data.len() as u32);
+            self.open.push(|bytes| bytes.extend_from_slice(chunk.get(slot)));
         }
     }
 

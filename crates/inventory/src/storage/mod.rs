@@ -6,6 +6,7 @@ mod chunks;
 mod cold;
 mod index;
 mod names;
+mod open;
 mod paged;
 mod sparse;
 
@@ -15,5 +16,6 @@ pub use chunks::*;
 pub use cold::*;
 pub use index::*;
 pub use names::*;
+use open::OpenChunk;
 pub use paged::*;
 pub use sparse::*;
