@@ -11,7 +11,7 @@ use chimera_ops::{Run, Units};
 use chimera_types::Piece;
 use smallvec::SmallVec;
 
-use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces};
+use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces, Probe};
 use crate::table::{Pool, Row, STAMP_MASK, Table};
 use crate::unit_set::UnitSet;
 
@@ -193,7 +193,23 @@ impl Pools {
     }
 
     pub fn find(&self, digest: &PoolDigest) -> Option<u32> {
-        let mut candidates = self.numbers.candidates(self.numbers.probe(&digest.0)).map(|number| number as u32);
+        self.find_at(self.numbers.probe(&digest.0), digest)
+    }
+
+    /// The first of three steps that do what [`Pools::find`] does. Taking each step for many pools lets their cache
+    /// misses overlap.
+    pub fn start_finding(&self, digest: &PoolDigest) -> Probe {
+        let probe = self.numbers.probe(&digest.0);
+        self.numbers.prefetch(probe);
+        probe
+    }
+
+    pub fn go_on_finding(&self, probe: Probe) {
+        self.numbers.candidates(probe).take(1).for_each(|number| self.prefetch(number as u32));
+    }
+
+    pub fn find_at(&self, probe: Probe, digest: &PoolDigest) -> Option<u32> {
+        let mut candidates = self.numbers.candidates(probe).map(|number| number as u32);
         candidates.find(|&number| self.get(number).digest == *digest)
     }
 

@@ -57,6 +57,28 @@ fn for_each_option(commands: &mut [Command], mut visit: impl FnMut(LedgerId, &mu
 }
 
 impl Inventory {
+    /// Replaces the digests of bookings' pools with their numbers, where their ledgers have decided those.
+    pub fn shorten<'a>(&self, commands: impl IntoIterator<Item = &'a mut Command>) {
+        let mut sought = Vec::new();
+        for command in commands {
+            let Body::Book(bundle) = &mut command.body else { continue };
+            for (ledger, references) in bundle.options_mut() {
+                let Some(side) = self.side(ledger) else { continue };
+                let (pools, decided) = (&side.state.pools, side.decided().pools.count);
+                for reference in references {
+                    if let PoolRef::Digest(digest) = *reference {
+                        sought.push((pools, pools.start_finding(&digest), digest, decided, reference));
+                    }
+                }
+            }
+        }
+        sought.iter().for_each(|(pools, probe, ..)| pools.go_on_finding(*probe));
+        for (pools, probe, digest, decided, reference) in sought {
+            *reference =
+                pools.find_at(probe, &digest).filter(|&number| number < decided).map_or(*reference, PoolRef::Number);
+        }
+    }
+
     /// Starts fetching all the old bookings that a block refers to, so that the disk works on them at once.
     ///
     /// That decodes the batches twice, so it is done only while blocks do read from the disk.

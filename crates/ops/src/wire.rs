@@ -301,20 +301,6 @@ impl Command {
             (_, body) => Body::deserialize_reader(bytes).map(|read| *body = read),
         }
     }
-
-    /// Replaces the digests of a booking's pools with their numbers, where `number` knows them.
-    ///
-    /// A number must come from state that the pool's ledger has decided.
-    pub fn shorten(&mut self, number: impl Fn(LedgerId, &PoolDigest) -> Option<u32>) {
-        let Body::Book(bundle) = &mut self.body else { return };
-        for (ledger, pools) in bundle.options_mut() {
-            for pool in pools {
-                if let PoolRef::Digest(digest) = pool {
-                    *pool = number(ledger, digest).map_or(*pool, PoolRef::Number);
-                }
-            }
-        }
-    }
 }
 
 impl Bundle {

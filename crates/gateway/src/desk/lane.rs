@@ -149,10 +149,8 @@ impl Lane {
         }
         self.next_seal_ms = sealed_ms + SEAL_INTERVAL_MS;
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
-        for write in &mut rest {
-            write.command.shorten(|ledger, pool| app.pool_number(ledger, pool));
-            write.sealed = sealed;
-        }
+        app.shorten(rest.iter_mut().map(|write| &mut write.command));
+        rest.iter_mut().for_each(|write| write.sealed = sealed);
         // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
         let era_of = |write: &Write| if is_operator { write.put_off_at.unwrap_or(Height::MAX) } else { account_era };

@@ -135,7 +135,7 @@ impl Chain {
         let command = |json: &Value| {
             let op = operation(json.clone());
             let mut command = op.compile(&NETWORK, salt(&op)).unwrap();
-            command.shorten(|ledger, digest| self.app.pool_number(ledger, digest));
+            self.app.shorten([&mut command]);
             command
         };
         let commands: Vec<_> = ops.iter().map(command).collect();

@@ -181,7 +181,7 @@ impl Cluster {
         let mut commands: Vec<Command> = operations.iter().map(compile).collect();
         let mut signer = BatchSigner::new(network, partition, author, secret(key));
         let submit = move |replica: &mut Replica| {
-            commands.iter_mut().for_each(|c| c.shorten(|ledger, digest| replica.app().pool_number(ledger, digest)));
+            replica.app().shorten(&mut commands);
             let mut rest = &commands[..];
             while !rest.is_empty() {
                 let (entry, taken) = signer.seal(replica.app().era(), rest);
