@@ -1,6 +1,7 @@
 //! One author's writes in one partition, from the queue through signed batches to their certificates.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,8 +17,11 @@ use crate::admission::{Gate, Throttle};
 use crate::job::{self, Query, Task, Write};
 use crate::reply::{Answer, Certified, SharedProof};
 
-/// The least time between two batches. A write that comes after a longer pause leaves at once.
-const SEAL_INTERVAL_MS: u64 = 5;
+/// The least time between two batches is a share of that between two blocks, within this range. Each batch costs the
+/// leader a signature's check and every validator 140 bytes, which pays only while blocks are frequent. A write that comes
+/// after a longer pause leaves at once.
+const SEAL_INTERVAL_MS: RangeInclusive<u64> = 2..=5;
+const BATCHES_PER_BLOCK: u64 = 5;
 /// How often a lane with writes in flight looks at all of them.
 const REVIEW_INTERVAL_MS: u64 = 50;
 
@@ -37,6 +41,8 @@ pub(super) struct Lane {
     placements: BTreeMap<Hash, Placement>,
     sealed: u64,
     next_seal_ms: u64,
+    /// The times of the last blocks, oldest first.
+    block_times_ms: [u64; 9],
     /// The last batch had company, so more is likely to come before the next may leave.
     busy: bool,
     next_review_ms: u64,
@@ -81,6 +87,7 @@ impl Lane {
             placements: BTreeMap::new(),
             sealed: 0,
             next_seal_ms: 0,
+            block_times_ms: [0; _],
             busy: false,
             next_review_ms: 0,
         }
@@ -135,6 +142,12 @@ impl Lane {
         self.batches.values().map(|batch| batch.sealed_ms).min()
     }
 
+    fn seal_interval_ms(&self) -> u64 {
+        let [oldest, ref gaps @ ..] = self.block_times_ms;
+        let gap_ms = gaps[gaps.len() - 1].saturating_sub(oldest) / gaps.len() as u64;
+        (gap_ms / BATCHES_PER_BLOCK).clamp(*SEAL_INTERVAL_MS.start(), *SEAL_INTERVAL_MS.end())
+    }
+
     fn seal(&mut self, context: &mut Context) {
         let (mut rest, sealed_ms) = (std::mem::take(&mut self.queued), context.now_ms);
         if !context.replica.app().may_sign(&self.author, &self.identity) {
@@ -147,7 +160,7 @@ impl Lane {
             let new = rest.extract_if(.., |write| self.is_new_booking(write, context)).collect();
             fail(new, &job::account_full(), context);
         }
-        self.next_seal_ms = sealed_ms + SEAL_INTERVAL_MS;
+        self.next_seal_ms = sealed_ms + self.seal_interval_ms();
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
@@ -186,7 +199,7 @@ impl Lane {
             if batch.abandoned || now_ms >= batch.expires_ms {
                 batch.expire(if batch.abandoned { u64::MAX } else { now_ms }, context);
             }
-            self.next_review_ms = self.next_review_ms.min(batch.expires_ms.max(now_ms + SEAL_INTERVAL_MS));
+            self.next_review_ms = self.next_review_ms.min(batch.expires_ms.max(now_ms + SEAL_INTERVAL_MS.end()));
             !batch.abandoned
         });
         let batches = &self.batches;
@@ -199,6 +212,10 @@ impl Lane {
     }
 
     pub fn observe(&mut self, output: &Output, context: &mut Context) {
+        if let Output::Executed { block, .. } = output {
+            self.block_times_ms[0] = block.header.draft.time_ms;
+            self.block_times_ms.rotate_left(1);
+        }
         if self.batches.is_empty() {
             return self.placements.clear();
         }
