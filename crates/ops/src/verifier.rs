@@ -1,7 +1,8 @@
 //! The offline verifier: a block's proof costs a pairing, and each of its outcomes a few hashes.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
+use chimera_types::merkle::Climber;
 use chimera_types::{Hash, Height, LedgerId, Network, PartitionId, Proof, ProofError, Proven, SetId, Sets, merkle};
 
 use crate::codec::{List, Var};
@@ -96,8 +97,7 @@ pub struct ProvenBlock {
     partition: PartitionId,
     height: Height,
     hash: Hash,
-    root: Hash,
-    leaves: u32,
+    climber: Arc<Mutex<Climber>>,
     proven: Proven,
 }
 
@@ -109,8 +109,7 @@ impl ProvenBlock {
             partition: sets.partition(),
             height: proof.header.draft.height,
             hash: proof.header.hash(),
-            root: proof.header.results.outcomes,
-            leaves: proof.header.results.outcome_count,
+            climber: Arc::new(Climber::new(proof.header.results.outcomes, proof.header.results.outcome_count).into()),
         })
     }
 
@@ -130,8 +129,8 @@ impl ProvenBlock {
         let leaf = self.leaf(outcome, certificate).map_err(VerifyError::Outcome)?;
         let mut bytes = Vec::with_capacity(512);
         leaf.write(&mut bytes);
-        if merkle::climb(merkle::leaf(&bytes), certificate.position, self.leaves, &certificate.path) != Some(self.root)
-        {
+        let (hash, climber) = (merkle::leaf(&bytes), || self.climber.lock().unwrap_or_else(PoisonError::into_inner));
+        if !climber().reaches_root(hash, certificate.position, &certificate.path) {
             return Err(VerifyError::Outcome("the block has no such leaf"));
         }
         let assured = match (certificate.scope(), outcome.assurance.unwrap_or_default()) {

@@ -58,18 +58,98 @@ impl Tree {
 }
 
 /// The root that `path` leads to from leaf `index` of `count`, if the path has the right length.
-pub fn climb(leaf: Hash, mut index: u32, mut count: u32, path: &[Hash]) -> Option<Hash> {
+pub fn climb(leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
+    climb_until(leaf, index, count, path, |_, _, _| false)
+}
+
+/// Stops early at a node for which `is_known` holds, given its index in its level and the rest of the path.
+fn climb_until(
+    mut hash: Hash,
+    mut index: u32,
+    mut count: u32,
+    mut path: &[Hash],
+    mut is_known: impl FnMut(u32, Hash, &[Hash]) -> bool,
+) -> Option<Hash> {
     if index >= count {
         return None;
     }
-    let (mut hash, mut siblings) = (leaf, path.iter());
     while count > 1 {
+        if is_known(index, hash, path) {
+            return Some(hash);
+        }
         if index % 2 == 1 {
-            hash = node(siblings.next()?, &hash);
+            hash = node(path.split_off_first()?, &hash);
         } else if index + 1 < count {
-            hash = node(&hash, siblings.next()?);
+            hash = node(&hash, path.split_off_first()?);
         }
         (index, count) = (index / 2, count.div_ceil(2));
     }
-    siblings.next().is_none().then_some(hash)
+    path.is_empty().then_some(hash)
+}
+
+/// Checks paths to one root. It remembers the last good one, so that a neighbour's needs hashing only until they meet.
+#[derive(Debug, Clone)]
+pub struct Climber {
+    root: Hash,
+    count: u32,
+    /// The index and hash of each node on the last good path, from its leaf up, and how many siblings were left there.
+    nodes: Vec<(u32, Hash, usize)>,
+    path: Vec<Hash>,
+    trial: Vec<(u32, Hash, usize)>,
+}
+
+impl Climber {
+    pub fn new(root: Hash, count: u32) -> Climber {
+        Climber { root, count, nodes: Vec::new(), path: Vec::new(), trial: Vec::new() }
+    }
+
+    /// Whether [`climb`] would lead to the root.
+    pub fn reaches_root(&mut self, leaf: Hash, index: u32, path: &[Hash]) -> bool {
+        let mut has_met = false;
+        self.trial.clear();
+        let top = climb_until(leaf, index, self.count, path, |index, hash, rest| {
+            let step = (index, hash, rest.len());
+            has_met = self.nodes.get(self.trial.len()) == Some(&step) && self.path.ends_with(rest);
+            self.trial.extend((!has_met).then_some(step));
+            has_met
+        });
+        let is_good = has_met || top == Some(self.root);
+        if is_good {
+            self.nodes.resize(self.nodes.len().max(self.trial.len()), (0, Hash::ZERO, 0));
+            self.nodes[..self.trial.len()].copy_from_slice(&self.trial);
+            path.clone_into(&mut self.path);
+        }
+        is_good
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_climber_judges_every_path_as_a_fresh_climb_does() {
+        for count in [1, 2, 3, 7, 13, 64, 77] {
+            let leaves: Vec<_> = (0..count).map(|index: u32| leaf(&index.to_le_bytes())).collect();
+            let tree = Tree::new(leaves.clone());
+            let mut climber = Climber::new(tree.root(), count);
+            for index in (0..count).chain((0..count).map(|step| step * 31 % count)) {
+                let (own, path) = (leaves[index as usize], tree.path(index));
+                let damaged = (0..path.len()).map(|at| [&path[..at], &[Hash::ZERO], &path[at + 1..]].concat());
+                let resized =
+                    [[&path[..], &[own]].concat()].into_iter().chain(path.split_last().map(|(_, rest)| rest.to_vec()));
+                for _before_and_after in 0..2 {
+                    assert!(
+                        damaged.clone().chain(resized.clone()).all(|path| !climber.reaches_root(own, index, &path))
+                    );
+                    assert!(
+                        !climber.reaches_root(Hash::ZERO, index, &path) && !climber.reaches_root(own, index ^ 1, &path)
+                    );
+                    assert!(
+                        climber.reaches_root(own, index, &path) && climb(own, index, count, &path) == Some(tree.root())
+                    );
+                }
+            }
+        }
+    }
 }
