@@ -7,7 +7,7 @@ use chimera_types::{Handover, Hash, LedgerId, Network, PartitionId, Proof};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::wire::PoolDigest;
+use crate::wire::{Body, PoolDigest, PoolRef};
 use crate::*;
 
 /// Together with its outcome's other fields, all that is needed to rebuild a leaf and climb to a decided header.
@@ -76,29 +76,42 @@ pub struct Receipt {
     pub path: Vec<Hash>,
 }
 
-/// All that an outcome needs of its operation: the names of the pools that it may hold, each after its length.
+/// All that an outcome needs of its operation: the pools that it may hold. Each is a digest, a length and a name.
 #[derive(Debug, Clone, Default)]
-pub struct PoolNames(String);
+pub struct PoolNames(Vec<u8>);
 
 impl PoolNames {
     /// For an operation as [`Request::parse`] returned it.
     pub fn of(op: &Operation) -> PoolNames {
-        let mut joined = String::with_capacity(op.holdable_pools().map(|name| 1 + name.len()).sum());
-        for name in op.holdable_pools() {
-            if let Ok(length) = u8::try_from(name.len()) {
-                joined.push(length.into());
-                joined.push_str(name);
-            }
-        }
-        PoolNames(joined)
+        PoolNames::with(op, op.holdable_pools().map(|name| PoolDigest::of(name)))
     }
 
-    fn by_digest(&self) -> SmallVec<[(PoolDigest, &str); 16]> {
-        let (mut names, mut rest) = (SmallVec::new(), self.0.chars());
-        while let Some(length) = rest.next() {
-            let (name, after) = rest.as_str().split_at(length as usize);
-            names.push((PoolDigest::of(name), name));
-            rest = after.chars();
+    /// The same without hashing, given what [`Operation::compile`] made of the operation.
+    pub fn of_compiled(op: &Operation, body: &Body) -> PoolNames {
+        let Body::Book(bundle) = body else { return PoolNames::of(op) };
+        let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
+        PoolNames::with(op, bundle.pools.iter().map_while(digest))
+    }
+
+    fn with(op: &Operation, digests: impl Iterator<Item = PoolDigest>) -> PoolNames {
+        let size = |name: &String| size_of::<PoolDigest>() + 1 + name.len();
+        let mut bytes = Vec::with_capacity(op.holdable_pools().map(size).sum());
+        for (name, digest) in op.holdable_pools().zip(digests) {
+            if let Ok(length) = u8::try_from(name.len()) {
+                bytes.extend_from_slice(&digest.0);
+                bytes.push(length);
+                bytes.extend_from_slice(name.as_bytes());
+            }
+        }
+        PoolNames(bytes)
+    }
+
+    fn by_digest(&self) -> SmallVec<[(PoolDigest, &[u8]); 16]> {
+        let (mut names, mut rest) = (SmallVec::new(), &self.0[..]);
+        while let Some((digest, [length, after @ ..])) = rest.split_first_chunk() {
+            let name;
+            (name, rest) = after.split_at(usize::from(*length));
+            names.push((PoolDigest(*digest), name));
         }
         names.sort_unstable_by_key(|&(digest, _)| digest);
         names
@@ -140,7 +153,7 @@ impl Receipt {
         }
         let names = if holds.is_empty() { SmallVec::new() } else { names.by_digest() };
         let name = |pool: &PoolDigest| match names.binary_search_by_key(pool, |&(digest, _)| digest) {
-            Ok(index) => names[index].1.to_owned(),
+            Ok(index) => String::from_utf8(names[index].1.to_vec()).unwrap_or_default(),
             Err(_) => pool.to_string(),
         };
         let hold = |held: &Held<PoolDigest>| Hold {

@@ -123,7 +123,7 @@ impl<'a> Intake<'a> {
         }
 
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
-        let (names, sealed, reply) = (PoolNames::of(op), None, Some(reply));
+        let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let write =
             Write { command, names, salt, operator, assurance, wait_ms, sealed, put_off_at: None, reply, permit };
         self.tray(partition).jobs.push(Job::Write(Box::new(write)));

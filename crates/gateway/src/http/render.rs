@@ -42,15 +42,23 @@ impl Renderer {
             }
         };
         outcome.line = self.numbered.then_some(label.line);
+        let path = outcome.certificate.as_mut().map(|certificate| std::mem::take(&mut certificate.path));
         serde_json::to_writer(&mut *json, &outcome).expect("an outcome has a JSON form");
-        if let Some((certificate, proof)) = outcome.certificate.as_ref().zip(proof)
-            && self.must_carry(certificate.block, &proof)
-        {
-            // The certificate is the outcome's last field, so the proof goes before the last two braces.
-            json.truncate(json.len() - 2);
-            for part in [br#","proof":"#, proof.json(), b"}}"] {
-                json.extend_from_slice(part);
+        if let Some((certificate, path)) = outcome.certificate.as_ref().zip(path) {
+            // The certificate is the outcome's last field, and the path is its own. That is most of an answer's bytes,
+            // and needs no search for characters to escape.
+            json.truncate(json.len() - "]}}".len());
+            for (index, hash) in path.iter().enumerate() {
+                json.extend_from_slice(if index == 0 { b"\"" } else { b",\"" });
+                json.extend_from_slice(const_hex::Buffer::<32>::new().format(&hash.0).as_bytes());
+                json.push(b'"');
             }
+            json.push(b']');
+            if let Some(proof) = proof.filter(|proof| self.must_carry(certificate.block, proof)) {
+                json.extend_from_slice(br#","proof":"#);
+                json.extend_from_slice(proof.json());
+            }
+            json.extend_from_slice(b"}}");
         }
         json.push(b'\n');
         self.api.metrics.count(label.class, &outcome, now - label.received);
