@@ -102,5 +102,5 @@ Byzantine voter.
 
 ## Not covered
 
-Liveness, three ledgers, unequal weights, two lost disks, a rolled-back disk that is trusted, pruning, snapshots, reads
+Liveness, three ledgers, unequal weights, two lost disks without a [recovery](way-back.md), a rolled-back disk that is trusted, pruning, snapshots, reads
 and the inventory's own undo. Those are left to the simulator.

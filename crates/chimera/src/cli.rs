@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::{accounts, bookings, feed, items, pools, rebalance, retire, status, stock, validators, verify};
 use crate::setup::{configure, genesis, keygen, tokens};
-use crate::{demo, localnet, logging, serve};
+use crate::{demo, localnet, logging, recover, serve};
 
 /// What a shell reports of a program that SIGPIPE ended.
 const EXIT_CLOSED_PIPE: i32 = 141;
@@ -95,6 +95,9 @@ enum Command {
     Validator(serve::ValidatorArgs),
     /// Runs a gateway
     Gateway(serve::ConfigFile),
+    /// Brings a ledger back after a third or more of its weight has lost its disks
+    #[command(subcommand)]
+    Recover(recover::Command),
 
     /// Offers open-loop load through the HTTP API
     Bench(chimera_bench::Args),
@@ -151,6 +154,7 @@ impl Cli {
             Command::Configure(args) => configure::run(args).map(Termination::report),
             Command::Validator(args) => serve::validator(args).map(Termination::report),
             Command::Gateway(file) => serve::gateway(file).map(Termination::report),
+            Command::Recover(command) => recover::run(command).map(Termination::report),
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),
             Command::Check(args) => chimera_check::run(args, crate::tables::read_listed_stock),

@@ -9,6 +9,7 @@ mod localnet;
 mod logging;
 mod margins;
 mod progress;
+mod recover;
 mod serve;
 mod setup;
 pub mod tables;

@@ -1,6 +1,6 @@
 //! `chimera validator` and `chimera gateway`: the processes that hold keys and run until they are stopped.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use chimera_gateway::{GatewayConfig, Server, ValidatorConfig};
@@ -33,12 +33,25 @@ enum ValidatorStep {
         #[arg(long, value_name = "FILE")]
         pass: Option<PathBuf>,
     },
+    /// Copies the data directory of a stopped validator. Whoever starts on the copy has its data, but not its standing
+    Backup {
+        #[command(flatten)]
+        file: ConfigFile,
+        /// A new directory
+        #[arg(long, value_name = "DIR")]
+        to: PathBuf,
+        /// A file system's snapshot of the data directory, to copy while the validator runs
+        #[arg(long, value_name = "DIR")]
+        from: Option<PathBuf>,
+    },
 }
 
 pub fn validator(args: ValidatorArgs) -> Result<()> {
     forbid_core_dumps()?;
-    if let Some(ValidatorStep::Init { file, pass }) = args.step {
-        return init(file, pass);
+    match args.step {
+        Some(ValidatorStep::Init { file, pass }) => return init(file, pass),
+        Some(ValidatorStep::Backup { file, to, from }) => return back_up(file, &to, from),
+        None => {}
     }
     let file = args.config.context("give --config")?;
     let config = ValidatorConfig::read(&file)?;
@@ -55,6 +68,14 @@ fn init(ConfigFile { config }: ConfigFile, pass: Option<PathBuf>) -> Result<()> 
     Ok(())
 }
 
+fn back_up(ConfigFile { config }: ConfigFile, to: &Path, from: Option<PathBuf>) -> Result<()> {
+    let mut node = ValidatorConfig::read(&config)?.node;
+    node.data_dir = from.unwrap_or(node.data_dir);
+    chimera_node::back_up(&node, to)?;
+    println!("Wrote {}. To restore it, copy it to the data directory's place and start without `init`.", to.display());
+    Ok(())
+}
+
 pub fn gateway(ConfigFile { config: file }: ConfigFile) -> Result<()> {
     forbid_core_dumps()?;
     let config = GatewayConfig::read(&file)?;
@@ -64,7 +85,7 @@ pub fn gateway(ConfigFile { config: file }: ConfigFile) -> Result<()> {
 }
 
 /// A dump would hold the keys. A limit on its size is not enough: the kernel ignores that when it pipes the dump.
-fn forbid_core_dumps() -> Result<()> {
+pub fn forbid_core_dumps() -> Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     Ok(())

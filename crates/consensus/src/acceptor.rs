@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Height, Kind, LedgerId, Rank, Statement};
+use chimera_types::{Epoch, Hash, Height, Kind, LedgerId, Rank, Statement};
 
 use crate::VoteRefusal;
 
@@ -39,6 +39,18 @@ pub struct Votes {
     pub voted: Option<Mark>,
     /// The highest 2a, which need not be the latest.
     pub lock: Option<Mark>,
+}
+
+/// See [`Acceptor::end_epoch`].
+#[derive(Debug, Clone, Copy)]
+pub struct Ending {
+    pub epoch: Epoch,
+    pub height: Height,
+    pub block: Hash,
+    pub highest: Option<Mark>,
+    pub decided: Height,
+    pub is_lost: bool,
+    pub abandon: bool,
 }
 
 /// One validator's votes in one partition, for each of its ledgers.
@@ -84,6 +96,30 @@ impl Acceptor {
         // A 1b in a higher ballot may have been for a block that doesn't extend this one.
         let allowed = |_, votes: &Votes, mark: Mark| votes.voted.is_none_or(|voted| voted.rank <= mark.rank);
         self.cast(statement, mine, allowed, |votes| &mut votes.lock)
+    }
+
+    /// Signs the handover `block` that ends a ledger's epoch after lost disks, and votes no more in that epoch.
+    ///
+    /// The block's parent has the polka `highest`, and is or extends the block decided at height `decided`. A validator
+    /// whose log is intact is a *witness*: it refuses if it is locked on anything later. So if every quorum has a witness,
+    /// no other block can have been decided, or ever be. It signs one such block, unless it is told to `abandon` that.
+    pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending) -> bool {
+        let &Ending { epoch, height, block, highest, decided, is_lost, abandon } = ending;
+        let rank = (epoch, u32::MAX, u32::MAX - u32::from(is_lost));
+        let allowed = match self.votes(ledger).lock {
+            Some(lock) if lock.rank >= (epoch, u32::MAX, 0) => lock.rank.0 == epoch && (abandon || lock.block == block),
+            lock => is_lost || lock <= highest || lock.is_some_and(|lock| lock.height <= decided),
+        };
+        if allowed {
+            let mark = Some(Mark { rank, height, block });
+            self.0.insert(ledger, Votes { voted: mark, lock: mark });
+        }
+        allowed
+    }
+
+    /// Whether it has ended this epoch without knowing its own votes in it.
+    pub fn ended_blindly(&self, ledger: LedgerId, epoch: Epoch) -> bool {
+        self.votes(ledger).lock.is_some_and(|lock| lock.rank == (epoch, u32::MAX, u32::MAX - 1))
     }
 
     /// Acts from now on as if it had cast both votes for a decided block.

@@ -14,6 +14,7 @@ mod reads;
 mod recovery;
 mod rejoining;
 mod repair;
+mod salvage;
 mod seals;
 mod snapshots;
 mod status;
@@ -31,6 +32,7 @@ use chimera_types::{
 };
 
 pub use self::repair::Repairs;
+pub use self::salvage::Anchor;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;

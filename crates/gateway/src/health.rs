@@ -51,6 +51,7 @@ pub struct Vitals {
     /// By this replica's own state.
     pub account_is_refused: bool,
     pub repairs: Repairs,
+    pub is_on_dropped_fork: bool,
 }
 
 pub struct Health {
@@ -149,6 +150,10 @@ pub fn troubles(office: &Office) -> Vec<Trouble> {
         }
         if vitals.findings.is_unknown || vitals.account_is_refused {
             add(NotAdmitted, not_admitted(office, partition));
+        }
+        if vitals.is_on_dropped_fork {
+            let advice = "stop it, keep the data directory as evidence, and start it on an empty one";
+            add(DroppedFork, format!("this node's copy of {name} has blocks that a recovery has dropped; {advice}"));
         }
         let Repairs { gaps, blocks, pieces, diverged } = vitals.repairs;
         if diverged {

@@ -14,6 +14,7 @@ use chimera_types::{
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
 use crate::prepare::{UNKNOWN_POOL, numbers_exist};
 use crate::records::Name;
+use crate::recovery::{Approved, RECOVERY_TAG};
 use crate::side::{Side, SideSummary};
 use crate::track::Track;
 use crate::{Inventory, validators};
@@ -30,6 +31,7 @@ pub enum Opened<'a> {
     Handover(&'a Arc<Handover>),
     Evidence(LedgerId, &'a Evidence),
     Marker,
+    Recovery(Box<Approved>),
 }
 
 impl<'a> Opened<'a> {
@@ -41,6 +43,7 @@ impl<'a> Opened<'a> {
                 (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
+                (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,
             },
             (Entry::Handover(handover), [_, _, ..]) => {
@@ -61,6 +64,7 @@ impl<'a> Opened<'a> {
             Opened::Import(import) => Some(import.ledger),
             Opened::PeerHandover(PeerHandover { ledger, .. }) | Opened::Evidence(ledger, _) => Some(*ledger),
             Opened::Handover(handover) => Some(handover.set.id.ledger),
+            Opened::Recovery(approved) => Some(approved.recovery.ledger),
             Opened::Marker => None,
         }
     }
@@ -83,6 +87,7 @@ impl<'a> Opened<'a> {
         match self {
             Opened::Batch(_) | Opened::Marker => 0,
             Opened::Import(import) => import.work(),
+            Opened::Recovery(_) => BLOCK_WORK_MAX,
             Opened::PeerHandover(_) | Opened::Handover(_) | Opened::Evidence(..) => 2 * PAIRING_WORK,
         }
     }
@@ -102,6 +107,8 @@ impl<'a> Opened<'a> {
                 validators::without(validators::successor(&side.set, &None), &evidence.offender).is_some()
             }
             Opened::Batch(_) | Opened::Marker => true,
+            // No leader orders it.
+            Opened::Recovery(_) => false,
         }
     }
 
@@ -131,6 +138,7 @@ impl<'a> Opened<'a> {
             Opened::PeerHandover(carried) => adoptable(&carried.handover),
             Opened::Handover(handover) => adoptable(handover),
             Opened::Evidence(_, evidence) => evidence.verify(network),
+            Opened::Recovery(_) => false,
             Opened::Batch(_) | Opened::Marker => true,
         }
     }

@@ -227,6 +227,10 @@ impl Inventory {
                     *next_set = next;
                 }
             }
+            Opened::Recovery(approved) => {
+                side.recover(&self.network, run.draft, &approved)?;
+                *next_set = Some(validators::successor(&side.summary.set, next_set));
+            }
             Opened::Marker => {}
         }
         Ok(())

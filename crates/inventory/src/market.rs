@@ -156,6 +156,14 @@ impl Market<'_> {
         }
     }
 
+    #[inline]
+    fn names_withheld_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
+        self.sides.iter().map(|side| &side.state).filter(|side| !side.summary.v2.withheld.is_empty()).any(|side| {
+            let own = offers(bundle, numbers).filter(|offer| offer.choice.ledger == side.ledger);
+            own.flat_map(|offer| offer.numbers).any(|pool| side.summary.v2.withheld.contains(pool))
+        })
+    }
+
     /// Returns the booking that stands until this one is confirmed, if there is one.
     fn book(
         &mut self,
@@ -167,6 +175,7 @@ impl Market<'_> {
     ) -> Option<Box<Live>> {
         let barred = if preempted { Some(Reason::Cancelled) } else { standing.barred };
         let result = match barred {
+            None if self.names_withheld_pool(bundle, numbers) => Err((Reason::UnitUnavailable, None)),
             Some(reason) => Err((reason, None)),
             None => self.replace_and_take(standing, bundle, numbers, answer),
         };

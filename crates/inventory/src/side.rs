@@ -45,6 +45,8 @@ pub struct SideV2 {
     pub consent: u32,
     /// Of the operator's keys.
     pub pruned: Pruned,
+    /// The pools that a recovery has taken off sale.
+    pub withheld: Arc<std::collections::BTreeSet<u32>>,
 }
 
 /// The small part of a side, which every block copies.

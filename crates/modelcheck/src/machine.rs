@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use chimera_consensus::acceptor::{Acceptor, Chains, Mark};
+use chimera_consensus::acceptor::{Acceptor, Chains, Ending, Mark};
 use chimera_types::{Hash, Height, Kind, LedgerId, SetId, Statement};
 
 use crate::facts::{self, Facts, Votes, WIPED};
@@ -61,7 +61,7 @@ impl Machines {
     pub fn explore(world: &World) -> Machines {
         let (mut machines, mut by_role, exhibits) = (Machines::default(), BTreeMap::new(), world.exhibits());
         for &name in &world.correct {
-            let role = (world.sets_of(name), world.scenario.wiped == Some(name));
+            let role = (world.sets_of(name), world.scenario.wiped.contains(&name));
             let start = *by_role.entry(role).or_insert_with(|| machines.add(&Role::new(world, &exhibits, name)));
             machines.starts.push(start);
         }
@@ -153,7 +153,7 @@ impl<'a> Role<'a> {
             false => Vec::new(),
         };
         let gates = world.proposals.iter().map(gate).collect();
-        Role { world, sets, wipes: world.scenario.wiped == Some(name), gates }
+        Role { world, sets, wipes: world.scenario.wiped.contains(&name), gates }
     }
 
     fn moves(&self, local: &Local) -> Vec<Move> {
@@ -165,7 +165,11 @@ impl<'a> Role<'a> {
             let mine = one_b.ballot.sets.iter().filter(|set| self.sets.contains(set));
             let mine: Vec<_> = mine.map(|set| set.ledger).collect();
             let lost = || mine.iter().filter(|ledger| local.wiped && !local.rejoined.contains_key(ledger));
-            if lost().next().is_none() {
+            if self.world.scenario.recoveries.contains(&proposal) {
+                moves.extend(
+                    mine.iter().flat_map(|&ledger| self.recover(local, proposal, ledger, lost().next().is_some())),
+                );
+            } else if lost().next().is_none() {
                 moves.extend(self.one_b(local, proposal, &mine));
                 moves.extend(self.two_a(local, proposal, &mine));
             }
@@ -176,6 +180,21 @@ impl<'a> Role<'a> {
             }
         }
         moves
+    }
+
+    /// Signs a recovery, on the strength of any polka of its parent.
+    fn recover(&self, local: &Local, proposal: usize, ledger: LedgerId, is_lost: bool) -> Vec<Move> {
+        let (world, Statement { ballot, height, block, .. }) = (self.world, &self.world.proposals[proposal]);
+        let parent = world.chain(ledger, block).nth(1).map(|parent| parent.hash);
+        let polkas = world.proposals_of(ledger).filter(|(_, one_b)| Some(one_b.block) == parent);
+        let polkas = polkas.map(|(p, one_b)| (Mark::of(one_b, ledger), world.full_polka(p)));
+        let sign = |(highest, needs)| {
+            let (mut next, epoch) = (local.clone(), ballot.sets[0].epoch);
+            let ending = Ending { epoch, height: *height, block: *block, highest, decided: 0, is_lost, abandon: false };
+            next.rejoined.entry(ledger).or_insert(world.origin());
+            next.acceptor.end_epoch(ledger, &ending).then_some((Step::Vote(Kind::TwoA, proposal), needs, next))
+        };
+        polkas.chain(parent.is_none().then_some((None, 0))).filter_map(sign).collect()
     }
 
     fn has_marker(&self, ledger: LedgerId, block: &Hash) -> bool {

@@ -25,7 +25,10 @@ pub(crate) struct Sketch {
 pub struct Scenario {
     pub(crate) sets: Vec<(SetId, Vec<&'static str>)>,
     pub(crate) byzantine: Vec<&'static str>,
-    pub(crate) wiped: Option<&'static str>,
+    pub(crate) wiped: Vec<&'static str>,
+    pub(crate) witnesses: Vec<&'static str>,
+    /// The proposals that are signed by hand, as recoveries.
+    pub(crate) recoveries: Vec<usize>,
     pub(crate) blocks: Vec<Sketch>,
     pub(crate) proposals: Vec<(Ballot, &'static str)>,
     /// The promises that no schedule may break.
@@ -60,9 +63,18 @@ impl Scenario {
         Scenario { byzantine: members.split_whitespace().collect(), ..self }
     }
 
-    /// This correct validator may lose its disk, once, at any moment.
-    pub fn wiping(self, member: &'static str) -> Scenario {
-        Scenario { wiped: Some(member), ..self }
+    /// Each of these correct validators may lose its disk, once, at any moment.
+    pub fn wiping(self, members: &'static str) -> Scenario {
+        Scenario { wiped: members.split_whitespace().collect(), ..self }
+    }
+
+    /// Plans to recover with any of these handover blocks, each of which needs a quorum that has these witnesses.
+    pub fn recovering(mut self, set: &str, blocks: &'static str, witnesses: &'static str) -> Scenario {
+        let first = self.proposals.len();
+        let is_shared = self.sets.iter().any(|(id, _)| id.ledger > 0);
+        self = self.ballot(0, is_shared.into(), set, blocks);
+        self.recoveries.extend(first..self.proposals.len());
+        Scenario { witnesses: witnesses.split_whitespace().collect(), ..self }
     }
 
     /// A block with a parent on each of its ledgers, like `A:origin B:X`.

@@ -19,6 +19,10 @@ pub const QUICK: &[Entry] = &[
     ("handover", handover),
     ("joint-handover", joint_handover),
     ("lost-disk", lost_disk),
+    ("recovery", recovery),
+    ("recovery-with-one-witness", recovery_with_one_witness),
+    ("recovery-with-a-liar", recovery_with_a_liar),
+    ("joint-recovery", joint_recovery),
 ];
 
 pub const LARGE: &[Entry] = &[
@@ -243,4 +247,53 @@ fn lost_disk() -> Scenario {
 
 fn lost_disk_large() -> Scenario {
     wiping().ballot(0, 0, "A0", "X Y N").ballot(1, 0, "A0", "O N Y").ballot(2, 0, "A0", "N2 O Z")
+}
+
+/// A recovery could follow the origin, X or its rival Z. Votes from before the loss can arrive at any time.
+fn recovering(wiped: &'static str, witnesses: &'static str) -> Scenario {
+    let sets = Scenario::default().set("A0", "p q r s").set("A1", "p q r s").wiping(wiped);
+    let blocks = sets.block("X", "A:origin").block("Y", "A:X").block("Z", "A:origin");
+    let with_plan = |scenario: Scenario, (name, parent)| scenario.block(name, parent).handing_over_to("A1");
+    [("R", "A:origin"), ("RX", "A:X"), ("RZ", "A:Z")]
+        .into_iter()
+        .fold(blocks, with_plan)
+        .block("N", "A:RX")
+        .ballot(0, 0, "A0", "X Y")
+        .ballot(1, 0, "A0", "Z")
+        .recovering("A0", "R RX RZ", witnesses)
+        .ballot(0, 0, "A1", "N")
+}
+
+/// Every quorum has a witness.
+fn recovery() -> Scenario {
+    recovering("r s", "p q").keeps(&[NoFork]).reaches("A:RZ").reaches("A:X A:N")
+}
+
+/// The plan then says that decided blocks may be lost.
+fn recovery_with_one_witness() -> Scenario {
+    recovering("q r s", "p").breaks(&[NoFork])
+}
+
+fn recovery_with_a_liar() -> Scenario {
+    recovering("r s", "p q").byzantine("q").breaks(&[NoFork])
+}
+
+/// A recovers alone, beside or on top of a bundle's block, while B goes on.
+fn joint_recovery() -> Scenario {
+    Scenario::default()
+        .set("A0", "p q r s")
+        .set("A1", "p q r s")
+        .set("B0", "b")
+        .wiping("r s")
+        .block("J", "A:origin B:origin")
+        .block("Jb", "B:J")
+        .block("R", "A:origin")
+        .handing_over_to("A1")
+        .block("RJ", "A:J")
+        .handing_over_to("A1")
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 1, "B0", "Jb")
+        .recovering("A0", "R RJ", "p q")
+        .keeps(&[NoFork, FullStands])
+        .reaches("A:RJ B:Jb")
 }

@@ -64,8 +64,8 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
 /// Tells a replica that all its peers are starting too, so that it trusts its log.
 pub fn start_together<'a>(replica: &mut Replica<Inert, Log>, peers: impl Iterator<Item = &'a Identity>) {
     let side = |&ledger: &LedgerId| SideStatus {
-        set: SetId { ledger, epoch: 0 },
-        line: Hash::ZERO,
+        set: replica.sets().latest(ledger).id,
+        line: replica.sets().line(replica.sets().latest(ledger).id).unwrap_or(Hash::ZERO),
         disputed: false,
         term: 0,
         round: 0,

@@ -80,7 +80,8 @@ impl World {
             let (height, block) = (node.draft().height, node.hash);
             world.proposals.push(Statement { kind: Kind::OneB, ballot: ballot.clone(), height, block });
         }
-        world.electorates = world.sets.keys().map(|&id| world.electorate(id)).collect();
+        world.electorates =
+            world.sets.keys().flat_map(|&id| [false, true].map(|by_hand| world.electorate(id, by_hand))).collect();
         world
     }
 
@@ -115,16 +116,18 @@ impl World {
         Node { name, hash: header.hash(), block: Arc::new(Block { header, entries }), content }
     }
 
-    fn electorate(&self, id: SetId) -> Electorate {
+    fn electorate(&self, id: SetId, by_hand: bool) -> Electorate {
         let committee = self.committee(&[id]);
         let is_quorum = |group: &Vec<usize>| {
             let signs = |name: &str| self.is_byzantine(name) || group.iter().any(|&i| self.correct[i] == name);
             let members = committee.members().iter().enumerate().filter(|(_, member)| signs(&member.card.name));
             !committee.quorate(members.map(|(index, _)| index)).is_empty()
+                && (!by_hand || self.scenario.witnesses.iter().all(|witness| signs(witness)))
         };
         let members = |mask: Facts| (0..self.correct.len()).filter(|i| mask >> i & 1 == 1).collect::<Vec<_>>();
         let groups = facts::minimal((0..1 << self.correct.len()).filter(|&mask| is_quorum(&members(mask))).collect());
         let proposals = self.proposals.iter().enumerate().filter(|(_, one_b)| one_b.ballot.sets.contains(&id));
+        let proposals = proposals.filter(|(p, _)| self.scenario.recoveries.contains(p) == by_hand);
         let votes = proposals.map(|(p, _)| facts::vote(Kind::OneB, p) | facts::vote(Kind::TwoA, p)).sum();
         Electorate { ledger: id.ledger, votes, groups: groups.into_iter().map(members).collect() }
     }

@@ -116,9 +116,17 @@ impl DataDir {
 
     /// A partition's folder, which is created if need be. One that was made for another owner is refused.
     pub fn store(&self, partition: PartitionId) -> Result<PathBuf> {
-        let path = self.path.join(format!("{}.store", self.network.partition_name(partition)));
+        let path = self.store_path(partition);
         owner::claim(&path, &self.network, partition, self.identity)?;
         Ok(path)
+    }
+
+    pub fn store_path(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(format!("{}.store", self.network.partition_name(partition)))
+    }
+
+    pub fn has_store(&self, partition: PartitionId) -> bool {
+        self.store_path(partition).is_dir()
     }
 
     pub fn has_joined(&self, ledger: LedgerId) -> bool {

@@ -4,6 +4,7 @@
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
 //! parcels of their [`Courier`]s.
 
+mod backup;
 mod census;
 mod config;
 mod courier;
@@ -23,6 +24,7 @@ mod report;
 pub mod roll;
 mod storage;
 
+pub use backup::back_up;
 pub use census::Connected;
 pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;

@@ -31,6 +31,8 @@ pub struct Call {
     pub votes: bool,
     /// Drawn when the caller's process started.
     pub process: u64,
+    /// The caller plans a recovery, and will ask for the receiver's highest polka.
+    pub canvasses: bool,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -83,11 +85,12 @@ impl Presence {
 }
 
 /// Calls validators at their cards' addresses from a key of no standing, as a command can. The handshake proves their
-/// keys and their network. Returns the answers that came in time, each with how far its clock is ahead of this one's.
+/// keys and their network. Any `news` goes first. Returns the answers that came in time, each with how far its clock is ahead of this one's.
 pub fn call_from_outside(
     network: &Network,
     partition: PartitionId,
     cards: &[&Card],
+    news: Option<&Message>,
     wait_max: Duration,
 ) -> Result<BTreeMap<Identity, (Presence, i64)>> {
     let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
@@ -99,7 +102,10 @@ pub fn call_from_outside(
         if start.elapsed() >= due {
             due += REPEAT_INTERVAL;
             let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));
-            silent.for_each(|card| endpoint.send(card.identity, call.clone()));
+            for card in silent {
+                news.iter().for_each(|news| endpoint.send(card.identity, encode(news).into()));
+                endpoint.send(card.identity, call.clone());
+            }
         }
         endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
         for event in events.drain(..) {

@@ -7,4 +7,5 @@ mod first_start;
 mod health;
 mod operators;
 mod processes;
+mod recovery;
 mod site;

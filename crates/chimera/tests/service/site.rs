@@ -45,17 +45,23 @@ pub struct Site {
 impl Site {
     /// Each validator has the same weight in hotel and in rail. Nothing has run yet.
     pub fn generate(validators: &[&str]) -> Site {
+        Site::generate_with(&validators.iter().map(|&name| (name, 1, 1)).collect::<Vec<_>>())
+    }
+
+    /// With each validator's weights in hotel and in rail.
+    pub fn generate_with(validators: &[(&str, u32, u32)]) -> Site {
         let number = SITES.fetch_add(1, Relaxed);
         let _turn = TURNS[number as usize % TURNS.len()].lock().unwrap_or_else(PoisonError::into_inner);
         let host = Ipv4Addr::from_bits(0x7f40_0000 | (std::process::id() & 0x3fff) << 8 | (number + 1));
         let home = tempfile::tempdir().unwrap();
-        let rows: String = validators.iter().map(|name| format!("{name},eu,{host},1,1\n")).collect();
+        let rows: String =
+            validators.iter().map(|(name, hotel, rail)| format!("{name},eu,{host},{hotel},{rail}\n")).collect();
         std::fs::write(home.path().join("network.csv"), format!("name,region,host,hotel,rail\n{rows}")).unwrap();
         let mut script = Command::new(format!("{DEPLOY}/generate.sh"));
         script.current_dir(home.path()).args(["network.csv", "out", &format!("eu={host}")]).env("CHIMERA", PROGRAM);
         script.envs([("LISTEN", host.to_string()), ("API_LISTEN", host.to_string())]);
         finish(script.env("PEER_PORT", "17400").env("API_PORT", FIRST_API_PORT.to_string())).ok();
-        let names = validators.iter().chain([&GATEWAY]).map(|&name| name.into()).collect();
+        let names = validators.iter().map(|row| row.0).chain([GATEWAY]).map(Into::into).collect();
         let site = Site { running: BTreeMap::new(), host, names, home, _turn };
         let generated = format!("gateway-eu-{}", site.api(GATEWAY).port());
         let config =

@@ -15,7 +15,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             true => side.standing == Standing::Ready && (fresh || !self.rejoin.is_trusted(ledger)),
             false => fresh,
         };
-        started && !self.snapshots.has_diverged() && side.decided.0 >= self.rejoin.reached(ledger)
+        started
+            && !self.snapshots.has_diverged()
+            && !self.is_on_dropped_fork(ledger)
+            && side.decided.0 >= self.rejoin.reached(ledger)
     }
 
     pub(super) fn lost_ledgers(&self) -> Vec<LedgerId> {

@@ -85,6 +85,7 @@ impl Reporter {
             account_is_refused: context.vantage().is_ready(None)
                 && context.office.authority.signers.get(&None).is_some_and(refused),
             repairs: replica.repairs(),
+            is_on_dropped_fork: context.ledgers().iter().any(|&ledger| replica.is_on_dropped_fork(ledger)),
         };
         context.office.health.update(context.partition, Some(vitals));
     }

@@ -61,18 +61,23 @@ pub enum TroubleKind {
     NotAdmitted,
     /// Its disk or its state is damaged, and it is repairing that from its peers.
     Damaged,
+    /// It has decided blocks that its ledger went on without, after losing its disks.
+    DroppedFork,
 }
 
 impl TroubleKind {
-    pub const ALL: [TroubleKind; 9] = {
+    pub const ALL: [TroubleKind; 10] = {
         use TroubleKind::*;
-        [Stopping, CutOff, StuckDisk, Stalled, WrongClock, SharedKey, TimeAhead, NotAdmitted, Damaged]
+        [Stopping, CutOff, StuckDisk, Stalled, WrongClock, SharedKey, TimeAhead, NotAdmitted, Damaged, DroppedFork]
     };
 
     /// Whether a node with this trouble is unfit to serve. Those that one faulty validator could feign don't count.
     pub fn disables(self, role: Role) -> bool {
         use TroubleKind::*;
-        matches!((self, role), (Stopping | CutOff | StuckDisk | Stalled, _) | (WrongClock, Role::Validator))
+        matches!(
+            (self, role),
+            (Stopping | CutOff | StuckDisk | Stalled | DroppedFork, _) | (WrongClock, Role::Validator)
+        )
     }
 }
 

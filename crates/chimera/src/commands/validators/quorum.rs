@@ -26,7 +26,8 @@ pub fn of_members(ledger: &LedgerStatus) -> Prospects {
 pub fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card]) -> Result<Prospects> {
     let partitions = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&ledger));
     let answers = std::thread::scope(|scope| {
-        let call = |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, ANSWER_WAIT_MAX)?));
+        let call =
+            |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, None, ANSWER_WAIT_MAX)?));
         let calls: Vec<_> = partitions.map(|partition| scope.spawn(move || call(partition))).collect();
         calls.into_iter().map(|call| call.join().expect("a call doesn't panic")).collect::<Result<Vec<_>>>()
     })?;

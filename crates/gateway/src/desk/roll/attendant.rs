@@ -57,8 +57,11 @@ impl Attendant {
         context: &mut Context,
     ) -> Vec<Identity> {
         let (now_ms, knows_caller) = (context.now_ms, context.replica.knows(&from));
-        let caller_has_twin = knows_caller && self.note(from, &call, now_ms);
+        let caller_has_twin = knows_caller && !call.canvasses && self.note(from, &call, now_ms);
         self.count(context);
+        if call.canvasses && context.replica.is_validator(&from) {
+            context.replica.prove_locks();
+        }
         let names_leaders = !call.leaders.is_empty();
         call.leaders.truncate(LEADERS_PER_LEDGER * LEDGERS_PER_PARTITION_MAX);
         call.leaders.retain(|leader| context.replica.is_validator(leader));

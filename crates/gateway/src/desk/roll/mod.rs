@@ -142,7 +142,7 @@ impl Roster {
             let votes = seats(context).iter().any(|seat| seat.votes)
                 && !health.disk_is_stuck()
                 && self.findings.clock_error_ms.is_none();
-            let call = Call { sent_ms: context.now_ms, leaders, votes, process: health.process };
+            let call = Call { sent_ms: context.now_ms, leaders, votes, process: health.process, canvasses: false };
             context.replica.send_roll_call(to, RollCall::Call(call).encode());
         }
     }

@@ -1,0 +1,67 @@
+//! `chimera recover`: the way back for a ledger that has lost too many disks to decide anything.
+//!
+//! One validator makes a plan, the operator approves it, a quorum of validators sign it, and anyone finishes it. The
+//! signatures are the decision of one handover block in each of the ledger's partitions.
+
+mod plan;
+mod runner;
+mod signing;
+mod survey;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// With one validator stopped: finds what can be kept, and shows what can't be ruled out. It signs nothing
+    Plan {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[arg(long)]
+        ledger: String,
+        /// A validator with an intact disk that won't sign, and so can't vouch for anything
+        #[arg(long, value_name = "VALIDATOR")]
+        without: Vec<String>,
+        /// The units that would go off sale are listed beside it, in FILE.csv
+        #[arg(long, default_value = "recovery.plan", value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Shows a plan, and with --key adds the operator's signature to it
+    Approve {
+        plan: PathBuf,
+        #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
+        genesis: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        key: Option<PathBuf>,
+    },
+    /// With this validator stopped: checks an approved plan against its disk, and signs. It then votes only in the new epoch
+    Sign {
+        plan: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// Signs although it has signed another plan. Finishing both would fork the ledger, so destroy that one's signatures
+        #[arg(long)]
+        abandon_earlier: bool,
+    },
+    /// Adds the signatures up, and gives the new epoch to the running validators. It can be repeated
+    Finish {
+        plan: PathBuf,
+        #[arg(required = true)]
+        signatures: Vec<PathBuf>,
+        #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
+        genesis: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    crate::serve::forbid_core_dumps()?;
+    match command {
+        Command::Plan { config, ledger, without, out } => survey::plan(&config, &ledger, &without, &out),
+        Command::Approve { plan, genesis, key } => signing::approve(&plan, &genesis, key.as_deref()),
+        Command::Sign { plan, config, out, abandon_earlier } => signing::sign(&plan, &config, &out, abandon_earlier),
+        Command::Finish { plan, signatures, genesis } => signing::finish(&plan, &signatures, &genesis),
+    }
+}

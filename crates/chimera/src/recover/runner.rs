@@ -1,0 +1,153 @@
+//! Runs a stopped validator's replicas inside a command, without its API.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use chimera_gateway::ValidatorConfig;
+use chimera_node::roll::{Call, Presence, RollCall};
+use chimera_node::{Hook, Node, Now, Output, Replica, Role};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
+
+use crate::setup::first_start;
+
+const CANVASS_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer shows its highest polka one round after it is asked to prove it, and the answers come in order.
+const ROUNDS_TO_BE_HEARD: u32 = 3;
+/// How long peers that don't answer are waited for.
+const CANVASS_MAX: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type Task = Box<dyn FnOnce(&mut Replica, &Canvasser) + Send>;
+
+/// Keeps asking every validator of a partition what it has.
+#[derive(Default)]
+pub struct Canvasser {
+    due: Duration,
+    answers: BTreeMap<Identity, (u32, Presence)>,
+}
+
+impl Canvasser {
+    /// The answer of a validator whose highest polka this replica has been shown.
+    pub fn heard(&self, validator: &Identity) -> Option<&Presence> {
+        self.answers.get(validator).filter(|(rounds, _)| *rounds >= ROUNDS_TO_BE_HEARD).map(|(_, presence)| presence)
+    }
+}
+
+fn members(replica: &Replica) -> Vec<Identity> {
+    let sets = replica.sets().ledgers().iter().map(|&ledger| replica.sets().latest(ledger));
+    sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity).collect()
+}
+
+impl Hook for Canvasser {
+    type Request = Task;
+
+    fn request(&mut self, replica: &mut Replica, task: Task, _: Now) {
+        task(replica, self);
+    }
+
+    fn output(&mut self, _: &mut Replica, output: &Output, _: Now) {
+        if let Output::RollCall { from, bytes } = output
+            && let Some(RollCall::Presence(presence)) = RollCall::decode(bytes)
+        {
+            let rounds = self.answers.get(from).map_or(0, |(rounds, _)| *rounds);
+            self.answers.insert(*from, (rounds + 1, presence));
+        }
+    }
+
+    fn turn(&mut self, replica: &mut Replica, now: Now) {
+        if now.monotonic >= self.due {
+            self.due = now.monotonic + CANVASS_INTERVAL;
+            replica.canvass();
+            let call = RollCall::Call(Call { canvasses: true, ..Call::default() });
+            replica.send_roll_call(members(replica), call.encode());
+        }
+    }
+
+    fn deadline(&self) -> Option<Duration> {
+        Some(self.due)
+    }
+}
+
+pub struct Runner {
+    node: Node<Task>,
+    pub network: Arc<Network>,
+    pub identity: Identity,
+}
+
+impl Runner {
+    pub fn start(config: &Path) -> Result<Runner> {
+        let config = ValidatorConfig::read(config)?.node;
+        first_start::ensure_done(&config.key)?;
+        let node = Node::start(&config, Role::Validator, |_, _: &mut Replica| Canvasser::default());
+        let node = node.context("cannot run this validator, which must be stopped")?;
+        Ok(Runner { network: node.handle().network().clone(), identity: node.handle().identity(), node })
+    }
+
+    pub fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<PartitionId>> {
+        let own = self.network.partitions().filter(|&partition| self.network.ledgers_of(partition).contains(&ledger));
+        let (own, running): (Vec<_>, _) = (own.collect(), self.node.handle().running());
+        ensure!(
+            own.iter().all(|partition| running.contains(partition)),
+            "this validator doesn't run all of the ledger's partitions"
+        );
+        Ok(own)
+    }
+
+    /// Runs `task` on a partition's thread.
+    pub fn on<T: Send + 'static>(
+        &self,
+        partition: PartitionId,
+        task: impl FnOnce(&mut Replica, &Canvasser) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (sender, result) = sync_channel(1);
+        let _ =
+            self.node.handle().send(partition, Box::new(move |replica, heard| drop(sender.send(task(replica, heard)))));
+        result
+            .recv()
+            .map_err(|_| self.node.handle().wait().err().unwrap_or_else(|| anyhow!("the validator has stopped")))
+    }
+
+    /// Waits until every validator has been heard, or has had its time.
+    pub fn canvass(&self, partitions: &[PartitionId]) -> Result<()> {
+        // This waits for the logs to be replayed.
+        partitions.iter().try_for_each(|&partition| self.on(partition, |_, _| ()))?;
+        let (start, me) = (Instant::now(), self.identity);
+        let knows_all = move |replica: &mut Replica, canvasser: &Canvasser| {
+            members(replica).iter().all(|member| *member == me || canvasser.heard(member).is_some())
+        };
+        for &partition in partitions {
+            while start.elapsed() < CANVASS_MAX && !self.on(partition, knows_all)? {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats a task while it fails, since blocks may be on their way.
+    pub fn patiently<T: Send + 'static>(
+        &self,
+        partition: PartitionId,
+        task: impl FnOnce(&mut Replica, &Canvasser) -> Result<T, String> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            match self.on(partition, task.clone())? {
+                Err(_) if start.elapsed() < CANVASS_MAX => std::thread::sleep(POLL_INTERVAL),
+                outcome => {
+                    return outcome.map_err(|problem| anyhow!("{}: {problem}", self.network.partition_name(partition)));
+                }
+            }
+        }
+    }
+
+    /// Returns once all that was logged is synced.
+    pub fn stop(self) -> Result<()> {
+        let handle = self.node.handle();
+        drop(self.node);
+        handle.wait()
+    }
+}

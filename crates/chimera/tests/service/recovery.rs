@@ -1,0 +1,198 @@
+//! Backups, and the way back for a ledger that has lost too many disks.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::common::*;
+use crate::site::*;
+
+const PLAN: &str = "recover plan --config a.validator.toml --ledger hotel";
+
+impl Site {
+    fn stop(&mut self, name: &str) {
+        self.signal(name, Signal::TERM);
+        self.await_exit(name);
+    }
+
+    /// Runs a command that needs a validator to be stopped.
+    fn without(&mut self, name: &str, words: &str) -> Ran {
+        self.stop(name);
+        let ran = self.local(words);
+        self.start(name);
+        eventually("its API", || self.get(name, "/healthz"));
+        ran
+    }
+
+    fn back_up(&mut self, name: &str) {
+        self.without(name, &format!("validator backup --config {name}.validator.toml --to {name}.backup")).ok();
+        self.await_ready(name);
+    }
+
+    /// The process must be stopped. It is started on a copy of `backup`, or on nothing.
+    fn replace_disk(&mut self, name: &str, backup: Option<&str>) {
+        std::fs::rename(self.path(&format!("data/{name}")), self.path(&format!("{name}.lost"))).unwrap();
+        for backup in backup.iter() {
+            finish(Command::new("cp").current_dir(self.path("")).args(["-a", backup, &format!("data/{name}")])).ok();
+        }
+        self.start(name);
+    }
+
+    fn sign(&mut self, name: &str, plan: &str) -> Ran {
+        self.without(name, &format!("recover sign {plan} --config {name}.validator.toml --out {plan}.{name}"))
+    }
+
+    fn finish(&self, plan: &str, signers: &[&str]) -> Ran {
+        let signatures: Vec<_> = signers.iter().map(|name| format!("{plan}.{name}")).collect();
+        self.local(&format!("recover finish {plan} {} --genesis genesis.json", signatures.join(" ")))
+    }
+
+    fn approve(&self, plan: &str, ledger: &str) -> Ran {
+        self.local(&format!("recover approve {plan} --genesis genesis.json --key {ledger}.operator.key"))
+    }
+
+    fn state(&self, key: &str, partition: &str) -> Value {
+        self.run("account", &format!("booking {key} --partition {partition} --json")).json()["booking"]["state"].clone()
+    }
+
+    fn free(&self, pool: &str, partition: &str) -> Value {
+        self.run("hotel", &format!("pool {pool} --ledger hotel --partition {partition} --json")).ok().json()["free"]
+            .clone()
+    }
+}
+
+fn units(range: std::ops::Range<u32>) -> Value {
+    json!(Vec::from_iter(range))
+}
+
+#[test]
+fn a_backup_restores_the_data_and_never_the_standing() {
+    let mut site = Site::up(&FOUR);
+    let before = site.book("before");
+    site.local("validator backup --config d.validator.toml --to d.backup").fails_with("another process is using it");
+    site.back_up("d");
+    site.book("after");
+    ["a", "b", "c", "d"].iter().for_each(|name| site.kill(name));
+    site.replace_disk("d", Some("d.backup"));
+    ["a", "b"].iter().for_each(|name| site.start(name));
+    // With an old disk that passed for intact, these three would be a quorum.
+    site.await_command("status", 0, "d has lost its latest votes");
+    let height = before["height"].as_u64().unwrap();
+    let status: Value = serde_json::from_str(&site.get("d", "/v1/status").unwrap().1).unwrap();
+    assert!(status["partitions"][2]["height"].as_u64().unwrap() >= height);
+    site.start("c");
+    site.await_ready("d");
+    site.kill("a");
+    site.book("with-its-vote");
+    for key in ["before", "after"] {
+        site.run_at(site.api("d"), "account", &format!("booking {key} --partition hotel+rail")).ok();
+    }
+}
+
+#[test]
+fn half_of_the_disks_are_lost_and_nothing_else_is() {
+    let mut site = Site::up(&FOUR);
+    site.without("a", PLAN).fails_with("needs no recovery");
+    site.await_ready("a");
+    site.book("bundle");
+    site.run("account", "book --key single hotel:home").ok();
+    ["c", "d"].iter().for_each(|name| site.kill(name));
+    ["c", "d"].iter().for_each(|name| site.replace_disk(name, None));
+    site.await_command("status", 0, "d has lost its latest votes");
+
+    let plan = site.without("a", &format!("{PLAN} --out hotel.plan")).ok().out;
+    assert_eq!(plan.matches("no decided block is lost").count(), 2, "{plan}");
+    assert!(plan.contains("who must sign: a, b.") && plan.contains("off sale: 0."), "{plan}");
+    site.sign("c", "hotel.plan").fails_with("the operator has not approved");
+    site.approve("hotel.plan", "rail").fails_with("not a key of the ledger's operator");
+    site.approve("hotel.plan", "hotel").ok();
+    ["a", "c"].iter().for_each(|name| drop(site.sign(name, "hotel.plan").ok()));
+    site.finish("hotel.plan", &["a", "c"]).fails_with("no quorum");
+    site.sign("d", "hotel.plan").ok();
+    site.finish("hotel.plan", &["a", "c", "d"]).fails_with("witnesses that have not signed: b");
+    site.sign("b", "hotel.plan").ok();
+    site.finish("hotel.plan", &FOUR).ok();
+    assert_eq!(site.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"], json!([1]));
+
+    site.without("d", "recover plan --config d.validator.toml --ledger rail --out rail.plan").ok();
+    site.approve("rail.plan", "rail").ok();
+    ["a", "b", "c"].iter().for_each(|name| drop(site.sign(name, "rail.plan").ok()));
+    site.finish("rail.plan", &["a", "b", "c"]).ok();
+    FOUR.iter().for_each(|name| site.await_ready(name));
+    assert_eq!(site.book("later")["holds"][0]["units"], json!([1]));
+    assert_eq!([site.state("bundle", "hotel+rail"), site.state("single", "hotel")], ["booked", "booked"]);
+    site.run("hotel", "move --ledger hotel room --count 8 --from hotel+rail --to hotel").ok();
+    assert_eq!(site.free("room", "hotel"), units(2..10));
+}
+
+#[test]
+fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.write("suite.csv", "ledger,pool,units,partition\nhotel,suite,0-0,hotel");
+    site.run("hotel", "stock import suite.csv").ok();
+    site.run("account", "book --key suite hotel:suite").ok();
+    site.run("account", "book --key kept hotel:home").ok();
+    ["a", "b"].iter().for_each(|name| site.back_up(name));
+    // The base chain forgets all of this, and only the partner remembers its part.
+    site.run("hotel", "move --ledger hotel home --count 9 --from hotel --to hotel+rail").ok();
+    site.run("hotel", "move --ledger hotel room --count 5 --from hotel+rail --to hotel").ok();
+    site.run("account", "book --key bundle hotel:home rail:seat").ok();
+    site.run("account", "cancel suite --partition hotel").ok();
+    site.run("hotel", "move --ledger hotel suite --count 1 --from hotel --to hotel+rail").ok();
+    site.run("account", "book --key suite-again hotel:suite rail:seat").ok();
+    for key in ["gone", "gone-2", "gone-3"] {
+        site.run("account", &format!("book --key {key} hotel:home")).ok();
+    }
+    site.await_command("status", 0, "No unfinished moves");
+    [GATEWAY, "a", "b"].iter().for_each(|name| site.kill(name));
+    site.replace_disk("a", Some("a.backup"));
+    site.replace_disk("b", None);
+    site.signal("r", Signal::STOP);
+    site.without("a", PLAN).fails_with("no quorum of rail answers");
+    site.signal("r", Signal::CONT);
+
+    let plan = site.without("a", PLAN).ok().out;
+    assert!(
+        plan.contains("hotel may have decided blocks after") && plan.contains("witnesses vouch for every bundle"),
+        "{plan}"
+    );
+    assert_eq!(
+        site.read("recovery.plan.csv"),
+        "ledger,pool,units,partition\nhotel,home,10-99,hotel\nhotel,room,0-4,hotel\n"
+    );
+    assert!(plan.lines().any(|line| line.contains("suite") && line.contains("booked in two partitions")), "{plan}");
+    site.approve("recovery.plan", "hotel").ok();
+    ["a", "b"].iter().for_each(|name| drop(site.sign(name, "recovery.plan").ok()));
+    site.finish("recovery.plan", &["a", "b"]).ok();
+
+    // The old gateway has decided what the ledger has dropped.
+    site.start(GATEWAY);
+    site.await_unready(GATEWAY, "has blocks that a recovery has dropped");
+    site.kill(GATEWAY);
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    let states = [("kept", "hotel"), ("bundle", "hotel+rail"), ("gone", "hotel")].map(|(key, at)| site.state(key, at));
+    assert_eq!(states, ["booked", "booked", "unknown"]);
+    assert_eq!([site.free("home", "hotel"), site.free("home", "hotel+rail")], [json!([]), units(2..10)]);
+    site.run("account", "book hotel:home").exits(3);
+    site.book("later");
+    site.run("account", "cancel suite --partition hotel").ok();
+    assert_eq!(site.run("account", "book --json hotel:suite").exits(3).json()["reason"], "unit_unavailable");
+
+    // The operator has asked the marketplaces, and stocks again all but the three that it sold.
+    site.write("again.csv", site.read("recovery.plan.csv").replace("10-99", "13-99"));
+    site.run("hotel", "stock import again.csv").ok();
+    site.run("hotel", "move --ledger hotel home --count 2 --from hotel --to hotel+rail").ok();
+    site.run("hotel", "move --ledger hotel room --count 1 --from hotel+rail --to hotel").ok();
+    assert_eq!([site.free("home", "hotel"), site.free("room", "hotel")], [units(15..100), json!([0, 1, 2, 3, 4, 6])]);
+
+    // A disk that was thought lost comes back.
+    site.kill("b");
+    std::fs::remove_dir_all(site.path("data/b")).unwrap();
+    std::fs::rename(site.path("b.lost"), site.path("data/b")).unwrap();
+    site.start("b");
+    site.await_unready("b", "has blocks that a recovery has dropped");
+    assert!(site.run("hotel", "status").ok().out.contains("hotel has no quorum"));
+}

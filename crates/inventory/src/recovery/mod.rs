@@ -1,0 +1,148 @@
+//! The entry that begins a new epoch after a ledger has lost disks, and brings one of its sides in line with the others.
+
+mod audit;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Lot, Units};
+use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, encode};
+
+pub use self::audit::{Audit, Census, reconcile};
+use crate::channel::Item;
+use crate::pools::Change;
+use crate::side::Side;
+
+pub const RECOVERY_TAG: u8 = 4;
+
+/// What one side must change. [`reconcile`] works it out from all of the ledger's sides.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Repair {
+    /// The channels whose outbox is dropped, with the number of the next transfer to send.
+    pub sent: Vec<(PartitionId, u64)>,
+    /// The same for their other ends.
+    pub received: Vec<(PartitionId, u64)>,
+    /// Free units that are elsewhere too, or that the base chain doesn't know.
+    pub strike: Vec<Lot>,
+    /// Every other free unit is withdrawn, since a lost block may have sold it.
+    pub withdraw_all: bool,
+    /// On the base chain: units that exist though it doesn't know them, and the other way round.
+    pub issue: Vec<Lot>,
+    pub revoke: Vec<Lot>,
+    pub retire: Vec<String>,
+    /// Pools with a unit that two partitions have booked. They take no more bookings.
+    pub withhold: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub ledger: LedgerId,
+    /// The only block that this may follow.
+    pub parent: Hash,
+    /// A digest of the whole plan.
+    pub plan: Hash,
+    pub repair: Repair,
+}
+
+/// A recovery with its operator's signature. It takes a quorum's decision of its block to have any effect.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Approved {
+    pub recovery: Recovery,
+    pub operator: Identity,
+    pub signature: Signature,
+}
+
+impl Recovery {
+    /// What the operator signs.
+    pub fn digest(&self, network: &Network) -> Hash {
+        Hash::of("chimera/1/recovery", &(network.id(), self))
+    }
+}
+
+impl Approved {
+    pub fn entry(&self) -> Entry {
+        Entry::Application(encode(&(RECOVERY_TAG, self)).into())
+    }
+}
+
+impl Side {
+    /// The free units that no unsettled block has freed, and so may leave.
+    fn removable(&self, pool: u32) -> Units {
+        let start = self.summary.unsettled_above(0).unwrap_or(u64::MAX);
+        let unsettled: Units = self.pools.releases(pool, start).0.into_iter().map(|(_, run)| run).collect();
+        self.pools.free(pool).to_units().without(&unsettled)
+    }
+
+    pub(crate) fn recover(&mut self, network: &Network, draft: &Draft, approved: &Approved) -> Result<(), String> {
+        let Approved { recovery, operator, signature } = approved;
+        if !(matches!(draft.links[..], [link] if link.parent == recovery.parent)
+            && self.summary.authority.operators.contains(operator)
+            && network.scheme().signed(operator, &recovery.digest(network), signature))
+        {
+            return Err("the recovery is not for this block, or not signed by the ledger's operator".into());
+        }
+        let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
+        self.renumber_channels(repair);
+        for Lot { pool, units } in &repair.strike {
+            if let Some(pool) = self.pools.find(&PoolDigest::of(pool)) {
+                self.pools.change(pool, Change::Leave, &self.removable(pool).intersection(units));
+            }
+        }
+        for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
+            let pool = self.pools.find_or_create(pool);
+            let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
+            self.pools.change(pool, Change::Issue, &units.without(&known));
+        }
+        repair.revoke.iter().for_each(|lot| self.receive(Item::Withdrawn(lot.clone())));
+        repair.retire.iter().for_each(|name| self.receive(Item::Retire(name.clone())));
+        for name in &repair.withhold {
+            let pool = self.pools.find_or_create(name);
+            Arc::make_mut(&mut self.summary.v2.withheld).insert(pool);
+        }
+        if repair.withdraw_all {
+            self.withdraw_all((draft.partition != base).then_some(base));
+        }
+        if draft.partition == base {
+            self.repeat_policy();
+        }
+        Ok(())
+    }
+
+    fn renumber_channels(&mut self, repair: &Repair) {
+        for (peer, channel) in &mut self.summary.channels {
+            if let Some(&(_, next)) = repair.sent.iter().find(|(to, _)| to == peer) {
+                // Half of the numbers are left, so that none can overflow.
+                (channel.head.sent, channel.outbox) = (next.min(u64::MAX / 2).max(channel.head.sent), Arc::default());
+            }
+            if let Some(&(_, next)) = repair.received.iter().find(|(from, _)| from == peer) {
+                channel.head.received = next.min(u64::MAX / 2).max(channel.head.received);
+            }
+        }
+    }
+
+    fn withdraw_all(&mut self, base: Option<PartitionId>) {
+        for pool in 0..self.pools.mark().count {
+            let units = self.removable(pool);
+            if !units.is_empty() && !self.pools.get(pool).is_retired() {
+                self.pools.change(pool, Change::Leave, &units);
+                let item = Item::Withdrawn(Lot { pool: self.pools.name_text(pool), units });
+                match base {
+                    Some(base) => drop(self.send(base, &item)),
+                    None => self.receive(item),
+                }
+            }
+        }
+    }
+
+    /// The transfers that told the other partitions may have been dropped.
+    fn repeat_policy(&mut self) {
+        let authority = self.summary.authority.clone();
+        let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
+        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
+        let peers: Vec<_> = self.summary.channels.keys().copied().collect();
+        for item in accounts.chain([Item::Operators(authority.operators.clone())]).chain(consent) {
+            peers.iter().for_each(|&peer| _ = self.send(peer, &item));
+        }
+    }
+}

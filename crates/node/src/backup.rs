@@ -1,0 +1,53 @@
+//! Copies a validator's data directory so that the copy is safe to restore.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use chimera_consensus::Record;
+use chimera_store::{Durability, Store};
+
+use crate::data_dir::DataDir;
+use crate::node::lock_validators_disk;
+use crate::{Config, files, read_genesis, read_key};
+
+/// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
+/// never trusts it for its standing. The copy takes its name only once it is whole.
+pub fn back_up(config: &Config, to: &Path) -> Result<()> {
+    let (network, identity) = (read_genesis(&config.genesis)?, read_key(&config.key)?.identity());
+    ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
+    let (source, _) = lock_validators_disk(config)?;
+    ensure!(!source.is_empty()? && !source.is_unused(), "{} holds nothing yet", config.data_dir.display());
+    source.claim()?;
+    ensure!(!to.exists(), "{} exists already", to.display());
+    let partial = to.with_added_extension("partial");
+    let inside = std::path::absolute(&partial)?.starts_with(std::path::absolute(&config.data_dir)?);
+    ensure!(!inside && !partial.exists(), "{} is in the way, or in the data directory", partial.display());
+
+    let copy = DataDir::lock(&partial, network.clone(), identity)?;
+    let stores: Vec<_> = network.partitions().filter(|&partition| source.has_store(partition)).collect();
+    for &partition in &stores {
+        let (from, into) = (source.store_path(partition), copy.store_path(partition));
+        copy_files(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
+        let mut store = Store::open(&copy.store(partition)?, Durability::Synced)?;
+        Record::Lost(network.ledgers_of(partition).to_vec()).append_to(&mut store);
+        store.close()?;
+    }
+    // The label comes last, so that no process starts on a copy that was interrupted.
+    copy_files(&config.data_dir, &partial)?;
+    std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;
+    Ok(files::sync_name(to)?)
+}
+
+fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    chimera_store::create_durably(to)?;
+    for entry in std::fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.path().is_file() && !entry.file_name().as_encoded_bytes().starts_with(b".") {
+            let target = to.join(entry.file_name());
+            std::fs::copy(entry.path(), &target)?;
+            File::open(target)?.sync_all()?;
+        }
+    }
+    Ok(File::open(to)?.sync_all()?)
+}

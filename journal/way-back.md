@@ -1,0 +1,60 @@
+# The way back after too many lost disks
+
+## The problem
+
+A validator that has lost its votes rejoins once its ledger has decided a block without it. When a third of the weight is in
+that state, nobody can decide that block. Emptying two disks of four ended a ledger for good, although the other two had every
+block.
+
+## Options
+
+**Let the lost validators vote again, locked on the highest polka.** This was my first design, because ordinary consensus would
+then order the repairs. It fails on paper. Take lost l1 and l2 and survivors s1 and s2. Before the loss, l1, l2 and s1 made a
+polka for X, and the 2a votes of l1 and l2 are still on their way. After it, l1, l2 and s2 decide Y in the same rank. Then s1
+gets the polka and completes X's decision. So the survivors must promise too, and the ledger must move to a rank that nobody
+has used. Nobody knows which that is, and views can't be skipped without a partner's consent. Voters and leaders would also have
+needed a mode in which nothing is sold before the repairs are ordered.
+
+**Sign one handover block by hand.** This is what is built. Ranks are ordered by epoch first, so a new epoch is the one rank that
+is certainly unused, and signing is the promise. The repairs are in that very block, so nothing can be sold before them. The
+result is an ordinary handover, which verifiers, partners and channels take unchanged. Voting and leading have no new rule.
+
+**A new genesis** would void every certificate and need every partner.
+
+## What the model says
+
+| Scenario | Result |
+|---|---|
+| `recovery`: two of four wiped at any moment, two witnesses, three rival plans | no fork |
+| `joint-recovery`: the same beside a partner that goes on | no fork, and a full certificate stands |
+| `recovery-with-one-witness` | forks, as the plan warns |
+| `recovery-with-a-liar` | forks, as the plan warns |
+
+A quorum's signatures aren't enough: three of four may hold only one witness. That is why `finish` wants every witness that the
+plan counted on.
+
+The new epoch's first block was unreachable in the model at first. The cause was the stand-in that starts a replica, which
+always spoke of epoch 0, so a set with several members never got its witnesses.
+
+## Units
+
+| Way to keep doubtful units off sale | Why not, or why |
+|---|---|
+| A flag that closes a whole side | Lifting it needs a new operation, and would bring duplicates back. |
+| Retiring the pools | It can't be undone, and their bookings would be pruned. |
+| Withdrawing the free units, with a list for `stock import` | Chosen. It is exact to the unit, and the way to undo it exists. |
+
+Only a unit that is booked in two partitions can't be mended like that, since cancelling either booking would free it. Its pool
+is barred from bookings. The check costs a booking one test of an empty set for each ledger.
+
+A receiver keeps only a count of transfers, and not their hash chain, so raising both ends' counts is enough to join a channel.
+
+## Backups
+
+A command to restore was the first idea. Marking the copy when it is made is safer, because then any way of putting it back is
+right.
+
+## Not done
+
+Disks that are lost in the middle of a change of validators need a chain of handovers signed by different sets. The plan refuses
+that case.
