@@ -10,7 +10,7 @@ import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
 THROTTLE_TIMEOUT_S = 15
 FAULTS = ["kill-leader", "stop-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
-FAULTS += ["half-the-cores"]
+FAULTS += ["half-the-cores", "restart-other", "restart-all"]
 SIGNALS = {"stop-leader": signal.SIGTERM, "pause-leader": signal.SIGSTOP}
 HALVED_FOR_S = 10
 
@@ -30,6 +30,7 @@ HALVED_FOR_S = 10
 class Localnet:
     chimera: Path
     directory: Path
+    restarted: list[subprocess.Popen[bytes]] = field(default_factory=list)
 
     def manifest(self) -> Json:
         manifest: Json = json.loads((self.directory / "localnet.json").read_text())
@@ -69,6 +70,8 @@ class Localnet:
             command: list[str | Path] = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
             subprocess.run(command, check=True, capture_output=True)
             return str(victim["region"])
+        if fault.startswith("restart-"):
+            return self.restart(validators if fault == "restart-all" else [victim])
         if fault == "slow-leader":
             return self.throttle(victim)
         os.kill(victim["pid"], SIGNALS.get(fault, signal.SIGKILL))
@@ -99,6 +102,25 @@ class Localnet:
                     leaders = pool.submit(self.leaders)
         return f"{victim['name']} " + ("was not replaced" if replaced is None else f"replaced after {replaced:.1f}s")
 
+    def restart(self, victims: list[Json]) -> str:
+        """Kills validators and starts them again at once. Times their longest replay, and their return to voting."""
+        for victim in victims:
+            os.kill(victim["pid"], signal.SIGKILL)
+        killed = time.monotonic()
+        while any(Path(f"/proc/{victim['pid']}").exists() for victim in victims):
+            time.sleep(0.01)
+        for victim in victims:
+            with (self.directory / "logs" / f"again-{victim['name']}.log").open("w") as log:
+                self.restarted.append(subprocess.Popen(victim["command"], stdout=log, stderr=log))
+        sides, ready = sum(4 * len(victim["weights"]) for victim in victims), 0
+        while ready < sides and time.monotonic() < killed + REJOIN_TIMEOUT_S:
+            time.sleep(0.1)
+            lines = self.log_lines("again-")
+            ready = sum("standing=Some(Ready) ready=true" in line for line in lines)
+        replay = max(float(line.rpartition("seconds=")[2]) for line in lines if "opened the log" in line)
+        waited = time.monotonic() - killed
+        return f"{len(victims)}, replay {replay:.2f}s, ready on {ready}/{sides} sides after {waited:.1f}s"
+
     def restart_wiped(self, victim: Json) -> str:
         """Empties a killed validator's disk before the supervisor restarts it, and times its return to voting."""
         killed = time.monotonic()
@@ -128,14 +150,18 @@ def running(chimera: Path, directory: Path, flags: list[str], wan: bool = True) 
     with log.open("w") as output:
         command = [str(chimera), "localnet", "up", "--dir", str(directory), *["--wan"] * wan, *flags]
         supervisor = subprocess.Popen(command, stdout=output, stderr=output)
+    net = Localnet(chimera, directory)
     try:
         deadline = time.monotonic() + START_TIMEOUT_S
         while not (directory / "localnet.json").exists():
             if supervisor.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"the localnet did not start: {log.read_text()[-300:]}")
             time.sleep(0.1)
-        yield Localnet(chimera, directory)
+        yield net
     finally:
+        for process in net.restarted:
+            process.kill()
+            process.wait()
         supervisor.terminate()
         supervisor.wait()
         shutil.rmtree(directory, ignore_errors=True)

@@ -75,8 +75,8 @@ pub use crate::storage::ColdStorage;
 pub use crate::sweep::{PREEMPTION_MS, RETENTION_MS};
 use crate::track::Track;
 
-/// About 1.2 million ordinary bookings, which a restart replays in a few seconds.
-pub const SNAPSHOT_WORK_DEFAULT: u64 = 16_000_000;
+/// About 300,000 ordinary bookings, which a restart replays in about a second.
+pub const SNAPSHOT_WORK_DEFAULT: u64 = 4_000_000;
 /// About a million bookings, in 110 MB.
 pub const HOT_CHUNKS_DEFAULT: usize = 160;
 

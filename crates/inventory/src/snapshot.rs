@@ -17,7 +17,7 @@ use crate::side::{Authority, Side, Unsettled};
 use crate::storage::{Blob, BlobReader, Pieces};
 use crate::sweep::Sweep;
 
-/// About as many full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
+/// Fewer full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
 const REQUESTS_PER_SNAPSHOT: u64 = 80;
 
 /// What the snapshot's thread calls to get some of the pieces.

@@ -29,11 +29,11 @@ const HELD_MESSAGES_MAX: usize = 16_384;
 /// Beyond this many removals at once, the log waits for the next.
 const SWEEPERS_MAX: usize = 4;
 /// A snapshot is written this many times as fast as the log was, so that it ends well before the next is due.
-const SNAPSHOT_PACE: f64 = 2.5;
+const SNAPSHOT_PACE: f64 = 5.0;
 const SNAPSHOT_BYTES_PER_S_MIN: f64 = 2e6;
 const SNAPSHOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
-/// Reading a piece back costs about this many times less than writing it.
-const SNAPSHOT_READ_SPEEDUP: f64 = 4.0;
+/// Older pieces are read back this many times as fast, which at full load also ends before the next is due.
+const SNAPSHOT_READ_SPEEDUP: f64 = 2.0;
 /// The scrub checks 11 GB in two days, and a small store within a minute.
 const SCRUB_BYTES_PER_S: f64 = 65_536.0;
 const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(5);
@@ -53,7 +53,10 @@ pub(crate) struct Storage {
     /// When the last snapshot began, and the bytes logged since.
     logged: (Instant, usize),
     held: VecDeque<(Ticket, Letter)>,
-    snapshot: Option<(JoinHandle<()>, Receiver<Arc<Manifest>>)>,
+    snapshot: Option<Receiver<Arc<Manifest>>>,
+    /// A thread that is still checking pieces stops when the next begins.
+    snapshot_threads: Vec<JoinHandle<()>>,
+    snapshots_begun: Arc<AtomicU64>,
     scrub: Option<(JoinHandle<()>, Receiver<usize>)>,
     scrub_at: Duration,
 }
@@ -81,6 +84,8 @@ impl Storage {
             logged: (Instant::now(), 0),
             held: VecDeque::new(),
             snapshot: None,
+            snapshot_threads: Vec::new(),
+            snapshots_begun: Arc::default(),
             scrub: None,
             // Replicas have the same files, and shouldn't all read them at the same time.
             scrub_at: SCRUB_PAUSE_MIN.mul_f64(1.0 + f64::from(random()?[0]) / 256.0),
@@ -134,17 +139,27 @@ impl Storage {
         let bytes_per_s = (SNAPSHOT_PACE * logged as f64 / since.elapsed().as_secs_f64()).max(SNAPSHOT_BYTES_PER_S_MIN);
         let (finished, manifest) = sync_channel(1);
         let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.runner.meters.clone());
+        let number = self.snapshots_begun.fetch_add(1, Relaxed) + 1;
+        let begun = self.snapshots_begun.clone();
         let thread = self.fate.spawn("snapshot".into(), move || {
             lower_priority();
-            let start = Instant::now();
+            let (start, mut shared) = (Instant::now(), Vec::new());
             let mut due = start;
-            let written = job.run(|hash, piece| {
-                let speedup = if pieces.has(&hash) { SNAPSHOT_READ_SPEEDUP } else { 1.0 };
-                due += Duration::from_secs_f64(piece.len() as f64 / bytes_per_s / speedup);
-                while Instant::now() < due && !fate.has_ended() {
+            // Returns whether to go on.
+            let mut pace = |bytes: usize, bytes_per_s: f64| {
+                due += Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+                let is_wanted = || !fate.has_ended() && begun.load(Relaxed) == number;
+                while Instant::now() < due && is_wanted() {
                     std::thread::sleep(SNAPSHOT_CHECK_PERIOD);
                 }
-                ensure!(!fate.has_ended(), Abandoned);
+                is_wanted()
+            };
+            let written = job.run(|hash, piece| {
+                if pieces.has(&hash) {
+                    shared.push((hash, piece));
+                    return Ok(());
+                }
+                ensure!(pace(piece.len(), bytes_per_s), Abandoned);
                 Ok(pieces.put(hash, &piece)?)
             });
             let manifest = match written {
@@ -157,14 +172,24 @@ impl Storage {
             tracing::info!(height, pieces = manifest.pieces.len(), seconds, "wrote a snapshot");
             let _ = finished.send(manifest);
             waker.wake();
+            // The pieces of earlier snapshots are checked last, since a restart replays all that came before this one
+            // was written. Their bytes stay in memory until then, and the oldest, which leave it next, come first.
+            for (hash, piece) in shared {
+                if !pace(piece.len(), SNAPSHOT_READ_SPEEDUP * bytes_per_s) {
+                    break;
+                }
+                pieces.put(hash, &piece).and_then(|()| pieces.sync())?;
+            }
             Ok(())
         })?;
-        self.snapshot = Some((thread, manifest));
+        self.snapshot_threads.retain(|thread| !thread.is_finished());
+        self.snapshot_threads.push(thread);
+        self.snapshot = Some(manifest);
         Ok(())
     }
 
     pub fn finished_snapshot(&mut self) -> Option<Arc<Manifest>> {
-        self.snapshot.as_ref()?.1.try_recv().ok().inspect(|_| self.snapshot = None)
+        self.snapshot.as_ref()?.try_recv().ok().inspect(|_| self.snapshot = None)
     }
 
     /// Has the next file checked when it is time. The replica learns of any damage from the store.
@@ -192,8 +217,8 @@ impl Storage {
     /// Waits for the running write, snapshot, scrub and removals.
     pub fn finish(self) {
         drop(self.jobs);
-        let (snapshot, scrub) = (self.snapshot.map(|(thread, _)| thread), self.scrub.map(|(thread, _)| thread));
-        for thread in snapshot.into_iter().chain(scrub).chain([self.writer]) {
+        let scrub = self.scrub.map(|(thread, _)| thread);
+        for thread in self.snapshot_threads.into_iter().chain(scrub).chain([self.writer]) {
             let _ = thread.join();
         }
         self.runner.sweepers().drain(..).for_each(|sweeper| drop(sweeper.join()));

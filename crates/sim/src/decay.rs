@@ -214,7 +214,9 @@ impl World {
 
     /// A validator starts without its standing exactly if its latest votes may be missing.
     pub fn check_standing(&self, seat: Seat, contents: &Contents) -> Verdict {
-        for side in self.replica(seat).into_iter().flat_map(|replica| replica.status().ledgers) {
+        // A twin can find the other's signature in its own log.
+        let correct = self.replica(seat).filter(|_| self.processes[seat.process].adversary.is_none());
+        for side in correct.into_iter().flat_map(|replica| replica.status().ledgers) {
             let lost = contents.may_lack_votes(side.set.ledger);
             let agrees = side.standing.is_none_or(|standing| (standing == Standing::Lost) == lost);
             ensure!(agrees, "{seat:?} starts as {:?}, and its latest votes may be missing: {lost}", side.standing);
