@@ -88,6 +88,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_member = |id: &SetId| sets.get(*id).map(|set| set.weight_of(&self.cx.me) > 0);
         // A set that the log doesn't have may be why this key voted.
         let counts = if ids.iter().any(|id| is_member(id) == Some(true)) { Some(true) } else { None };
+        // But damage may have taken just the handover, and then the log has the vote under one of the ledgers.
+        if counts.is_none() && !ids.iter().all(is_later) {
+            return Vec::new();
+        }
         let is_vote = matches!(statement.kind, Kind::OneB | Kind::TwoA);
         ids.iter().filter(|id| is_vote && is_later(id) && is_member(id) == counts).map(|id| id.ledger).collect()
     }
