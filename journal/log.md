@@ -59,6 +59,22 @@ a write of the inode for each new modification time. What is left is to sync les
 
 A log has no file until its first record. Its segments start at 32 KiB and grow fourfold to 8 MiB.
 
+## One log for several partitions
+
+A validator syncs for about three busy partitions, so they might share one log and its syncs. `experiments/shared-log` does that
+with the real store: 45 validators on one disk, each partition syncing every 8 to 24 ms. Three runs each of 4 s, in turn, on a busy machine.
+Waits are in ms.
+
+| | Syncs for each vote | Wait, p50 | p90 | CPU for each vote, µs |
+|---|--:|--:|--:|--:|
+| A log for each partition (as it is) | 1.00 | 0.55, 0.58, 0.79 | 1.02, 0.96, 1.39 | 129, 146, 156 |
+| One log | 0.99 to 1.00 | 0.50, 0.57, 0.70 | 0.87, 1.66, 1.30 | 126, 131, 145 |
+| One log, and a vote waits 2 ms for company | 0.77 | 2.66, 2.64, 2.52 | 3.06, 3.18, 2.79 | 132, 144, 130 |
+
+Partitions vote at their own times, and a sync is over in half a millisecond, so two almost never meet. Making them meet costs 2 ms on every
+bundle's path to save a quarter of the syncs, and the extra sleep takes back the CPU. With six validators it was the same. It isn't built.
+It might pay on a disk whose syncs take several milliseconds, which wasn't tried.
+
 ## Torn or damaged
 
 Each frame says how far its segment was synced before it was written, and each header where the segment before it ended.
