@@ -18,6 +18,8 @@ pub enum Fault {
     CutLeaderMachine,
     /// The validators of the leader's region are cut off, but not its gateway.
     CutRegion,
+    /// The same for 2 s. Ten seconds after the change, the leader hands back to that region.
+    CutRegionBriefly,
     /// Eight machines with 32.9% of the weight are cut off.
     CutThird,
     /// Random machines are cut off, until any other would make it a third of some ledger.
@@ -83,7 +85,9 @@ impl World {
             Fault::SilentLeader => afflicted.1 = vec![leader],
             Fault::SilentAggregator => afflicted.1 = vec![aggregator],
             Fault::CutLeaderMachine => afflicted.1 = on(leaders),
-            Fault::CutRegion => afflicted.1.extend(validators.iter().filter(|&&p| processes[p].region == region)),
+            Fault::CutRegion | Fault::CutRegionBriefly => {
+                afflicted.1.extend(validators.iter().filter(|&&p| processes[p].region == region))
+            }
             Fault::CutThird => {
                 afflicted.1 = self.just_under_a_third(THIRD_OF_THE_WEIGHT.into_iter().map(on).collect(), false)
             }
@@ -110,6 +114,9 @@ impl World {
                 self.schedule(self.now, Event::Cores(cores / 2));
                 self.schedule(self.now + 3 * SECOND, Event::Cores(cores));
             }
+        }
+        if fault == Fault::CutRegionBriefly {
+            self.schedule(self.now + 2 * SECOND, Event::Heal);
         }
         let (health, victims) = afflicted;
         self.trace(0, || format!("{fault:?} hits {:.1}% of the weight", 100.0 * self.layout.share_of(&victims)));

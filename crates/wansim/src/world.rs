@@ -37,6 +37,7 @@ pub enum Event {
     Flood(usize, u8),
     Cores(usize),
     Kill(usize),
+    Heal,
 }
 
 pub struct Machine {
@@ -164,6 +165,10 @@ impl World {
                 Event::Synced(seat) => self.on_synced(seat),
                 Event::Seal(seat) => self.seal_batch(seat),
                 Event::Flood(bookings, weight) => self.flood(bookings, weight),
+                Event::Heal => {
+                    self.health.fill(Health::Well);
+                    (0..self.seats.len()).for_each(|seat| self.wake(seat, at));
+                }
                 Event::Kill(process) => self.kill(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
             }

@@ -153,12 +153,10 @@ impl Planner {
 
     /// Whether so few votes arrive that this leader is the one that can't hear.
     pub fn is_deaf(&self, margin: Duration, now: Duration) -> bool {
-        let asked = || (0..self.members.len()).filter(|&seat| self.members[seat].asked_from.is_some());
-        let failed = |seat: &usize| self.members[*seat].late && self.members[*seat].present_since.is_none();
-        let committee = &self.placement.committee;
-        let answered = asked().filter(|&seat| self.members[seat].answered_at.is_some_and(|at| now < at + 2 * margin));
-        committee.vouched(asked().filter(failed)).len() == committee.sets().len()
-            && committee.vouched(answered).is_empty()
+        let (committee, seats) = (&self.placement.committee, 0..self.members.len());
+        let answers = |&seat: &usize| self.members[seat].answered_at.is_some_and(|at| now < at + HEARTBEAT + margin);
+        committee.vouched(seats.clone().filter(|&seat| self.members[seat].late)).len() == committee.sets().len()
+            && committee.vouched(seats.filter(answers)).is_empty()
     }
 
     pub fn absent_count(&self) -> usize {
@@ -185,7 +183,7 @@ impl Planner {
             self.judge_members(cx, detector, region, outlook.margin);
         }
         for rank in (0..placement.regions.len()).filter(|&rank| Some(rank) != own).take(AGGREGATORS_MAX - 1) {
-            self.choose_aggregator(cx, rank, outlook.margin);
+            self.choose_aggregator(cx, detector, rank, outlook.margin);
         }
         let others = self.aggregators.values().take(AGGREGATORS_MAX - 1).map(|aggregator| aggregator.identity);
         let mut route = Route { aggregators: [cx.me].into_iter().chain(others).collect(), ..Route::default() };
@@ -199,6 +197,7 @@ impl Planner {
         for (seat, member) in self.members.iter_mut().enumerate() {
             let rests = route.resting.contains(seat) && !route.aggregators.contains(&placement.member(seat));
             member.asked_from = member.asked_from.or(Some(height)).filter(|_| !rests);
+            member.lag *= u32::from(!rests);
         }
         route
     }
@@ -226,7 +225,7 @@ impl Planner {
     }
 
     /// Replaces an aggregator that is absent, or of which most of its region has complained for a round trip.
-    fn choose_aggregator(&mut self, cx: &Context, rank: usize, margin: Duration) {
+    fn choose_aggregator(&mut self, cx: &Context, detector: &FailureDetector, rank: usize, margin: Duration) {
         let (region, now) = (&self.placement.regions[rank], cx.now.monotonic);
         let (old, round_trip) = (self.aggregators.get(&rank).copied(), cx.round_trip_to_region(&region.name));
         let complains = |member: &&Member| {
@@ -243,7 +242,12 @@ impl Planner {
             old.and_then(|old| region.seats.iter().position(|&seat| seat == old.seat)).map_or(0, |place| place + 1);
         let turns = region.seats.iter().cycle().skip(next).take(region.seats.len() - usize::from(old.is_some()));
         let head_start = if old.is_some() { HEAD_START } else { Duration::ZERO };
-        let present = |seat: &&usize| self.members[**seat].present_since.is_some_and(|since| now >= since + head_start);
+        // A standby counts as present for seconds. If silence has struck the aggregator, it may have struck that one too.
+        let may_be_quiet = old.is_none_or(|old| detector.is_down(cx, &old.identity)) || now < self.started_at + margin;
+        let present = |&&seat: &&usize| {
+            self.members[seat].present_since.is_some_and(|since| now >= since + head_start)
+                && (may_be_quiet || detector.heard_within(cx, &self.placement.member(seat), margin))
+        };
         // A region in which nobody answers needs an aggregator too, or the leader would send each member every block.
         let Some(&seat) = turns.clone().find(present).or(region.seats.first().filter(|_| old.is_none())) else {
             return;

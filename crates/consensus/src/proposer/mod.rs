@@ -336,8 +336,10 @@ impl Proposer {
         let (lead, now) = (self.leads.get_mut(ballot)?, cx.now.monotonic);
         // On a single host no other leader has cores of its own.
         let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
+        // After a stall of its own, the votes are probably waiting to be read.
+        let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now) && now < self.beat_at + HEARTBEAT * 3 / 2;
         let fitness = match () {
-            _ if self.leaving || lead.planner.is_deaf(lead.margin(cx, detector), now) => Fitness::Unable,
+            _ if self.leaving || deaf => Fitness::Unable,
             _ if self.idle => Fitness::Idle,
             _ if lateness >= CROWDED_BY[1] => Fitness::Overwhelmed,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
