@@ -15,6 +15,7 @@ mod bills;
 mod config;
 mod context;
 mod disclosure;
+mod durability;
 mod durations;
 mod followers;
 mod membership;

@@ -18,19 +18,11 @@ impl Outbox {
 
     /// Each of `to` gets one copy, however often it is named.
     pub fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
-        self.post(to.into_iter().collect(), message, false);
-    }
-
-    /// The same, once all that has been logged so far is synced.
-    pub fn send_durable(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
-        self.post(to.into_iter().collect(), message, true);
-    }
-
-    fn post(&mut self, mut to: Vec<Identity>, message: Message, durable: bool) {
+        let mut to: Vec<_> = to.into_iter().collect();
         to.sort_unstable();
         to.dedup();
         if !to.is_empty() {
-            self.emit(Output::Send { to, message, durable });
+            self.emit(Output::Send { to, message, durable: false });
         }
     }
 

@@ -93,6 +93,7 @@ pub enum Note {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum VoteRefusal {
     Rejoining,
+    RankSpent,
     RivalSets,
     Overdrawn,
     WrongSets,
@@ -115,6 +116,7 @@ impl VoteRefusal {
     pub fn explanation(self) -> &'static str {
         match self {
             VoteRefusal::Rejoining => "this validator has restarted, and may not vote yet",
+            VoteRefusal::RankSpent => "this validator has restarted since it last voted in this ballot",
             VoteRefusal::RivalSets => "a ledger has signed two validator sets under one number",
             VoteRefusal::Overdrawn => "a ledger has made this validator hold too much",
             VoteRefusal::WrongSets => "the block isn't for the ballot's validator sets",
@@ -157,4 +159,6 @@ pub enum TimeoutReason {
     LeaderSlow,
     #[error("the leader's tenure is over")]
     TenureOver,
+    #[error("this validator has restarted during the view")]
+    Restarted,
 }

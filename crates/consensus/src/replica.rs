@@ -37,6 +37,7 @@ pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;
 use crate::disclosure;
+use crate::durability::Durability;
 use crate::followers::Followers;
 use crate::mempool::{Mempool, Refusal, Route, Surroundings};
 use crate::orphans::Orphans;
@@ -153,6 +154,7 @@ pub struct Replica<A, D> {
     replaying: Option<Position>,
 
     acceptor: Acceptor,
+    durability: Durability,
     timeliness: Timeliness,
     /// The offers whose refusal has been noted, each with its latest reason.
     refused: BTreeMap<Hash, VoteRefusal>,

@@ -113,7 +113,7 @@ impl Store {
 
     /// The check of the next file. After the last one comes `None`, and then the first again.
     pub fn next_scrub(&mut self) -> Option<Scrub> {
-        let written = if self.completed() < self.taken_ticket { self.taken_ends.0 } else { self.taken_ends.1 };
+        let written = self.written_end();
         let mut segments = self.segments.range(..=format::segment_of(written));
         if let Some((&number, &segment)) = segments.find(|(number, _)| Some(Target::Segment(**number)) > self.scrubbed)
         {
@@ -174,6 +174,11 @@ impl Store {
         self.ticket += 1;
         self.buffered.sync = true;
         self.take_job().map_or(Ok(()), |job| job.run().map(drop))
+    }
+
+    /// Where the log ends that jobs have finished with.
+    fn written_end(&self) -> Position {
+        if self.completed() < self.taken_ticket { self.taken_ends.0 } else { self.taken_ends.1 }
     }
 
     fn append_floor(&mut self) {
@@ -265,6 +270,10 @@ impl Disk for Store {
             self.append_floor();
         }
         self.append_frame(Kind::Record, record)
+    }
+
+    fn is_durable(&self, position: Position) -> bool {
+        position < self.written_end()
     }
 
     fn read(&mut self, position: Position) -> Option<Bytes> {

@@ -33,6 +33,11 @@ pub trait Disk {
 
     fn append(&mut self, record: Bytes) -> Position;
 
+    /// Whether a record that was appended in this life is synced. A disk that can't tell makes every vote wait for a sync.
+    fn is_durable(&self, _position: Position) -> bool {
+        false
+    }
+
     /// A record, synced or not. `None` if it was dropped or fails its checksum.
     fn read(&mut self, position: Position) -> Option<Bytes>;
 

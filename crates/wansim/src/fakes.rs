@@ -107,11 +107,14 @@ pub struct Log {
     records: Vec<Bytes>,
     blocks: Blocks,
     pub appended_bytes: u64,
+    /// The bytes up to the end of each record, and those that are synced.
+    ends: Vec<u64>,
+    pub synced_bytes: u64,
 }
 
 impl Log {
     pub fn new(blocks: Blocks) -> Log {
-        Log { records: Vec::new(), blocks, appended_bytes: 0 }
+        Log { records: Vec::new(), blocks, appended_bytes: 0, ends: Vec::new(), synced_bytes: 0 }
     }
 }
 
@@ -122,12 +125,17 @@ impl Disk for Log {
 
     fn append(&mut self, record: Bytes) -> Position {
         self.appended_bytes += record.len() as u64;
+        self.ends.push(self.appended_bytes);
         let record = match record.get(..BLOCK_PREFIX_BYTES) {
             Some(prefix) => self.blocks.borrow_mut().entry(prefix.to_vec()).or_insert(record).clone(),
             None => record,
         };
         self.records.push(record);
         self.records.len() as Position - 1
+    }
+
+    fn is_durable(&self, position: Position) -> bool {
+        self.ends[position as usize] <= self.synced_bytes
     }
 
     fn read(&mut self, position: Position) -> Option<Bytes> {

@@ -192,6 +192,7 @@ impl World {
     pub fn on_synced(&mut self, seat: SeatId) {
         let state = &mut self.seats[seat];
         state.synced_bytes = state.syncing_bytes.take().unwrap_or(state.synced_bytes);
+        state.replica.disk_mut().synced_bytes = state.synced_bytes;
         self.wake(seat, self.now);
     }
 }

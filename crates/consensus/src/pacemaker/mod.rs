@@ -48,6 +48,8 @@ pub(crate) struct Situation {
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
+    /// This validator has come back on the strength of its log, and may not vote again in the view.
+    pub restarted: bool,
     /// How late this validator is sent blocks, as a standby.
     pub lag: Duration,
     /// A partner has signed rival sets or overdrawn its quota, so no joint ballot gets a vote.
@@ -351,6 +353,7 @@ impl Pacemaker {
                 TimeoutReason::EntryOmitted,
             ),
             (apart, TimeoutReason::PartnerLeft),
+            (situation.restarted, TimeoutReason::Restarted),
             (pace.view.1 == 0 && situation.shunned, TimeoutReason::PartnerBeyondBound),
         ]
         .into_iter()

@@ -157,9 +157,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.announce(&quorum, &ledgers);
         }
         for &ledger in &ledgers {
-            let raises = Mark::of(statement, ledger) > self.best(ledger);
-            if raises {
-                self.side_mut(ledger).best = Some(quorum.clone());
+            if Mark::of(statement, ledger) > self.best(ledger) {
                 self.pacemaker.on_polka(&self.cx, ledger);
             }
             let side = self.side_mut(ledger);
@@ -171,6 +169,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if self.tree.contains(&statement.block) {
             return self.apply(quorum, ledgers);
+        }
+        if statement.kind == Kind::TwoA {
+            self.raise_best(&quorum, &ledgers);
         }
         let alike = self.learning.waiting.iter().enumerate().filter(|(_, (_, others))| *others == ledgers);
         let alike: Vec<_> = alike.map(|(index, _)| index).collect();
@@ -227,15 +228,37 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let tree = &self.tree;
         let ready: Vec<_> =
             self.learning.waiting.extract_if(.., |(quorum, _)| tree.contains(&quorum.statement.block)).collect();
-        self.learning.waiting.retain(|(quorum, _)| quorum.statement.height > root);
+        let best_rank = |ledger: LedgerId| self.sides[&ledger].best.as_ref()?.statement.ballot.rank(ledger);
+        self.learning.waiting.retain(|(Quorum { statement, .. }, ledgers)| {
+            let is_outranked = ledgers.iter().all(|&ledger| statement.ballot.rank(ledger) < best_rank(ledger));
+            statement.height > root && !(statement.kind == Kind::OneB && is_outranked)
+        });
         self.learning.waypoints.retain(|waypoint| waypoint.height > root && !tree.contains(&waypoint.block));
         for (quorum, ledgers) in ready {
             self.apply(quorum, ledgers);
         }
     }
 
+    /// A polka counts only once its block is here. Its voters needn't have synced that, so it may be lost for good.
+    fn raise_best(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        for &ledger in ledgers {
+            if Mark::of(&quorum.statement, ledger) > self.best(ledger) {
+                self.side_mut(ledger).best = Some(quorum.clone());
+            }
+        }
+    }
+
+    /// Whether a polka higher than the best lacks its block.
+    pub(super) fn awaits_polka(&self, ledger: LedgerId) -> bool {
+        let is_higher = |(quorum, ledgers): &(Quorum, Vec<_>)| {
+            ledgers.contains(&ledger) && Mark::of(&quorum.statement, ledger) > self.best(ledger)
+        };
+        self.learning.waiting.iter().any(is_higher)
+    }
+
     /// Acts on a polka or decision whose block is in the tree.
     fn apply(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
+        self.raise_best(&quorum, &ledgers);
         let Statement { kind, block: hash, height, ballot } = quorum.statement.clone();
         let fits = |node: &&mut Node| {
             node.height() == height && ballot.sets.iter().all(|set| node.draft().sets().contains(set))

@@ -47,7 +47,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if matches!(statement.kind, Kind::OneB | Kind::TwoA) {
             self.proposer.on_vote(&self.cx, &from, statement);
-            self.peers.entry(from).or_default().last_vote = Some(vote);
+            // A log may lack the last 1b votes of a ballot, so a 2a is the better sign of an old disk.
+            let last = &mut self.peers.entry(from).or_default().last_vote;
+            let is_better =
+                |last: &Vote| (last.statement.kind, &last.statement.ballot) == (Kind::TwoA, &statement.ballot);
+            if statement.kind == Kind::TwoA || !last.as_ref().is_some_and(is_better) {
+                *last = Some(vote);
+            }
         }
     }
 

@@ -49,6 +49,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(lead) = self.proposer.get(ballot).filter(|_| ballot.ledgers().all(|l| self.has_caught_up(l))) else {
             return;
         };
+        // Whoever is locked on a polka has its block, and will serve it soon.
+        if lead.age(&self.cx) < self.patience() && ballot.ledgers().any(|ledger| self.awaits_polka(ledger)) {
+            return;
+        }
         let tip = |ledger: LedgerId| Tip {
             ledger,
             decided: self.sides[&ledger].decided,

@@ -7,6 +7,7 @@ use chimera_types::{Application, Disk, Hash, Height, Kind, Position, Quorum};
 use super::reads::Reads;
 use super::{Replica, Side};
 use crate::context::Context;
+use crate::durability::Durability;
 use crate::orphans::Whole;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
@@ -46,6 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             heirs: Vec::new(),
             replaying: Some(0),
             acceptor: survey.acceptor.clone(),
+            durability: Durability::after(&survey.acceptor, network.ledgers_of(partition)),
             timeliness: Default::default(),
             refused: BTreeMap::new(),
             verdicts: Default::default(),
@@ -143,7 +145,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn recall_votes(&mut self) {
         for (ledger, vote) in self.stranded.take_votes(|block| self.tree.contains(block)) {
-            self.timeliness.endorse(&self.tree, ledger, vote);
+            self.timeliness.recall(&self.tree, ledger, vote);
         }
     }
 

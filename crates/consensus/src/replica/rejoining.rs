@@ -26,7 +26,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn log_votes(&mut self) -> Position {
-        self.log(Record::Votes(self.acceptor.clone()))
+        let position = self.log(Record::Votes(self.acceptor.clone()));
+        self.durability.on_logged(position);
+        position
     }
 
     pub(super) fn on_witness(&mut self, from: Identity, sides: &[SideStatus]) {
@@ -83,7 +85,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_later = |id: &SetId| {
             let votes = self.acceptor.votes(id.ledger);
             let logged = if statement.kind == Kind::OneB { votes.voted } else { votes.lock };
-            self.sides.contains_key(&id.ledger) && Mark::of(statement, id.ledger) > logged
+            let is_unsynced = statement.kind == Kind::OneB && self.durability.may_have_lost(id.ledger, statement);
+            self.sides.contains_key(&id.ledger) && Mark::of(statement, id.ledger) > logged && !is_unsynced
         };
         let is_member = |id: &SetId| sets.get(*id).map(|set| set.weight_of(&self.cx.me) > 0);
         // A set that the log doesn't have may be why this key voted.
@@ -145,6 +148,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if let Some(decision) = side.decision.as_ref().and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
                     self.acceptor.advance_to(ledger, decision);
                 }
+                self.durability.on_rejoined(ledger);
                 self.outbox.note(Note::Rejoined(ledger));
                 self.resume(ledger, false);
             } else if side.standing == Standing::Starting

@@ -44,6 +44,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if old.1 > 0 && view.1 == 0 {
                 self.note_joint_term(ledger);
             }
+            if self.replaying.is_none() {
+                self.timeliness.on_view(ledger);
+            }
             entered.push(ledger);
         }
         if entered.is_empty() {
@@ -83,7 +86,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (watched, fresh) = (leaders(self.cx.ledgers()), leaders(ledgers));
         self.detector.watch(&self.cx, &watched, &fresh);
         if !self.cx.mine().is_empty() {
-            self.send_status(fresh, false);
+            // Everyone must hear of a lock that can't be proven; see `Timeliness::on_reported_lock`.
+            let is_unprovable = |&ledger: &LedgerId| self.acceptor.votes(ledger).lock > self.best(ledger);
+            let everyone = self.cx.members.everyone().members().filter(|_| ledgers.iter().any(is_unprovable));
+            self.send_status(everyone.chain(fresh).collect::<Vec<_>>(), false);
         }
         self.subscribe();
         self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
@@ -152,6 +158,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 rests: self.overlay.rests(&self.cx, &ballot),
                 undecided: self.has_undecided(ledger),
                 omitted_since: self.mempool.watched_since(ledger, ballot.is_joint()),
+                restarted: self.sides[&ledger].standing == Standing::Ready && self.durability.is_spent(ledger, &ballot),
                 lag: self.lag(ledger),
                 shunned: self.is_shunned(&self.cx.members.ballot_at(ledger, (ballot.term, 0))),
                 needs_solo: self.has_solo_handover_open(ledger),

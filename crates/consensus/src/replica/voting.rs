@@ -8,7 +8,7 @@ use super::{Knowledge, Replica};
 use crate::acceptor::{Mark, require};
 use crate::timeliness::is_doubtful;
 use crate::tree::Node;
-use crate::{Message, Note, Record, Standing, VoteRefusal};
+use crate::{Message, Note, Output, Record, Standing, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The ballot's ledgers that this validator belongs to, if it may vote for them all.
@@ -65,6 +65,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn vote_on(&mut self, offer: &Statement) -> bool {
         let verdict = self.voting_for(&offer.ballot).and_then(|mine| {
             let node = self.tree.get(&offer.block).expect("only executed blocks get this far");
+            require(
+                !mine.iter().any(|&ledger| self.durability.is_spent(ledger, &offer.ballot)),
+                VoteRefusal::RankSpent,
+            )?;
             self.check_place(node, &offer.ballot, &mine)?;
             let credible = offer.ballot.ledgers().try_for_each(|ledger| self.check_credible(ledger, node));
             if credible.is_err() {
@@ -235,8 +239,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn cast(&mut self, statement: Statement) {
         self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(&self.tree, ledger, vote));
-        self.log(Record::Votes(self.acceptor.clone()));
-        self.send_vote(statement);
+        let time_ms = self.tree.get(&statement.block).map_or(u64::MAX, |node| node.draft().time_ms);
+        let is_durable = |position| self.disk.is_durable(position);
+        let durable = statement.kind == Kind::TwoA || self.durability.on_one_b(&statement, time_ms, is_durable);
+        if durable {
+            self.log_votes();
+        }
+        self.post_vote(statement, durable);
     }
 
     /// Sends the highest votes of a ballot again.
@@ -261,6 +270,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Signs a statement and sends it to the hubs, once the log is synced.
     pub(super) fn send_vote(&mut self, statement: Statement) {
+        self.post_vote(statement, true);
+    }
+
+    fn post_vote(&mut self, statement: Statement, durable: bool) {
         let mut hubs = Vec::new();
         for ledger in statement.ballot.ledgers() {
             hubs.extend(&self.overlay.route(ledger).aggregators);
@@ -270,7 +283,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         hubs.sort_unstable();
         hubs.dedup();
         for hub in hubs {
-            self.outbox.send_durable([hub], Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement)));
+            let message = Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement));
+            self.outbox.emit(Output::Send { to: vec![hub], message, durable });
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::acceptor::{Mark, Votes};
-use chimera_consensus::{Message, Note, Proposal, Record, Route, VoteRefusal};
+use chimera_consensus::{Message, Note, Proposal, Record, Route, TimeoutReason, VoteRefusal};
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
@@ -188,15 +188,42 @@ fn a_merge_is_only_a_ballots_first_block() {
     assert_eq!(cluster.tip(A), tip);
 }
 
+#[test]
+fn a_polka_whose_block_every_voter_has_lost_stops_nothing() {
+    let mut cluster = disjoint();
+    let (leader, tip, ballot, now) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot(), cluster.clock());
+    let lost = Statement { kind: Kind::OneB, ballot, height: tip.draft.height + 1, block: Hash::of("lost", &0) };
+    let polka = Message::Quorum(cluster.quorum(lost, 0..8));
+    (0..8).for_each(|index| cluster.start(index));
+    (0..8).for_each(|index| cluster.replica(index).receive(secret(leader).identity(), polka.clone(), now));
+    assert!(cluster.commits_within(3_000), "{:?}", cluster.notes);
+}
+
+#[test]
+fn a_validator_that_is_needed_after_a_restart_votes_in_a_new_ballot_and_not_in_the_old() {
+    let mut cluster = Cluster::base_chain(0..4);
+    let [gone, restarted] = [2, 3].map(|step| (cluster.leader() + step) % 4);
+    cluster.kill(gone);
+    assert!(cluster.commits_within(1_000));
+    cluster.start(restarted);
+    assert!(cluster.commits_within(10_000));
+    assert!(
+        cluster.notes.contains(&(restarted, Note::TimedOut(TimeoutReason::Restarted)))
+            && cluster.joint_ballot().term > 0
+    );
+}
+
 /// A network of the last release was stopped a month ago, and one of its four validators never comes back. Of the others,
 /// one is locked on a block, one has voted for it, and one has never seen it. Both voters went on to vote for a rival.
+/// In the last case the one that isn't locked has lost its vote, which needn't be synced.
 #[test]
 fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
-    for is_provable in [true, false] {
+    for (is_provable, is_logged) in [(true, true), (false, true), (false, false)] {
         let mut cluster = Cluster::base_chain(0..4);
         let (gone, tip, ballot) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot());
         let [locked, voter, _] = [1, 2, 3].map(|step| (gone + step) % 4);
-        let [block, rival] = [1, 2].map(|ms| child(&[(A, &tip)], tip.draft.time_ms + ms, Rules::V1));
+        let [block, rival] = [if is_logged { 10_000 } else { 2 }, 1]
+            .map(|ms| child(&[(A, &tip)], tip.draft.time_ms + ms, if is_logged { Rules::V1 } else { Rules::LATEST }));
 
         let statement = Statement { kind: Kind::OneB, ballot, height: block.draft.height, block: block.hash() };
         let sets = cluster.replica(GATEWAY).sets().clone();
@@ -222,7 +249,7 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
                 Record::Votes(borsh::from_slice(&encode(&votes)).unwrap())
             };
             let logged = |header: &Header| Record::Block(Arc::new(Block { header: header.clone(), entries: vec![] }));
-            let mut records = vec![logged(&block), votes(mark)];
+            let mut records = if is_logged || index == locked { vec![logged(&block), votes(mark)] } else { Vec::new() };
             records.extend((index == locked).then(|| Record::Sealed(polka.clone())));
             records.push(Record::Quorum(ticket.clone()));
             records.extend([logged(&rival), votes(Mark { rank: (0, 1, 0), block: rival.hash(), ..mark })]);
@@ -231,7 +258,7 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
         cluster.now += Duration::from_secs(30 * 86_400);
         (0..=GATEWAY).for_each(|index| cluster.start(index));
         cluster.kill(gone);
-        assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
+        assert!(cluster.commits_within(if is_logged { 60_000 } else { 300_000 }), "{:?}", cluster.notes);
         assert_eq!(cluster.decided[&(A, block.draft.height)], block.hash());
     }
 }
