@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Command;
-use chimera_ops::{Assurance, Author, BatchSigner, Operation, Place, Receipt};
+use chimera_ops::{Assurance, Author, BatchSigner, Operation, Place, Reason, Receipt};
 use chimera_types::{Entry, Hash, LedgerId, PartitionId};
 
 use crate::ageing::BALLAST;
@@ -17,6 +17,8 @@ pub struct Order {
     pub partition: PartitionId,
     pub author: Author,
     pub answered: bool,
+    /// A solo block put it off for units that await a verdict. That is all the answer there is until the partner returns.
+    pub is_unsettled: bool,
     /// The validator set that it would make.
     pub weights: Option<Weights>,
     send_at: Micros,
@@ -65,6 +67,7 @@ impl World {
             partition: operation.partition(&self.network).expect("the workload is valid"),
             author: operator.map_or(Author::Account(HOUSE.into()), Author::Operator),
             answered: false,
+            is_unsettled: false,
             weights: None,
             send_at: self.now,
             operation,
@@ -162,6 +165,18 @@ impl World {
         let Some(receipts) = replica.app().receipts(&hash).filter(|_| process.validator.is_none() && promised) else {
             return Ok(());
         };
+        let (draft, ledgers) = (&block.header.draft, self.network.ledgers_of(seat.partition));
+        let every = |entry| (0..).map_while(|command| receipts.receipt(entry, command)).collect::<Vec<_>>();
+        let leaves = (0..block.entries.len()).filter(|_| draft.links.len() < ledgers.len()).flat_map(every);
+        for leaf in leaves.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled)) {
+            let awaits_verdict = self.chains.blocks.values().any(|known| {
+                let joint = &known.block.header.draft;
+                (joint.partition == draft.partition && joint.links.len() > 1)
+                    && (draft.settled + 1..draft.height).contains(&joint.height)
+            });
+            ensure!(awaits_verdict, "P6: {} met unsettled units, and every block is settled", leaf.key);
+            self.clients.orders.entry(leaf.key.to_string()).and_modify(|order| order.is_unsettled |= leaf.is_put_off());
+        }
         let all = (0..block.entries.len()).flat_map(|entry| receipts_of(&receipts, entry));
         for receipt in all.filter(|receipt| receipt.leaf.author.operator() == operator) {
             let key = receipt.leaf.key.to_string();

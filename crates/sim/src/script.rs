@@ -225,7 +225,8 @@ impl World {
 
     fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
         let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
-        let concerned = |order: &Order| order.author.operator() == Some(ledger) || order.partition == home;
+        let concerned =
+            |order: &Order| (order.author.operator() == Some(ledger) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: transfers arrive", ledger)?;
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
