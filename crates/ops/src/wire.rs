@@ -412,11 +412,15 @@ impl Body {
         while bodies.peek().is_some() {
             scratch.clear();
             let write = |(end, body): (&mut usize, &Body)| {
-                append(scratch, &(BODY_DOMAIN, body));
+                append(scratch, body);
                 *end = scratch.len();
             };
             let count = bounds[1..].iter_mut().zip(&mut bodies).map(write).count();
-            Hash::of_each(&[], bounds[..=count].windows(2).map(|bounds| &scratch[bounds[0]..bounds[1]]), digests);
+            Hash::of_each(
+                BODY_DOMAIN,
+                bounds[..=count].windows(2).map(|bounds| &scratch[bounds[0]..bounds[1]]),
+                digests,
+            );
         }
     }
 
