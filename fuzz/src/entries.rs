@@ -59,7 +59,7 @@ pub fn bend_entry(entry: &mut Entry, partition: PartitionId, tape: &mut Tape) {
     if let Some(batch) = Batch::open(&NETWORK, partition, &bytes)
         && let Some(signer) = forge::secret_of(&batch.head.signer)
     {
-        let signature = Scheme::Simulated.sign(signer, &batch.digest);
+        let signature = Scheme::Simulated.sign(signer, &batch.digest());
         bytes[1..65].copy_from_slice(&signature.0);
     }
     *original = bytes.into();

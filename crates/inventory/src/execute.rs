@@ -60,18 +60,17 @@ impl Inventory {
     pub(crate) fn execute_block(
         &mut self,
         draft: &Draft,
-        entries: &[Entry],
+        (entries, hashes): (&[Entry], &[Hash]),
         checks: Checks,
     ) -> Result<Execution, String> {
-        let hashes: Vec<Hash> = entries.iter().map(Entry::hash).collect();
-        let rules = Rules::of(draft, &hashes).ok_or("the block has other entries, or rules that this program lacks")?;
+        let rules = Rules::of(draft, hashes).ok_or("the block has other entries, or rules that this program lacks")?;
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
         let mut opened = Vec::with_capacity(entries.len());
         for entry in entries {
             opened.push(open(entry)?);
         }
         let checked = if checks == Checks::All { &opened[..] } else { &[] };
-        let result = self.signatures.check_block(self.network.scheme(), rules, checked).and_then(|()| {
+        let result = self.signatures.check_block(self.network.scheme(), rules, checked, hashes).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
             let mut work = Vec::new();

@@ -186,7 +186,11 @@ impl Application for Inventory {
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
-        self.execute_block(draft, entries, Checks::All)
+        self.execute_hashed(draft, entries, &entries.iter().map(Entry::hash).collect::<Vec<_>>())
+    }
+
+    fn execute_hashed(&mut self, draft: &Draft, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        self.execute_block(draft, (entries, hashes), Checks::All)
     }
 
     fn is_affordable(&self, entries: &[Entry]) -> bool {
@@ -194,13 +198,13 @@ impl Application for Inventory {
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
-    fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
-        match self.execute_block(&header.draft, entries, Checks::None) {
+    fn replay(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        match self.execute_block(&header.draft, (entries, hashes), Checks::None) {
             Ok(execution) if execution.results == header.results => return Ok(execution),
             Ok(Execution { results, .. }) => self.discard(&Header { draft: header.draft.clone(), results }.hash()),
             Err(_) => {}
         }
-        self.execute(&header.draft, entries)
+        self.execute_hashed(&header.draft, entries, hashes)
     }
 
     fn discard(&mut self, block: &Hash) {

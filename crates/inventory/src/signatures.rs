@@ -41,13 +41,13 @@ impl Signatures {
     }
 
     /// Checks, all at once, the signatures of the batches that no later batch of the same signer vouches for.
-    pub fn check_block(&self, scheme: Scheme, rules: Rules, entries: &[Opened]) -> Result<(), String> {
+    pub fn check_block(&self, scheme: Scheme, rules: Rules, entries: &[Opened], hashes: &[Hash]) -> Result<(), String> {
         let (mut vouched, mut claims) = (BTreeSet::new(), Vec::new());
-        for entry in entries.iter().rev() {
+        for (entry, &hash) in entries.iter().zip(hashes).rev() {
             let Opened::Batch(batch) = entry else { continue };
-            let name = if rules.links_signatures() { batch.link() } else { batch.digest };
-            if !(vouched.contains(&(name, batch.head.signer)) || self.is_known(&batch.claim())) {
-                claims.push(batch.claim());
+            let name = if rules.links_signatures() { hash } else { batch.digest() };
+            if !vouched.contains(&(name, batch.head.signer)) {
+                claims.extend(Some(batch.claim()).filter(|claim| !self.is_known(claim)));
             }
             vouched.insert((batch.head.previous, batch.head.signer));
         }

@@ -38,7 +38,8 @@ impl Author {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct BatchHead {
     pub signer: Identity,
-    /// The [`Batch::link`] of the signer's previous batch, or zero.
+    /// The [`Entry::hash`] of the signer's previous batch, or zero. It covers every byte, so nobody can pass off an altered
+    /// copy under it. Under the rules of 0.1.0 it is that batch's digest instead.
     pub previous: Hash,
     pub author: Author,
     /// An account's batch has no effect in another era. An operator's moves wait for the units that joint blocks up to
@@ -49,17 +50,14 @@ pub struct BatchHead {
 /// A batch whose head is decoded.
 pub struct Batch<'a> {
     pub head: BatchHead,
-    pub digest: Hash,
-    signature: Signature,
+    signature: &'a [u8; 64],
+    signed: &'a [u8],
+    place: (Hash, PartitionId),
     commands: &'a [u8],
 }
 
-fn digest(network: &Network, partition: PartitionId, signed: &[u8]) -> Hash {
-    Hash::of("chimera/1/batch", &(network.id(), partition, Hash::of_bulk(signed)))
-}
-
-fn link(digest: &Hash, signature: &Signature) -> Hash {
-    Hash::of("chimera/2/batch-link", &(digest, signature))
+fn digest((network, partition): (Hash, PartitionId), signed: &[u8]) -> Hash {
+    Hash::of("chimera/1/batch", &(network, partition, Hash::of_bulk(signed)))
 }
 
 impl<'a> Batch<'a> {
@@ -68,22 +66,17 @@ impl<'a> Batch<'a> {
         let mut commands = signed;
         let head: BatchHead = BorshDeserialize::deserialize(&mut commands).ok()?;
         let local = head.author.operator().is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
-        local.then(|| Batch {
-            head,
-            digest: digest(network, partition, signed),
-            signature: Signature(*signature),
-            commands,
-        })
+        local.then(|| Batch { head, signature, signed, place: (network.id(), partition), commands })
     }
 
-    /// What the signer's next batch names. It covers every byte, so nobody can pass off an altered copy under it.
-    pub fn link(&self) -> Hash {
-        link(&self.digest, &self.signature)
+    /// What is signed. Most batches of a block need none, since a later one vouches for them.
+    pub fn digest(&self) -> Hash {
+        digest(self.place, self.signed)
     }
 
     /// What [`chimera_types::Scheme::all_signed`] checks.
     pub fn claim(&self) -> (Identity, Hash, Signature) {
-        (self.head.signer, self.digest, self.signature)
+        (self.head.signer, self.digest(), Signature(*self.signature))
     }
 
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
@@ -157,10 +150,10 @@ impl BatchSigner {
             }
             count += 1;
         }
-        let digest = digest(&self.network, self.partition, &signed);
+        let digest = digest((self.network.id(), self.partition), &signed);
         let signature = self.network.scheme().sign(&self.secret, &digest);
-        self.previous = link(&digest, &signature);
-        let bytes = [&[BATCH_TAG][..], &signature.0, &signed].concat();
-        (Entry::Application(bytes.into()), count)
+        let entry = Entry::Application([&[BATCH_TAG][..], &signature.0, &signed].concat().into());
+        self.previous = entry.hash();
+        (entry, count)
     }
 }

@@ -122,9 +122,14 @@ pub trait Application {
         true
     }
 
-    /// Like [`Application::execute`], for a block that is known to be valid: it was logged, or every ledger has decided it.
-    fn replay(&mut self, header: &Header, entries: &[Entry]) -> Result<Execution, String> {
-        self.execute(&header.draft, entries)
+    /// Like [`Application::execute`], for a caller that has the [`Entry::hash`] of each entry already.
+    fn execute_hashed(&mut self, draft: &Draft, entries: &[Entry], _hashes: &[Hash]) -> Result<Execution, String> {
+        self.execute(draft, entries)
+    }
+
+    /// Like that, for a block that is known to be valid: it was logged, or every ledger has decided it.
+    fn replay(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        self.execute_hashed(&header.draft, entries, hashes)
     }
 
     /// Forgets an executed block that has no children.

@@ -79,8 +79,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn execute(&mut self, whole: Whole, checked: bool) -> bool {
         let Block { header, entries } = &*whole.block;
         let executed = self.check_shape(&header.draft, entries).and_then(|()| match checked {
-            true => self.app.replay(header, entries),
-            false => self.app.execute(&header.draft, entries),
+            true => self.app.replay(header, entries, &whole.entry_hashes),
+            false => self.app.execute_hashed(&header.draft, entries, &whole.entry_hashes),
         });
         match executed {
             Ok(execution) if execution.results == header.results => {

@@ -175,7 +175,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Under rules that this program lacks, execution fails and the lead is given up.
         let rules = Rules::for_new_block(self.app.agreed_rules(&draft));
         draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
-        let execution = self.app.execute(&draft, &picked.entries);
+        let execution = self.app.execute_hashed(&draft, &picked.entries, &picked.hashes);
         self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_built(&self.cx, early));
         match execution {
             Ok(execution) => {

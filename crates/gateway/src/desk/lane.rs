@@ -35,7 +35,7 @@ pub(super) struct Lane {
     gate: Arc<Gate>,
     throttle: Throttle,
     queued: Writes,
-    /// By the bytes of their entries. No valid block has an altered copy of one; see [`chimera_ops::Batch::link`].
+    /// By the bytes of their entries. No valid block has an altered copy of one; see [`chimera_ops::BatchHead::previous`].
     batches: BTreeMap<Bytes, Batch>,
     /// The executed blocks that hold some of the batches.
     placements: BTreeMap<Hash, Placement>,

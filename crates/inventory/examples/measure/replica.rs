@@ -82,10 +82,10 @@ impl Replica {
         let height = self.tip.as_ref().map_or(1, |tip| tip.draft.height + 1);
         let links = ledgers.iter().map(|&ledger| Link { set: SetId { ledger, epoch: 0 }, parent }).collect();
         let settled = self.app.height(None);
-        let body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
-        let draft = Draft { partition, height, links, time_ms: height, settled, body };
         let (start, began) = (cpu_time(), Instant::now());
-        let Execution { results, frozen, .. } = self.app.execute(&draft, entries).unwrap();
+        let hashes: Vec<_> = entries.iter().map(Entry::hash).collect();
+        let draft = Draft { partition, height, links, time_ms: height, settled, body: body_digest(&hashes) };
+        let Execution { results, frozen, .. } = self.app.execute_hashed(&draft, entries, &hashes).unwrap();
         let header = self.tip.insert(Header { draft, results });
         self.undecided.push_back(header.hash());
         while self.undecided.len() > undecided {

@@ -133,7 +133,8 @@ fn replaying_takes_no_import_whose_proof_was_bad() {
     log.sort_by_key(|(_, block)| block.header.draft.height);
     let (mut restarted, mut seen) = (inventory(chain.id, 2, u64::MAX), Vec::new());
     for (hash, block) in log {
-        assert_eq!(restarted.replay(&block.header, &block.entries).unwrap().results, block.header.results);
+        let hashes: Vec<_> = block.entries.iter().map(Entry::hash).collect();
+        assert_eq!(restarted.replay(&block.header, &block.entries, &hashes).unwrap().results, block.header.results);
         restarted.prune(hash);
         if blocks.contains(hash) {
             seen.push(restarted.read_pool(chimera_inventory::View::Decided, HOTEL, "room").free.to_string());
