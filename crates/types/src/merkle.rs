@@ -48,12 +48,9 @@ impl Tree {
 
     /// The siblings on the way from leaf `index` to the root.
     pub fn path(&self, index: u32) -> Vec<Hash> {
-        self.0
-            .iter()
-            .enumerate()
-            .filter_map(|(depth, level)| level.get((index as usize >> depth) ^ 1))
-            .copied()
-            .collect()
+        let mut path = Vec::with_capacity(self.0.len());
+        path.extend(self.0.iter().enumerate().filter_map(|(depth, level)| level.get((index as usize >> depth) ^ 1)));
+        path
     }
 }
 
