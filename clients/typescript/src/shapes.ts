@@ -28,6 +28,13 @@ export interface Amount {
   units?: number[] | string;
 }
 
+export interface PoolRules {
+  min_pools?: number;
+  max_hold_ms?: number;
+  sell_until_ms?: number;
+  cancel_until_ms?: number;
+}
+
 export interface ValidatorChange {
   name: string;
   weight: number;
@@ -44,6 +51,10 @@ export type OperatorWrite = { ledger: string } & (
   | ({ op: "move"; from: string; to: string } & ((Amount & { all?: false }) | { all: true; page?: number }))
   | ({ op: "withdraw"; partition: string } & Amount)
   | { op: "retire"; pools: string[] }
+  | { op: "close" | "reopen"; pools: string[]; units?: number[] | string }
+  | { op: "set_rules"; pools: string[]; rules: PoolRules }
+  | { op: "revoke"; reason: string; partition: string; account: string; booking: string }
+  | { op: "revoke"; reason: string; pools: string[]; units?: number[] | string }
   | { op: "admit_account"; account: string; identities: string[] }
   | { op: "limit_account"; account: string; max_units?: number }
   | { op: "suspend_account"; account: string; suspended: boolean }
@@ -100,12 +111,22 @@ export interface Certificate {
   path: string[];
 }
 
-export type BookingState = "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced";
+export type BookingState =
+  | "booked"
+  | "cancelled"
+  | "refused"
+  | "pending"
+  | "unknown"
+  | "held"
+  | "expired"
+  | "replaced"
+  | "revoked";
 
 export interface Booking {
   state: BookingState;
   holds: Hold[];
   expires_ms?: number;
+  cancel_until_ms?: number;
   terms?: string;
 }
 
@@ -118,6 +139,8 @@ export interface Change {
   time_ms?: number;
   released?: Hold[];
   replaced_by?: string;
+  revoked_by?: string;
+  reason?: string;
   terms?: string;
 }
 
@@ -154,10 +177,19 @@ export interface ReadOutcome {
   free?: number[] | number;
   booked?: number[] | number;
   pending?: number[] | number;
+  closed?: number[] | number;
+  rules?: PoolRules;
   booking?: Booking;
   bookings?: (Booking & { account: string; booking: string; partition: string })[];
   account?: { name: string; admitted: boolean; suspended: boolean; max_units?: number; units: number };
-  pools?: { pool: string; free: number; booked: number; pending: number; elsewhere?: Record<string, number> }[];
+  pools?: {
+    pool: string;
+    free: number;
+    booked: number;
+    pending: number;
+    closed?: number;
+    elsewhere?: Record<string, number>;
+  }[];
   changes?: Change[];
   /** Without `to`, a withdrawal. */
   moves?: { height: number; key: string; to?: string; moved: { pool: string; units: string }[] }[];

@@ -7,7 +7,7 @@ use chimera_node::DiskFailure;
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::commands::{accounts, bookings, feed, items, pools, rebalance, retire, status, stock, validators, verify};
+use crate::commands::{accounts, bookings, control, feed, items, pools, rebalance, status, stock, validators, verify};
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{demo, localnet, logging, recover, serve};
 
@@ -69,7 +69,15 @@ enum Command {
     /// Takes free units out of sale
     Withdraw(items::WithdrawArgs),
     /// Closes past pools for good
-    Retire(retire::Args),
+    Retire(control::Selection),
+    /// Takes units, or whole pools, out of sale in every partition
+    Close(control::CloseArgs),
+    /// Puts closed units back on sale
+    Reopen(control::CloseArgs),
+    /// Replaces pools' rules of sale
+    Rules(control::RulesArgs),
+    /// Ends one booking, or all on some pools, with every leg on every ledger
+    Revoke(control::RevokeArgs),
     /// Shows, admits, limits and suspends marketplaces, and rotates their keys
     #[command(subcommand)]
     Account(accounts::AccountCommand),
@@ -143,7 +151,11 @@ impl Cli {
             Command::Move(args) => block_on(items::move_items(args)),
             Command::Rebalance(args) => block_on(rebalance::run(args)),
             Command::Withdraw(args) => block_on(items::withdraw(args)),
-            Command::Retire(args) => block_on(retire::run(args)),
+            Command::Retire(args) => block_on(control::retire(args)),
+            Command::Close(args) => block_on(control::close(args, true)),
+            Command::Reopen(args) => block_on(control::close(args, false)),
+            Command::Rules(args) => block_on(control::rules(args)),
+            Command::Revoke(args) => block_on(control::revoke(args)),
             Command::Account(command) => block_on(accounts::account(command)),
             Command::Operator(command) => block_on(accounts::operator(command)),
             Command::Validators(command) => block_on(validators::run(command)),

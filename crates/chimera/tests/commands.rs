@@ -197,6 +197,35 @@ fn a_front_desk_learns_whether_a_certificate_still_stands() {
 }
 
 #[test]
+fn a_supplier_closes_rules_and_revokes() {
+    let net = Net::up(&[]);
+    let state = |key, partition| {
+        net.run("booking --json --partition", &[partition, key]).ok().json()["booking"]["state"].clone()
+    };
+    net.run("close --ledger hotel --prefix Graz/Harborline/Double --units 0-1", &[]).ok();
+    assert_eq!(net.bundle("a", "rail")["holds"][1]["units"], json!([2]));
+    net.bundle("b", "air");
+    net.bundle("c", "air");
+    net.run("rules --ledger hotel --min-pools 2 --cancel-until 2020-01-01T00:00:00Z", &[ROOM]).ok();
+    assert_eq!(net.try_bundle("short", "rail").exits(3).json()["reason"], "min_pools");
+    let pool = net.run("pool --json --ledger hotel --partition hotel+rail", &[ROOM]).ok().json();
+    assert_eq!((&pool["closed"], &pool["rules"]["min_pools"]), (&json!([0, 1]), &json!(2)));
+    net.run("rules --ledger hotel --none", &[ROOM]).ok();
+
+    let one = "revoke --ledger air --partition air+hotel --account marketplace --reason storm --booking";
+    net.run(one, &["c"]).ok();
+    assert_eq!([state("b", "air+hotel"), state("c", "air+hotel")], ["booked", "revoked"]);
+    assert!(net.run(one, &["c"]).exits(3).out.contains("Refused, revoked"));
+    assert!(net.run("revoke --ledger hotel --dry-run", &[ROOM]).ok().out.ends_with("2 bookings\n"));
+    net.run("revoke --ledger hotel --reason flood", &[ROOM]).ok();
+    assert_eq!([state("a", "hotel+rail"), state("b", "air+hotel")], ["revoked"; 2]);
+    assert!(net.run("feed --partition hotel+rail --ledger rail", &[]).ok().out.contains("is revoked by hotel: flood"));
+    assert_eq!(net.try_bundle("closed", "rail").exits(3).json()["reason"], "sold_out");
+    net.run("reopen --ledger hotel", &[ROOM]).ok();
+    assert_eq!(net.bundle("open", "rail")["holds"][1]["units"], json!([0]));
+}
+
+#[test]
 fn a_reader_that_leaves_is_no_crash() {
     let (home, (reader, writer)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
     drop(reader);

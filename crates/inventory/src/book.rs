@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
-use chimera_types::{Height, Rules};
+use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
 
 use crate::Config;
 use crate::caps::Recount;
-use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Role, head_of};
+use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Revocation, Role, head_of};
+use crate::revoking::Progress;
 use crate::storage::{BlobReader, Probe};
 use crate::sweep::{Pruned, Sweep};
 use crate::track::Rewind;
@@ -19,6 +20,8 @@ use crate::usage::Usage;
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct BookV2 {
+    /// By the ledger's position in the partition.
+    pub revoking: [Progress; LEDGERS_PER_PARTITION_MAX],
     pub recount: Recount,
     pub pruned: Pruned,
     /// By account.
@@ -83,11 +86,11 @@ impl Book {
     }
 
     /// Appends a record that has no answer.
-    pub fn note(&mut self, head: &Head) {
+    pub fn note(&mut self, head: &Head, revocation: Option<&Revocation>) {
         let probe = self.records.probe(head.name.account, &head.name.key);
         if self.summary.rules.dates_outcomes() && matches!(head.role, Role::Status(..) | Role::Legs(..)) {
             follow_holds(&mut self.holds, self.records.len(), head, true);
-            self.records.append_dated_note(probe, head, self.summary.time_ms);
+            self.records.append_dated_note(probe, head, self.summary.time_ms, revocation);
         } else {
             self.append(probe, head, None);
         }

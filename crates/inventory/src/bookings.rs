@@ -26,7 +26,7 @@ impl Inventory {
 
     /// A hold that is overdue at `now_ms` is pending, until it has expired or has lapsed on some side.
     pub fn read_booking_at(&self, account: &str, key: &str, now_ms: u64) -> Booking {
-        let only = |state| Booking { state, holds: Vec::new(), expires_ms: None, terms: None };
+        let only = |state| Booking { state, holds: Vec::new(), expires_ms: None, cancel_until_ms: None, terms: None };
         let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
         let is_pending = sides().any(|side| self.awaits_verdict(side.book, account, &key));
@@ -43,6 +43,10 @@ impl Inventory {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
                 expires_ms: answer.verdict.expires_ms.filter(|_| state == BookingState::Held),
+                cancel_until_ms: (answer.trailer.cancel_until.iter())
+                    .filter(|(leg, _)| answer.holds.iter().any(|held| held.leg == *leg))
+                    .map(|(_, until_ms)| until_ms.0)
+                    .min(),
                 terms: answer.trailer.remarks.terms,
             },
             Some((.., state)) => only(state),

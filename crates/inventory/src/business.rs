@@ -9,6 +9,7 @@ use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Author, Business, Held, Lot, Reason, Remarks, Sent, Units};
 use chimera_types::{Height, Network, PartitionId, ValidatorSet};
 
+use crate::book::Book;
 use crate::channel::Item;
 use crate::pools::Change;
 use crate::prepare::{Scratch, UNKNOWN_POOL};
@@ -28,6 +29,8 @@ pub struct Office<'a> {
     pub height: Height,
     pub is_joint: bool,
     pub side: &'a mut Side,
+    /// In a joint block.
+    pub book: Option<&'a Book>,
     /// In the journal, from the first effect of an unsettled block, this one included, to the end of those blocks that
     /// the batch waits for.
     pub awaited: Range<u64>,
@@ -134,6 +137,10 @@ impl Office<'_> {
                 self.broadcast(Item::Rules(*rules), report);
                 Ok(())
             }
+            Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
+            Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
+            Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
+            Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
             // No valid batch of an operator has these.
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => Err(Reason::UnknownAccount),
         }
@@ -149,7 +156,7 @@ impl Office<'_> {
     }
 
     /// Delivers an item to every partition of the ledger.
-    fn broadcast(&mut self, item: Item, report: &mut Report) {
+    pub fn broadcast(&mut self, item: Item, report: &mut Report) {
         let peers: Vec<_> = self.side.summary.channels.keys().copied().collect();
         peers.into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
     }
@@ -204,6 +211,9 @@ impl Side {
             }
             Body::Move { pools: digests, .. }
             | Body::Withdraw { pools: digests, .. }
+            | Body::Close { pools: digests, .. }
+            | Body::SetRules { pools: digests, .. }
+            | Body::RevokePools { pools: digests, .. }
             | Body::Retire { pools: digests } => {
                 digests.iter().map(|digest| pools.find(digest).unwrap_or(UNKNOWN_POOL)).collect()
             }

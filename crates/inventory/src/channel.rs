@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_ops::Lot;
 use chimera_ops::codec::append;
+use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME, POOLS, REASON};
 use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
-use chimera_ops::wire::Body;
+use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::{Lot, PoolRules, Units};
 use chimera_types::{Hash, Header, Identity, LedgerId, Network, PartitionId, Rules, Sets};
 
 use crate::side::Account;
@@ -39,6 +40,11 @@ pub enum Item {
     Operators(Vec<Identity>),
     /// The ledger consents to the rules with this number, which a partner's validators may not know yet.
     Rules(u32),
+    /// These units are closed, or else open again.
+    Close(Lot, bool),
+    PoolRules(String, PoolRules),
+    /// An order to end the bookings that have any of these units of these pools, and its reason.
+    Revoke(Vec<PoolDigest>, Units, String),
 }
 
 impl Item {
@@ -51,6 +57,13 @@ impl Item {
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) => true,
+            Item::Close(Lot { pool, units }, _) => {
+                POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
+            }
+            Item::PoolRules(pool, _) => POOL_NAME.allows(pool.len()),
+            Item::Revoke(pools, units, reason) => {
+                POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
+            }
         }
     }
 
@@ -156,12 +169,14 @@ impl Channel {
     /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.
     pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
         match body {
-            Body::SetValidators { .. } => false,
+            Body::SetValidators { .. } | Body::RevokeBooking { .. } => false,
             Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. } => {
                 *to == self.peer_sets.partition() && self.is_beyond(1)
             }
             Body::Withdraw { .. } => to_base && self.is_beyond(1),
-            Body::Retire { .. } => self.is_beyond(1),
+            Body::Retire { .. } | Body::Close { .. } | Body::SetRules { .. } | Body::RevokePools { .. } => {
+                self.is_beyond(1)
+            }
             _ => self.is_beyond(POLICY_HEADROOM),
         }
     }

@@ -80,6 +80,9 @@ impl Inventory {
                 work.extend(author.map(|author| (author, run.work - before)));
                 run.leaves.end_entry();
             }
+            if run.trades {
+                self.market(draft).carry_out_orders();
+            }
             Ok(Execution { work, ..self.finish(run, entries.contains(&Entry::SnapshotRequest)) })
         });
         if result.is_err() {
@@ -109,6 +112,7 @@ impl Inventory {
             }
             side.state.pools.time_ms = draft.time_ms;
             side.state.upgrade(rules)?;
+            side.state.summary.v2.policies.begin_block();
             parts.push(Part { slot, journal: 0, next_set: None });
         }
         let trades = joint && !draft.is_merge();
@@ -264,7 +268,8 @@ impl Inventory {
         let later = side.summary.unsettled_above(last_awaited).unwrap_or(*journal);
         let awaited = unsettled..if last_awaited >= height { u64::MAX } else { later };
         let (network, partition) = (&self.network, self.partition);
-        let mut office = Office { network, partition, height, is_joint, side, awaited, next_set };
+        let book = is_joint.then_some(&self.book.state);
+        let mut office = Office { network, partition, height, is_joint, side, book, awaited, next_set };
         office.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
         Ok(())
     }

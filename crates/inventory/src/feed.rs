@@ -155,15 +155,20 @@ impl Inventory {
         if if releasing == 0 { holds.is_empty() } else { released.is_empty() } {
             return None;
         }
-        let time_ms = if head.role == Role::Booking { Some(answer.time_ms.0) } else { records.note_time_ms(ordinal) };
+        let (time_ms, revocation) =
+            if head.role == Role::Booking { (answer.time_ms.0, None) } else { records.note(ordinal) };
+        let (revoked_by, reason) =
+            revocation.map(|by| (self.network.ledger(by.ledger).name.clone(), by.reason)).unzip();
         Some(Change {
             height: head.height.0,
             account: account.into(),
             booking: head.name.key.to_string(),
             state,
             holds,
-            time_ms: time_ms.filter(|&time_ms| time_ms > 0),
+            time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
             released,
+            revoked_by,
+            reason,
             replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal)).flatten(),
             terms: answer.trailer.remarks.terms,
         })

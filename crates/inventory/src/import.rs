@@ -16,6 +16,7 @@ use crate::Inventory;
 use crate::business::ACCOUNTS_MAX;
 use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
 use crate::execute::Checks;
+use crate::policies::Policy;
 use crate::pools::Change;
 use crate::side::Side;
 
@@ -91,7 +92,9 @@ impl Import {
     }
 
     pub fn work(&self) -> u64 {
-        let items: usize = self.transfers.iter().map(Vec::len).sum();
+        // An order to revoke looks up many pools.
+        let weight = |item: &Item| if let Item::Revoke(pools, ..) = item { 1 + pools.len() / 16 } else { 1 };
+        let items: usize = self.transfers.iter().flatten().map(weight).sum();
         let work = PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64;
         // An enclosed set may need a pairing for each card, so such an import has a block to itself.
         let plain = self.proof.quorums.iter().all(|quorum| quorum.enclosed.is_empty());
@@ -179,6 +182,7 @@ impl Side {
                 // Created if need be, since units of it may still be on their way from a third partition.
                 let pool = pools.find_or_create(&name);
                 pools.retire(pool);
+                self.summary.v2.policies.set(pool, Policy::default());
                 if self.summary.rules.retiring_frees_caps() {
                     self.summary.v2.retired_ms = self.summary.v2.retired_ms.max(pools.time_ms);
                 }
@@ -190,6 +194,9 @@ impl Side {
                 }
             }
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
+            Item::Close(lot, closes) => self.close(&lot, closes),
+            Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
+            Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }
     }

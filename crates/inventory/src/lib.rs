@@ -20,6 +20,7 @@ mod live;
 mod market;
 mod overdue;
 mod packed;
+mod policies;
 mod pools;
 mod prepare;
 mod reads;
@@ -27,6 +28,7 @@ mod receipts;
 mod records;
 mod recovery;
 mod release;
+mod revoking;
 mod search;
 mod side;
 mod signatures;
@@ -243,6 +245,7 @@ impl Application for Inventory {
         sweeps
             .chain([
                 self.after_merge.then_some(0),
+                self.has_orders_to_carry_out().then_some(book.summary.time_ms),
                 expiry,
                 book.summary.v2.recount.due_ms(retired_ms, book.summary.time_ms),
             ])

@@ -11,7 +11,7 @@ use chimera_ops::{BookingState, Effect, Reason, Verdict};
 
 use crate::live::{Live, NotLive, only_in};
 use crate::market::{Market, Standing};
-use crate::records::{Head, Link, Name, Ordinal, Role};
+use crate::records::{Head, Link, Name, Ordinal, Revocation, Role};
 
 /// One block expires holds until it has released units of this many pools. The rest wait for the next.
 pub const EXPIRY_POOLS_MAX: usize = 20_000;
@@ -39,15 +39,19 @@ impl Market<'_> {
 
     /// Ends a booking, and its open replacement.
     pub fn end(&mut self, booking: &Live, state: BookingState) {
+        self.end_because(booking, state, None);
+    }
+
+    pub fn end_because(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
         match self.partner(booking) {
-            Some(original) if booking.replaces(&original) => self.release(&[booking], Some(&original), state),
-            Some(replacement) => self.release(&[&replacement, booking], None, state),
-            None => self.release(&[booking], None, state),
+            Some(original) if booking.replaces(&original) => self.release(&[booking], Some(&original), state, why),
+            Some(replacement) => self.release(&[&replacement, booking], None, state, why),
+            None => self.release(&[booking], None, state, why),
         }
     }
 
     /// Frees the units of the `ending` bookings, except those that the `staying` one has too.
-    fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState) {
+    fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState, why: Option<&Revocation>) {
         let units = |counts: &dyn Fn(&&Live) -> bool| {
             only_in(ending.iter().copied().filter(counts).map(Live::holds), staying.filter(counts).map(Live::holds))
         };
@@ -74,29 +78,39 @@ impl Market<'_> {
                 self.free(&freed);
             }
         }
-        ending.iter().for_each(|booking| self.set_state(booking, state));
+        ending.iter().for_each(|booking| self.set_state(booking, state, why));
     }
 
-    pub fn set_state(&mut self, booking: &Live, state: BookingState) {
-        self.note(booking.name.clone(), booking.hold_until, Role::Status(state, Var(booking.ordinal)));
+    pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
+        let (name, role) = (booking.name.clone(), Role::Status(state, Var(booking.ordinal)));
+        self.book.note(&Head { name, height: Var(self.height), hold_until: booking.hold_until, role }, why);
     }
 
     /// Records that the booking just made under `name` is a held replacement of `original`.
     pub fn link(&mut self, original: Live, name: Name) {
         let link = Link { original: Var(original.ordinal), replacement: Var(self.book.records.len() - 1) };
-        [original.name, name].into_iter().for_each(|name| self.note(name, Var(0), Role::Link(link)));
+        [original.name, name].into_iter().for_each(|name| self.note(name, Role::Link(link)));
     }
 
-    fn note(&mut self, name: Name, hold_until: Var, role: Role) {
-        self.book.note(&Head { name, height: Var(self.height), hold_until, role });
+    fn note(&mut self, name: Name, role: Role) {
+        self.book.note(&Head { name, height: Var(self.height), hold_until: Var(0), role }, None);
     }
 
     pub fn amend(&mut self, standing: &Standing, body: &Body, verdict: &mut Verdict) -> Role {
         let Some(key) = body.booking() else { return Role::Amendment(None) };
         let booking = self.live(standing.account, key);
         let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
+        let legs = match *body {
+            Body::Cancel(_) => u8::MAX,
+            Body::CancelLegs(_, legs) => legs,
+            _ => 0,
+        };
         let result = match (body, booking) {
-            (&Body::CancelLegs(_, legs), Ok(live)) => self.cancel_legs(live, legs, &mut verdict.leg),
+            (_, Ok(live)) if let Err((reason, leg)) = self.check_cancel_deadline(&live, legs) => {
+                verdict.leg = leg;
+                Err(reason)
+            }
+            (Body::CancelLegs(..), Ok(live)) => self.cancel_legs(live, legs, &mut verdict.leg),
             (Body::Cancel(_) | Body::CancelLegs(..), booking) => {
                 self.cancel(Name { account: standing.account, key: key.clone() }, booking)
             }
@@ -120,9 +134,10 @@ impl Market<'_> {
             return Err(Reason::Retired);
         }
         if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
-            self.release(&[&original], Some(hold), BookingState::Replaced);
+            self.check_cancel_deadline(&original, u8::MAX).map_err(|(reason, _)| reason)?;
+            self.release(&[&original], Some(hold), BookingState::Replaced, None);
         }
-        self.set_state(hold, BookingState::Booked);
+        self.set_state(hold, BookingState::Booked, None);
         Ok(Effect::Confirmed)
     }
 
@@ -144,7 +159,7 @@ impl Market<'_> {
             booking.answer.holds.retain(|held| legs >> held.leg & 1 == 1);
             self.free(booking.holds());
             self.uncount(&booking, None);
-            self.note(booking.name, Var(0), Role::Legs(Var(booking.ordinal), legs | booking.released));
+            self.note(booking.name, Role::Legs(Var(booking.ordinal), legs | booking.released));
         }
         Ok(Effect::Released)
     }
@@ -159,10 +174,11 @@ impl Market<'_> {
             Err((BookingState::Refused, _)) => Ok(Effect::WasRefused),
             Err((BookingState::Expired, _)) => Ok(Effect::AlreadyExpired),
             Err((BookingState::Replaced, _)) => Ok(Effect::AlreadyReplaced),
+            Err((BookingState::Revoked, _)) => Ok(Effect::AlreadyRevoked),
             Err((_, Some(_))) => Err(Reason::UnknownBooking),
             Err((_, None)) => {
                 if !self.book.records.find(&name, Ordinal::MAX).preempted {
-                    self.note(name, Var(0), Role::Preempted);
+                    self.note(name, Role::Preempted);
                 }
                 Ok(Effect::Preempted)
             }
@@ -187,6 +203,7 @@ pub fn why_not_live(state: BookingState) -> Reason {
         BookingState::Cancelled => Reason::Cancelled,
         BookingState::Expired => Reason::Expired,
         BookingState::Replaced => Reason::Replaced,
+        BookingState::Revoked => Reason::Revoked,
         _ => Reason::UnknownBooking,
     }
 }

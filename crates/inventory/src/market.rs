@@ -182,6 +182,7 @@ impl Market<'_> {
         if let Err((reason, leg)) = result {
             let reason = if self.may_be_for_overdue_holds(reason) { Reason::Busy } else { reason };
             answer.verdict = Verdict { leg, ..Verdict::refused(reason) };
+            answer.trailer.cancel_until.clear();
             answer.holds.clear();
             answer.others.clear();
             answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
@@ -209,6 +210,7 @@ impl Market<'_> {
             return self.take_instead((&[], &[]), standing, bundle, numbers, answer).map(|()| None);
         };
         let old = self.live(standing.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
+        self.check_cancel_deadline(&old, u8::MAX)?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
         match self.partner(&old) {
             Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
@@ -218,7 +220,7 @@ impl Market<'_> {
                 let counted =
                     [self.counted(old.ordinal, old.holds()), self.counted(replacement.ordinal, &added)].concat();
                 self.take_instead((&both, &counted), standing, bundle, numbers, answer)?;
-                self.set_state(&replacement, BookingState::Replaced);
+                self.set_state(&replacement, BookingState::Replaced, None);
             }
             None if stands && old.links >= HELD_REPLACEMENTS_MAX => return Err((Reason::TooComplex, None)),
             None if stands => {
@@ -229,7 +231,7 @@ impl Market<'_> {
                 self.take_instead((old.holds(), &counted), standing, bundle, numbers, answer)?
             }
         }
-        self.set_state(&old, BookingState::Replaced);
+        self.set_state(&old, BookingState::Replaced, None);
         Ok(None)
     }
 
@@ -244,7 +246,7 @@ impl Market<'_> {
     ) -> Result<(), Refusal> {
         let before = self.journals();
         self.free(released);
-        let taken = self.take_legs(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
+        let taken = self.take_allowed(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
         if let Err(refusal) = taken.and_then(|()| self.check_limits(standing, counted, &answer.holds)) {
             self.undo_to(before);
             return Err(refusal);
@@ -265,7 +267,7 @@ impl Market<'_> {
     ) -> Result<(), Refusal> {
         let before = self.journals();
         self.free(old.holds());
-        let chosen = self.take_legs(bundle, numbers, answer);
+        let chosen = self.take_allowed(bundle, numbers, answer);
         self.undo_to(before);
         chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
         let added = only_in([&answer.holds[..]], [old.holds()]);

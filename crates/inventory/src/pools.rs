@@ -7,7 +7,7 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use chimera_ops::codec::append;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Run, Units};
+use chimera_ops::{PoolRules, Run, Units};
 use chimera_types::Piece;
 use smallvec::SmallVec;
 
@@ -89,6 +89,9 @@ pub struct PoolView {
     pub booked: Units,
     /// Touched by a block that awaits its verdict.
     pub pending: Units,
+    /// Neither booked nor for sale.
+    pub closed: Units,
+    pub rules: PoolRules,
     pub retired: bool,
 }
 
@@ -325,7 +328,13 @@ impl Pools {
             (free, present) = (free.without(&waiting), present.without(&waiting));
         }
         let booked = present.without(&free);
-        PoolView { free: if retired { Units::default() } else { free }, booked, pending: waiting, retired }
+        PoolView {
+            free: if retired { Units::default() } else { free },
+            booked,
+            pending: waiting,
+            retired,
+            ..PoolView::default()
+        }
     }
 
     pub fn rewind(&mut self, to: PoolsMark) -> PoolsStash {

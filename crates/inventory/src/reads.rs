@@ -11,6 +11,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Place, PoolCounts, Search};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
+use crate::policies::Policy;
 use crate::side::{Side, SideMark};
 use crate::track::Track;
 use crate::{Inventory, PoolView, Receipts, validators};
@@ -154,6 +155,9 @@ impl Inventory {
             view.booked.intersection(&overdue).runs().iter().for_each(|&run| view.pending.insert(run));
             view.booked = view.booked.without(&overdue);
         }
+        if let Some(Policy { closed, rules }) = mark.summary.v2.policies.get(pool) {
+            (view.closed, view.free, view.rules) = (view.free.intersection(closed), view.free.without(closed), *rules);
+        }
         view
     }
 
@@ -193,8 +197,16 @@ fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -
         }
         if let Some(view) = view {
             runs += view.free.runs().len() + view.booked.runs().len();
-            let [free, booked, pending] = [view.free, view.booked, view.pending].map(|units| units.len() as u32);
-            page.pools.push(PoolCounts { pool: name.clone(), free, booked, pending, elsewhere: BTreeMap::new() });
+            let [free, booked, pending, closed] =
+                [view.free, view.booked, view.pending, view.closed].map(|units| units.len() as u32);
+            page.pools.push(PoolCounts {
+                pool: name.clone(),
+                free,
+                booked,
+                pending,
+                closed,
+                elsewhere: BTreeMap::new(),
+            });
         }
         last = Some(name);
     }

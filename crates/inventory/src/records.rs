@@ -106,6 +106,15 @@ pub struct Trailer {
     pub remarks: Remarks,
     /// The booking that an amendment came before.
     pub awaited: Option<Box<Key>>,
+    /// For each leg of a booking that has such a rule, until when it can be cancelled.
+    pub cancel_until: Vec<(u8, Var)>,
+}
+
+/// Follows the time in the record of a revoked booking's state.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Revocation {
+    pub ledger: LedgerId,
+    pub reason: String,
 }
 
 impl Answer {
@@ -280,9 +289,11 @@ impl Records {
         self.chunks.full().get((ordinal / CHUNK_ITEMS) as usize).map(|full| full.time_ms)
     }
 
-    /// The time of a record that has no answer, unless 0.1.0 made it.
-    pub fn note_time_ms(&self, ordinal: Ordinal) -> Option<u64> {
-        borsh::from_slice::<(Head, Var)>(&self.chunks.get(ordinal)).ok().map(|(_, time_ms)| time_ms.0)
+    /// What follows the head of a record that has no answer: its time, which is 0 if 0.1.0 made it, and any revocation.
+    pub fn note(&self, ordinal: Ordinal) -> (u64, Option<Revocation>) {
+        let mut rest = &*self.chunks.get(ordinal);
+        let time_ms = <(Head, Var)>::deserialize(&mut rest).map_or(0, |(_, time_ms)| time_ms.0);
+        (time_ms, borsh::from_slice(rest).ok())
     }
 
     /// Shows `visit` the bookings that were taken, from the start of `range` to the end of that chunk at most, for as
@@ -363,9 +374,12 @@ impl Records {
     }
 
     /// Appends a record that has no answer, with its time.
-    pub fn append_dated_note(&mut self, probe: Probe, head: &Head, time_ms: u64) {
+    pub fn append_dated_note(&mut self, probe: Probe, head: &Head, time_ms: u64, revocation: Option<&Revocation>) {
         self.index.insert(probe, self.len());
-        self.chunks.push(time_ms, |bytes| append(bytes, &(head, Var(time_ms))));
+        self.chunks.push(time_ms, |bytes| {
+            append(bytes, &(head, Var(time_ms)));
+            revocation.into_iter().for_each(|revocation| append(bytes, revocation));
+        });
     }
 
     /// Fills the open chunk up with empty records if it has become large.

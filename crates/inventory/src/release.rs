@@ -152,7 +152,9 @@ impl Side {
 
     /// Whether a solo block would put this operation off, if it settled nothing.
     pub fn would_put_off(&self, body: &Body) -> bool {
-        let (Body::Move { pools, amount, .. } | Body::Withdraw { pools, amount }) = body else { return false };
+        let (Body::Move { pools, amount, .. } | Body::Withdraw { pools, amount }) = body else {
+            return matches!(body, Body::RevokeBooking { .. });
+        };
         let Some(start) = self.summary.unsettled_above(0) else { return false };
         let mut picks = self.open_pools(pools).into_iter().map(|pool| self.pools.pick(pool, amount, &(start..start)));
         picks.try_fold(false, |short, pick| pick.units.is_empty().then_some(short | pick.is_short)) == Some(true)

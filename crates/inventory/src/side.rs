@@ -10,8 +10,10 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rule
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
 use crate::lapses::Lapses;
+use crate::policies::Policies;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::{Records, RecordsMark, RecordsStash};
+use crate::revoking::Orders;
 use crate::sweep::{Pruned, Sweep};
 use crate::track::Rewind;
 
@@ -39,6 +41,8 @@ pub struct Unsettled {
 /// What a side has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct SideV2 {
+    pub policies: Policies,
+    pub orders: Orders,
     /// When a pool was last retired, or 0.
     pub retired_ms: u64,
     /// The number of the newest rules that the ledger has consented to, or 0.
@@ -153,6 +157,7 @@ impl Side {
             self.summary.unsettled.drain(..=last);
             self.summary.settled = height;
             self.summary.lapses.settle(height);
+            self.summary.v2.orders.settle(height);
         }
     }
 

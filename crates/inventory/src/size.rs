@@ -7,7 +7,7 @@ use chimera_types::Hash;
 use crate::Inventory;
 use crate::channel::{Channel, Transfer};
 use crate::pools::Effect;
-use crate::side::{Side, SideSummary, Unsettled};
+use crate::side::{Side, SideSummary, SideV2, Unsettled};
 
 /// About 25 million pools before stock waits.
 pub const SIDE_BYTES_DEFAULT: u64 = 4 << 30;
@@ -19,7 +19,8 @@ impl Side {
     fn bytes(&self) -> u64 {
         let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
         let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
-        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64
+        let SideV2 { policies, orders, .. } = &self.summary.v2;
+        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + policies.bytes() + orders.bytes()
     }
 
     /// Grows by what an entry adds to the side and to its journal.
@@ -41,7 +42,7 @@ impl SideSummary {
         };
         let channels: usize = self.channels.values().zip(parent.channels.values()).map(channel).sum();
         let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
-        (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64
+        (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64 + self.v2.policies.copied_bytes()
     }
 }
 

@@ -5,9 +5,9 @@ use smallvec::SmallVec;
 
 use crate::codec::{List, Var};
 use crate::limits::LEGS_MAX;
-use crate::validate::{amount, parse_ranges};
+use crate::validate::{amount, parse_ranges, units_or_every};
 use crate::wire::{Body, Bundle, Choice, Command, Key, PoolDigest, PoolRef, Want, short_digest};
-use crate::{Book, OpError, Operation, nfc};
+use crate::{Book, OpError, Operation, Revoke, nfc};
 
 byte_string!(
     /// Hides one booking's traveler from the ledgers. The certificate carries it, so that its holder can check the
@@ -66,6 +66,7 @@ impl Operation {
             Operation::Cancel(op) | Operation::Confirm(op) => named(&op.partition, None),
             Operation::Move(op) => partition_named(network, "from", &op.from, Some(&op.ledger)),
             Operation::Withdraw(op) => named(&op.partition, Some(&op.ledger)),
+            Operation::Revoke(Revoke { partition: Some(name), ledger, .. }) => named(name, Some(ledger)),
             Operation::ReadPool(op) => named(&op.partition, Some(&op.ledger)),
             Operation::ReadBooking(op) => named(&op.partition, op.ledger.as_deref()),
             Operation::ReadAccount(op) => named(&op.partition, Some(&op.ledger)),
@@ -118,6 +119,19 @@ impl Operation {
                 min_margin: op.min_margin,
                 require_overlap: op.require_overlap,
             },
+            Operation::Close(op) | Operation::Reopen(op) => Body::Close {
+                pools: digests(&op.pools),
+                units: units_or_every(op.units.as_ref())?,
+                closes: matches!(self, Operation::Close(_)),
+            },
+            Operation::SetRules(op) => Body::SetRules { pools: digests(&op.pools), rules: op.rules },
+            Operation::Revoke(Revoke { account: Some(account), booking: Some(booking), reason, .. }) => {
+                Body::RevokeBooking { account: account.clone(), booking: key(booking)?, reason: reason.clone() }
+            }
+            Operation::Revoke(op) => {
+                let units = units_or_every(op.units.as_ref())?;
+                Body::RevokePools { pools: digests(&op.pools), units, reason: op.reason.clone() }
+            }
             Operation::Upgrade(op) => Body::Upgrade { rules: op.rules },
             Operation::ReadPool(_)
             | Operation::ReadBooking(_)

@@ -12,7 +12,9 @@ pub fn constrain(schemas: &mut Value) {
     let mut leg_rules = vec![given(&["any_of"], &["pools", "count", "units"])];
     leg_rules
         .extend([given(&["pools", "count"], &["units", "any_of"]), given(&["pools", "units"], &["count", "any_of"])]);
-    for (name, rules) in [("Leg", &leg_rules[..]), ("LegOption", &unit_rules), ("ValidatorChange", &[])] {
+    for (name, rules) in
+        [("Leg", &leg_rules[..]), ("LegOption", &unit_rules), ("ValidatorChange", &[]), ("PoolRules", &[])]
+    {
         constrain_object(name, &mut schemas[name], rules);
     }
     schemas["UnitList"]["oneOf"] = json!([units(POOL_UNITS), ranges()]);
@@ -52,7 +54,11 @@ fn alternatives(op: &str) -> Vec<Value> {
         "withdraw" => vec![given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])],
         "confirm" => vec![given(&[], &["legs"])],
         "read_booking" => vec![given(&["ledger", "account"], &[]), given(&[], &["ledger", "account"])],
-        "retire" | "list_bookings" => vec![given(&["pools"], &[])],
+        "revoke" => vec![
+            given(&["partition", "account", "booking"], &["pools", "units"]),
+            given(&["pools"], &["partition", "account", "booking"]),
+        ],
+        "retire" | "close" | "reopen" | "set_rules" | "list_bookings" => vec![given(&["pools"], &[])],
         "set_validators" => ["validators", "min_margin", "require_overlap"].map(|one| given(&[one], &[])).into(),
         "search" => vec![given(&["pools"], &["prefix"]), given(&["prefix"], &["pools"])],
         _ => Vec::new(),
@@ -83,6 +89,9 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "pool") | ("search", "cursor") => text(POOL_NAME),
         (_, "prefix") => text(PREFIX),
         (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
+        (_, "reason") => text(REASON),
+        (_, "min_pools") => between(OPTION_POOLS),
+        (_, "max_hold_ms" | "sell_until_ms" | "cancel_until_ms") => json!({"minimum": 0, "maximum": u64::MAX}),
         (_, "terms") => json!({"pattern": "^[0-9a-fA-F]{64}$"}),
         ("cancel" | "confirm", "legs") => {
             let mut legs = items(LEGS);

@@ -74,6 +74,8 @@ table! {
     POOLS: 1..=POOLS_PER_OPERATION_MAX, "pools";
     POOL_UNITS: 1..=UNITS_PER_POOL_MAX, "units a pool";
     RANGES: 1..=RANGES_MAX, "separate ranges";
+    CLOSED_RANGES: 0..=256, "separate ranges";
+    REASON: 1..=128, "bytes";
     ACCOUNT_KEYS: 0..=IDENTITIES_MAX, "keys";
     OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";
     VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";

@@ -30,6 +30,10 @@ pub enum Operation {
     RotateOperator(RotateOperator),
     SetValidators(SetValidators),
     Upgrade(Upgrade),
+    Close(Close),
+    Reopen(Close),
+    SetRules(SetRules),
+    Revoke(Revoke),
     ReadPool(ReadPool),
     ReadBooking(ReadBooking),
     ListBookings(ListBookings),
@@ -157,6 +161,60 @@ bodies! {
         pub key: String,
         pub ledger: String,
         pub pools: Vec<String>,
+    }
+
+    /// Takes units out of sale in every partition, or puts them back. A booked unit stays booked, and closed.
+    pub struct Close {
+        pub key: String,
+        pub ledger: String,
+        pub pools: Vec<String>,
+        /// Left out, it is every unit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<UnitList>,
+    }
+
+    /// Replaces the rules of these pools in every partition.
+    pub struct SetRules {
+        pub key: String,
+        pub ledger: String,
+        pub pools: Vec<String>,
+        pub rules: PoolRules,
+    }
+
+    /// A booking that breaks one is refused with that rule's name as the reason.
+    #[derive(Copy, borsh::BorshSerialize, borsh::BorshDeserialize)]
+    pub struct PoolRules {
+        /// The fewest pools in an option that has this one: a minimum stay.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub min_pools: Option<u8>,
+        /// The longest `hold_ms`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub max_hold_ms: Option<u64>,
+        /// When sales end, in milliseconds since 1970.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub sell_until_ms: Option<u64>,
+        /// Until when a booking can be cancelled or replaced. It keeps the deadline that it was made under.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cancel_until_ms: Option<u64>,
+    }
+
+    /// Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+    pub struct Revoke {
+        pub key: String,
+        pub ledger: String,
+        /// Shown in the feeds.
+        pub reason: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub partition: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub account: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub booking: Option<String>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        /// With `pools`: only the bookings that have any of these units.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<UnitList>,
     }
 
     /// Sets the keys that may sign for an account. The account keeps its bookings. With no keys it is shut out.
@@ -377,6 +435,10 @@ impl Operation {
             | Operation::LimitAccount(LimitAccount { key, ledger, .. })
             | Operation::SuspendAccount(SuspendAccount { key, ledger, .. })
             | Operation::RotateOperator(RotateOperator { key, ledger, .. })
+            | Operation::Close(Close { key, ledger, .. })
+            | Operation::Reopen(Close { key, ledger, .. })
+            | Operation::SetRules(SetRules { key, ledger, .. })
+            | Operation::Revoke(Revoke { key, ledger, .. })
             | Operation::Upgrade(Upgrade { key, ledger, .. })
             | Operation::SetValidators(SetValidators { key, ledger, .. }) => Some((key, ledger)),
             _ => None,
@@ -395,6 +457,10 @@ impl Operation {
             }
             Operation::Move(Move { pools, .. })
             | Operation::Withdraw(Withdraw { pools, .. })
+            | Operation::Close(Close { pools, .. })
+            | Operation::Reopen(Close { pools, .. })
+            | Operation::SetRules(SetRules { pools, .. })
+            | Operation::Revoke(Revoke { pools, .. })
             | Operation::ListBookings(ListBookings { pools, .. })
             | Operation::Retire(Retire { pools, .. }) => pools.iter_mut().for_each(visit),
             Operation::ReadPool(read) => visit(&mut read.pool),

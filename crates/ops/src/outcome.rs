@@ -8,7 +8,7 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Assurance, Certificate, OpError, Token, Units};
+use crate::{Assurance, Certificate, OpError, PoolRules, Token, Units};
 
 /// Declares enumerations that are words in JSON and one byte, their position, in borsh. Add only at the end.
 macro_rules! words {
@@ -79,6 +79,13 @@ words! {
         AccountFull,
         /// The booking to cancel has no such leg.
         UnknownLeg,
+        /// The booking to confirm, replace or revoke was revoked.
+        Revoked,
+        /// Each of these four is a rule of a pool; see [`crate::PoolRules`].
+        MinPools,
+        MaxHoldMs,
+        SellUntilMs,
+        CancelUntilMs,
     }
 
     /// Whose decision makes an outcome final.
@@ -104,6 +111,10 @@ words! {
         RotateOperator,
         SetValidators,
         Upgrade,
+        Close,
+        Reopen,
+        SetRules,
+        Revoke,
     }
 
     /// What a cancellation or a confirmation did.
@@ -116,6 +127,7 @@ words! {
         AlreadyReplaced,
         Confirmed,
         AlreadyConfirmed,
+        AlreadyRevoked,
     }
 
     pub enum BookingState {
@@ -129,6 +141,8 @@ words! {
         Held,
         Expired,
         Replaced,
+        /// A ledger's operator has ended it.
+        Revoked,
     }
 }
 
@@ -158,6 +172,9 @@ parts! {
         pub holds: Vec<Hold>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub expires_ms: Option<u64>,
+        /// Until when all of it can be cancelled, if its pools had such a rule.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cancel_until_ms: Option<u64>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
         pub terms: Option<Hash>,
@@ -190,6 +207,9 @@ parts! {
         pub free: u32,
         pub booked: u32,
         pub pending: u32,
+        /// Not booked, and not for sale.
+        #[serde(default, skip_serializing_if = "is_zero")]
+        pub closed: u32,
         /// Free units in the ledger's other partitions, by name.
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         pub elsewhere: BTreeMap<String, u32>,
@@ -211,6 +231,11 @@ parts! {
         /// The key of the booking that has replaced it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaced_by: Option<String>,
+        /// The ledger whose operator has revoked it, and why.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub revoked_by: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub reason: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
         pub terms: Option<Hash>,
@@ -225,6 +250,10 @@ parts! {
         pub to: Option<String>,
         pub moved: Vec<Lot>,
     }
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// Which units, or only how many.
@@ -297,6 +326,12 @@ pub struct Outcome {
     pub booked: Option<Tally>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pending: Option<Tally>,
+    /// Units that are neither booked nor for sale, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed: Option<Tally>,
+    /// The pool's, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<PoolRules>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub booking: Option<Booking>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -29,6 +29,11 @@ impl Run {
 pub struct Units(SmallVec<[Run; 6]>);
 
 impl Units {
+    /// Every unit that a pool can have.
+    pub fn every() -> Units {
+        Run { first: 0, last: u16::MAX }.into()
+    }
+
     /// The runs must be ascending and apart, as those of [`Units::runs`] are.
     #[inline]
     pub fn of_runs(runs: &[Run]) -> Units {

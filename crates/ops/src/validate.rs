@@ -52,6 +52,14 @@ impl Operation {
                     format_args!("this program knows rules 1 to {}", Rules::LATEST.number()),
                 )),
             },
+            Operation::Close(op) | Operation::Reopen(op) => {
+                distinct_pools(&op.pools, POOLS).and(units_or_every(op.units.as_ref()).map(drop))
+            }
+            Operation::SetRules(SetRules { pools, rules, .. }) => {
+                distinct_pools(pools, POOLS)?;
+                rules.min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))
+            }
+            Operation::Revoke(op) => check_revoke(op),
             Operation::ReadPool(read) => pool_name("pool", &read.pool),
             Operation::ReadBooking(read) if read.ledger.is_some() != read.account.is_some() => {
                 Err(OpError::invalid("account", "an operator gives both ledger and account, and an account neither"))
@@ -182,6 +190,23 @@ fn check_move(op: &Move) -> Checked {
         false if op.page.is_some() => Err(OpError::invalid("page", "goes only with all")),
         false => amount(&op.pools, op.count, op.units.as_ref()).map(drop),
     }
+}
+
+fn check_revoke(Revoke { reason, partition, account, booking, pools, units, .. }: &Revoke) -> Checked {
+    within("reason", reason.len(), REASON)?;
+    match (partition, account, booking) {
+        (None, None, None) => distinct_pools(pools, POOLS).and(units_or_every(units.as_ref()).map(drop)),
+        (Some(_), Some(account), Some(booking)) if pools.is_empty() && units.is_none() => {
+            short_text("account", account).and(short_text("booking", booking))
+        }
+        _ => Err(OpError::invalid("booking", "give either partition, account and booking, or else pools")),
+    }
+}
+
+/// The units of a closure or a revocation.
+pub(crate) fn units_or_every(units: Option<&UnitList>) -> Result<Units, OpError> {
+    let units = units.map_or_else(|| Ok(Units::every()), UnitList::parse)?;
+    within("units", units.runs().len(), CLOSED_RANGES).map(|()| units)
 }
 
 fn check_validators(op: &SetValidators) -> Checked {

@@ -248,6 +248,8 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             free: None,
             booked: None,
             pending: None,
+            closed: None,
+            rules: None,
             booking: None,
             bookings: None,
             account: None,

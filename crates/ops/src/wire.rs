@@ -11,7 +11,7 @@ use uuid::fmt::Hyphenated;
 
 use crate::codec::{List, Var, append, malformed};
 use crate::limits::*;
-use crate::{OpKind, Units, ValidatorChange};
+use crate::{OpKind, PoolRules, Units, ValidatorChange};
 
 byte_string!(
     /// Stands for a pool's name wherever the name itself would be too long.
@@ -257,6 +257,25 @@ pub enum Body {
     },
     /// With a bit for each leg to release.
     CancelLegs(Key, u8),
+    Close {
+        pools: Vec<PoolDigest>,
+        units: Units,
+        closes: bool,
+    },
+    SetRules {
+        pools: Vec<PoolDigest>,
+        rules: PoolRules,
+    },
+    RevokeBooking {
+        account: String,
+        booking: Key,
+        reason: String,
+    },
+    RevokePools {
+        pools: Vec<PoolDigest>,
+        units: Units,
+        reason: String,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -372,6 +391,10 @@ impl Body {
             Body::RotateOperator { .. } => OpKind::RotateOperator,
             Body::SetValidators { .. } => OpKind::SetValidators,
             Body::Upgrade { .. } => OpKind::Upgrade,
+            Body::Close { closes: true, .. } => OpKind::Close,
+            Body::Close { closes: false, .. } => OpKind::Reopen,
+            Body::SetRules { .. } => OpKind::SetRules,
+            Body::RevokeBooking { .. } | Body::RevokePools { .. } => OpKind::Revoke,
         }
     }
 
@@ -437,6 +460,8 @@ impl Body {
             Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => RELEASE,
             Body::Stock { pools, units, .. } => pools.len() * (NEW_POOL + units.runs().len() / 16),
             Body::Move { pools, .. } | Body::Withdraw { pools, .. } | Body::Retire { pools } => pools.len() * NEW_POOL,
+            Body::Close { pools, .. } => pools.len() * 4 * NEW_POOL,
+            Body::SetRules { pools, .. } | Body::RevokePools { pools, .. } => pools.len() * NEW_POOL,
             Body::MoveAll { .. } => POOLS_PER_OPERATION_MAX * NEW_POOL,
             Body::SetValidators { changes, .. } => {
                 PAIRING_WORK as usize * (1 + changes.iter().filter(|change| change.card.is_some()).count())
@@ -467,7 +492,13 @@ impl Body {
             Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
             Body::MoveAll { to, .. } => reaches(to) && *to != partition,
             Body::Withdraw { pools, amount } => picks(pools, amount),
+            Body::RevokeBooking { account, reason, .. } => KEY.allows(account.len()) && REASON.allows(reason.len()),
             _ if !on_base => false,
+            Body::Close { pools, units, .. } => POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()),
+            Body::SetRules { pools, .. } => POOLS.allows(pools.len()),
+            Body::RevokePools { pools, units, reason } => {
+                POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
+            }
             Body::Stock { pools, units, to } => {
                 POOLS.allows(pools.len())
                     && pools.iter().all(|name| POOL_NAME.allows(name.len()))

@@ -133,7 +133,8 @@ impl World {
             let view = replica.app().read_pool(View::Decided, ledger, name);
             let retired = self.rules.retired_ms(ledger, pool).is_some();
             ensure!(view.retired == retired, "{seat:?} shows ledger {ledger}'s {name} as retired: {}", view.retired);
-            let shown: Units = [view.free, view.booked, view.pending].iter().flat_map(Units::iter).collect();
+            let shown: Units =
+                [view.free, view.booked, view.pending, view.closed].iter().flat_map(Units::iter).collect();
             let placed = self.books.places.range((ledger, pool, 0)..=(ledger, pool, u16::MAX));
             let expected: Units =
                 placed.filter(|(_, place)| **place == seat.partition).map(|(unit, _)| unit.2).collect();

@@ -8,7 +8,7 @@ use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, Operation, Reason, Re
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::rules::Deed;
-use crate::workload::{POOLS, pool_named, stock_of};
+use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
 use crate::{Path, Verdict, ensure};
 
@@ -21,7 +21,7 @@ type Entered = Result<Option<Path>, String>;
 #[derive(Debug)]
 pub struct Booking {
     pub partition: PartitionId,
-    author: Author,
+    pub author: Author,
     pub units: Vec<Unit>,
     pub expires_ms: Option<u64>,
     /// The booking that stands until this hold is confirmed.
@@ -43,6 +43,8 @@ pub struct Books {
     /// The units booked in a partition after each committed block that changed them.
     history: BTreeMap<(PartitionId, Height), BTreeSet<Unit>>,
     latest: BTreeMap<PartitionId, Height>,
+    /// The bookings that the next committed block revokes, from some height of a partition on.
+    orders: Vec<(PartitionId, Height, String)>,
     /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
     lapsed: BTreeMap<(PartitionId, Unit), Height>,
 }
@@ -65,6 +67,12 @@ impl Books {
     /// Whether a booking has an open replacement.
     fn is_changing(&self, key: &str) -> bool {
         self.bookings.values().any(|booking| booking.original.as_deref() == Some(key))
+    }
+
+    /// Whether a booking is one that can have a cancellation deadline.
+    fn may_be_bound(&self, key: &str) -> bool {
+        let is_ruled = |booking: &Booking| booking.units.iter().any(|unit| POOLS[unit.1] == RULED);
+        self.bookings.get(key).is_some_and(|booking| booking.expires_ms.is_none() && is_ruled(booking))
     }
 
     /// Ends a booking, and its open replacement.
@@ -176,10 +184,15 @@ impl World {
                 }
             }
         }
+        let is_due = |order: &mut (_, _, _)| {
+            committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height
+        };
+        let revoked: Vec<_> = self.books.orders.extract_if(.., is_due).collect();
+        revoked.iter().for_each(|(.., booking)| self.books.end(booking));
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
         }
-        if committed && (expired || !leaves.is_empty()) {
+        if committed && (expired || !revoked.is_empty() || !leaves.is_empty()) {
             let here = self.books.bookings.values().filter(|booking| booking.partition == draft.partition);
             let booked = here.flat_map(|booking| &booking.units).copied().collect();
             self.books.history.insert((draft.partition, draft.height), booked);
@@ -286,6 +299,10 @@ impl World {
                 self.books.places.retain(|unit, _| !units.contains(unit));
                 Some(Path::Withdrawn)
             }
+            Operation::Revoke(revoke) => {
+                self.books.orders.extend(revoke.booking.map(|booking| (draft.partition, draft.height, booking)));
+                Some(Path::Revoked)
+            }
             Operation::Stock(stock) => {
                 let to = named(&stock.partition);
                 let units = (0..POOLS.len()).flat_map(|pool| stock_of(to).map(move |unit| (ledger, pool, unit)));
@@ -313,7 +330,8 @@ impl World {
         let meets_open_change = book.replaces.as_ref().is_some_and(is_open);
         if let Some(reason) = leaf.verdict.reason {
             ensure!(reason != Reason::ReplacementOpen || meets_open_change, "{key} met no open replacement");
-            let denied = matches!(reason, Reason::Expired | Reason::Replaced | Reason::UnknownBooking);
+            let denied =
+                matches!(reason, Reason::Expired | Reason::Replaced | Reason::Revoked | Reason::UnknownBooking);
             let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
             ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
             return Ok(None);
@@ -346,6 +364,10 @@ impl World {
 
     fn enter_cancellation(&mut self, cancel: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
         let Amend { key, booking, legs, .. } = cancel;
+        if leaf.verdict.reason == Some(Reason::CancelUntilMs) {
+            ensure!(self.books.may_be_bound(booking), "{key} came too late for {booking}, which has no deadline");
+            return Ok(Some(Path::RefusedByRule));
+        }
         // Only a booking that was pruned can be live in the books and not found.
         let is_found = leaf.verdict.reason.is_some()
             || self.is_surely_live(booking, leaf, draft)
@@ -385,7 +407,10 @@ impl World {
 
     fn enter_confirmation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
         if let Some(reason) = leaf.verdict.reason {
+            let original = self.books.bookings.get(booking).and_then(|hold| hold.original.as_ref());
             let fair = matches!(reason, Reason::AccountSuspended | Reason::Retired)
+                || (reason == Reason::CancelUntilMs
+                    && original.is_some_and(|original| self.books.may_be_bound(original)))
                 || !self.is_surely_live(booking, leaf, draft);
             ensure!(fair, "{key} was refused as {reason:?}, and {booking} is live");
             return Ok((reason == Reason::Expired).then_some(Path::ConfirmedTooLate));

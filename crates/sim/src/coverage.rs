@@ -33,6 +33,11 @@ paths! {
     Moved,
     Withdrawn,
     Retired,
+    /// An operator closed or reopened units.
+    Closed,
+    PoolRulesSet,
+    RefusedByRule,
+    Revoked,
     /// A key got a second outcome, a week after its pools were retired.
     KeyPruned,
     /// A replica read records that it had dropped from memory.

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use chimera_ops::{Author, Effect, Leaf, Operation, Reason, Sent};
+use chimera_ops::{Author, Effect, Leaf, Operation, PoolRules, Reason, Sent, Units};
 use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::books::{Unit, units_of};
-use crate::workload::pool_named;
+use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -27,6 +27,9 @@ struct Version {
     accounts: BTreeMap<String, Account>,
     /// When the base chain retired each pool.
     retired_ms: BTreeMap<usize, u64>,
+    /// Of the one pool that has any.
+    closed: Units,
+    sale: PoolRules,
     /// The transfers that brought this version to the other partitions.
     sent: Vec<Sent>,
 }
@@ -88,6 +91,8 @@ impl Rules {
             operators: vec![ledger.operator],
             accounts: ledger.accounts.iter().map(|(name, identity)| (name.clone(), account(*identity))).collect(),
             retired_ms: BTreeMap::new(),
+            closed: Units::default(),
+            sale: PoolRules::default(),
             sent: Vec::new(),
         };
         Rules {
@@ -141,6 +146,18 @@ impl Rules {
             Operation::Retire(retire) => {
                 retire.pools.iter().for_each(|name| _ = next.retired_ms.entry(pool_named(name)).or_insert(time_ms));
                 Path::Retired
+            }
+            Operation::Close(close) | Operation::Reopen(close) => {
+                let units = close.units.as_ref()?.parse().ok()?;
+                next.closed = match operation {
+                    Operation::Close(_) => next.closed.iter().chain(units.iter()).collect(),
+                    _ => next.closed.without(&units),
+                };
+                Path::Closed
+            }
+            Operation::SetRules(set) => {
+                next.sale = set.rules;
+                Path::PoolRulesSet
             }
             Operation::SetValidators(change) => {
                 let epoch = leaf.verdict.business.as_ref()?.epoch?;
@@ -212,7 +229,16 @@ impl World {
             units.iter().any(|unit| unit.0 == ledger && rules.retired_ms.contains_key(&unit.1))
         };
         let confirms_retired = |ledger, rules: &Version| is_retired(ledger, rules, &deed.confirms);
+        let breaks = |ledger: LedgerId, rules: &Version| {
+            let Some(Operation::Book(book)) = self.clients.operation(&key.to_string()) else { return false };
+            let is_ruled =
+                book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
+            is_ruled
+                && (rules.sale.min_pools.is_some()
+                    || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most)))
+        };
         let (justified, path) = match verdict.reason {
+            Some(Reason::MinPools | Reason::MaxHoldMs) if !deed.repeat => (may_any(&breaks), Path::RefusedByRule),
             _ if deed.repeat => return Ok(None),
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
@@ -222,6 +248,14 @@ impl World {
             None => {
                 let taken = units_of(&deed.leaf, sides[0].0);
                 ensure!(may_all(&|l, rules| !is_retired(l, rules, &taken)), "it took units of a retired pool");
+                let is_closed = |ledger, rules: &Version| {
+                    let mut ruled = taken.iter().filter(|unit| books && (unit.0, POOLS[unit.1]) == (ledger, RULED));
+                    ruled.any(|unit| rules.closed.iter().any(|closed| closed == unit.2))
+                };
+                ensure!(
+                    may_all(&|l, rules| !is_closed(l, rules) && !breaks(l, rules)),
+                    "it took a closed unit, or broke a rule"
+                );
                 let confirms = verdict.effect == Some(Effect::Confirmed);
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
                 let binds = books || confirms;

@@ -225,8 +225,10 @@ impl World {
 
     fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
         let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
-        let concerned =
-            |order: &Order| (order.author.operator() == Some(ledger) && !order.is_unsettled) || order.partition == home;
+        // A revocation in a shared partition needs every ledger.
+        let is_own =
+            |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
+        let concerned = |order: &Order| (is_own(order) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
         self.await_transfers("P6: transfers arrive", ledger)?;
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
@@ -238,7 +240,10 @@ impl World {
 
     fn sell_a_unit(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
         self.await_witnesses(home, ledger)?;
-        let free = |name: &&str| !self.gateway(home).read_pool(View::Decided, ledger, name).free.is_empty();
+        let free = |name: &&str| {
+            let pool = self.gateway(home).read_pool(View::Decided, ledger, name);
+            !pool.free.is_empty() && pool.rules.min_pools.is_none()
+        };
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let name = self.network.ledger(ledger).name.clone();
         let leg = Leg { ledger: name, pools: vec![pool.into()], count: Some(1), ..Leg::default() };
@@ -255,8 +260,10 @@ impl World {
     fn calm_down(&mut self) -> Verdict {
         let rogue = self.cast.rogue;
         let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
-        let promised =
-            |order: &Order| order.author.operator().map_or(sound.contains(&order.partition), |l| rogue != Some(l));
+        let promised = |order: &Order| {
+            let own = order.author.operator().filter(|_| !matches!(order.operation, Operation::Revoke(_)));
+            own.map_or(sound.contains(&order.partition), |ledger| rogue != Some(ledger))
+        };
         self.demand("every operation is answered", |world| world.all_answered(promised))?;
         for &partition in &sound {
             let bundle = self.bundle(partition);

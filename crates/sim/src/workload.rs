@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use chimera_ops::{
-    AdmitAccount, Amend, Author, Book, Leg, LimitAccount, Move, Operation, Retire, RotateOperator, SetValidators,
-    Stock, SuspendAccount, ValidatorChange, Withdraw,
+    AdmitAccount, Amend, Author, Book, Close, Leg, LimitAccount, Move, Operation, PoolRules, Retire, Revoke,
+    RotateOperator, SetRules, SetValidators, Stock, SuspendAccount, UnitList, ValidatorChange, Withdraw,
 };
 use chimera_types::{Card, Hash, Identity, LedgerId, MIN_MARGIN_DEFAULT, PartitionId};
 
@@ -12,7 +12,9 @@ use crate::Verdict;
 use crate::cast::{ACCOUNTS, KEYS, Weights, weigh};
 use crate::world::World;
 
-pub const POOLS: [&str; 3] = ["first", "second", PAST];
+pub const POOLS: [&str; 3] = ["first", RULED, PAST];
+/// The pool that gets closures and rules.
+pub const RULED: &str = "second";
 /// The pool that operators retire.
 pub const PAST: &str = "past";
 const UNITS_PER_PARTITION: u16 = 8;
@@ -61,7 +63,8 @@ impl World {
         let ledger = self.dice.pick(self.network.ledgers_of(partition));
         match self.dice.below(100) {
             0..62 => self.order_for_an_account(partition),
-            62..72 => self.order_units_out(ledger, partition),
+            62..65 => self.order_a_revocation(ledger, partition),
+            65..72 => self.order_units_out(ledger, partition),
             72..80 => self.order_new_rules(ledger),
             80..85 => self.repeat_an_order(),
             draw => {
@@ -102,6 +105,26 @@ impl World {
         self.order(operation).author = if self.dice.percent(95) { owner } else { anyone };
     }
 
+    fn order_a_revocation(&mut self, ledger: LedgerId, partition: PartitionId) {
+        let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == partition);
+        let Some((booking, Author::Account(account))) =
+            self.dice.any(here.map(|(key, b)| (key.clone(), b.author.clone())))
+        else {
+            return;
+        };
+        let (key, ledger, partition) = self.names(ledger, partition);
+        let (partition, account, booking) = (Some(partition), Some(account), Some(booking));
+        self.order(Operation::Revoke(Revoke {
+            key,
+            ledger,
+            reason: "why".into(),
+            partition,
+            account,
+            booking,
+            ..Revoke::default()
+        }));
+    }
+
     fn order_units_out(&mut self, ledger: LedgerId, partition: PartitionId) {
         let others = self.partitions_of(ledger).into_iter().filter(|&other| other != partition);
         let to = self.network.partition_name(self.dice.any(others).unwrap_or(0)).into();
@@ -117,7 +140,21 @@ impl World {
     fn order_new_rules(&mut self, id: LedgerId) {
         let (key, ledger) = (self.clients.next_key(), self.network.ledger(id).name.clone());
         let account = self.dice.pick(&[ACCOUNTS[1], ACCOUNTS[1], ACCOUNTS[2]]).to_string();
-        let operation = match self.dice.below(10) {
+        let (pools, first) = (vec![RULED.to_string()], self.dice.below(4) as u16);
+        let units = Some(UnitList::Numbers((0..8).map(|partition| stock_of(partition).start() + first).collect()));
+        let operation = match self.dice.below(14) {
+            9 => Operation::Close(Close { key, ledger, pools, units }),
+            10 => Operation::Reopen(Close { key, ledger, pools, units }),
+            11 | 12 => {
+                let [min_pools, max_hold_ms, cancel_until_ms] = [20, 50, 50].map(|share| self.dice.percent(share));
+                let rules = PoolRules {
+                    min_pools: min_pools.then_some(2),
+                    max_hold_ms: max_hold_ms.then_some(1_000),
+                    cancel_until_ms: cancel_until_ms.then_some(1),
+                    sell_until_ms: None,
+                };
+                Operation::SetRules(SetRules { key, ledger, pools, rules })
+            }
             0..3 => {
                 let account = self.dice.pick(&ACCOUNTS[1..]).to_string();
                 let identities = self.some_keys(&Author::Account(account.clone()), &[0, 1, 2, 2, 2, 3]);

@@ -93,6 +93,37 @@ class Retire(_OperatorWrite):
     pools: list[str]
 
 
+class Close(_OperatorWrite):
+    op: Literal["close", "reopen"]
+    pools: list[str]
+    units: NotRequired[list[int] | str]
+
+
+class PoolRules(TypedDict, total=False):
+    min_pools: int
+    max_hold_ms: int
+    sell_until_ms: int
+    cancel_until_ms: int
+
+
+class SetRules(_OperatorWrite):
+    op: Literal["set_rules"]
+    pools: list[str]
+    rules: PoolRules
+
+
+class Revoke(_OperatorWrite, total=False):
+    """Either `partition`, `account` and `booking`, or `pools`."""
+
+    op: Required[Literal["revoke"]]
+    reason: Required[str]
+    partition: str
+    account: str
+    booking: str
+    pools: list[str]
+    units: list[int] | str
+
+
 class AdmitAccount(_OperatorWrite):
     op: Literal["admit_account"]
     account: str
@@ -191,6 +222,9 @@ Operation: TypeAlias = (
     | Move
     | Withdraw
     | Retire
+    | Close
+    | SetRules
+    | Revoke
     | AdmitAccount
     | LimitAccount
     | SuspendAccount
@@ -205,7 +239,9 @@ Operation: TypeAlias = (
     | Feed
 )
 
-BookingState: TypeAlias = Literal["booked", "cancelled", "refused", "pending", "unknown", "held", "expired", "replaced"]
+BookingState: TypeAlias = Literal[
+    "booked", "cancelled", "refused", "pending", "unknown", "held", "expired", "replaced", "revoked"
+]
 
 
 class Error(TypedDict):
@@ -218,6 +254,7 @@ class Booking(TypedDict):
     state: BookingState
     holds: list[Hold]
     expires_ms: NotRequired[int]
+    cancel_until_ms: NotRequired[int]
     terms: NotRequired[str]
 
 
@@ -245,6 +282,7 @@ class PoolCounts(TypedDict):
     free: int
     booked: int
     pending: int
+    closed: NotRequired[int]
     elsewhere: NotRequired[dict[str, int]]
 
 
@@ -257,6 +295,8 @@ class Change(TypedDict):
     time_ms: NotRequired[int]
     released: NotRequired[list[Hold]]
     replaced_by: NotRequired[str]
+    revoked_by: NotRequired[str]
+    reason: NotRequired[str]
     terms: NotRequired[str]
 
 
@@ -298,6 +338,8 @@ class Outcome(TypedDict, total=False):
     free: list[int] | int
     booked: list[int] | int
     pending: list[int] | int
+    closed: list[int] | int
+    rules: PoolRules
     terms: str
     booking: Booking
     bookings: list[Listed]

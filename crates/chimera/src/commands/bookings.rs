@@ -182,17 +182,19 @@ pub async fn list(ListArgs { pools, ledger, units, partition, target }: ListArgs
     let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
     let partition = partition.map(|name| connection.partition(&name)).transpose()?;
     let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
-    print_bookings(&connection, list, target.json).await
+    print_bookings(&connection, vec![list], target.json).await
 }
 
-/// Prints every page of a list. As JSON each booking is a line.
-pub async fn print_bookings(connection: &Connection, mut list: ListBookings, json: bool) -> Result<()> {
-    let mut count = 0;
-    list.limit = Some(PAGE_MAX);
-    loop {
+/// Prints every page of some lists, and each booking once. As JSON each booking is a line.
+pub async fn print_bookings(connection: &Connection, mut lists: Vec<ListBookings>, json: bool) -> Result<()> {
+    let mut seen = std::collections::BTreeSet::new();
+    while let Some(mut list) = lists.pop() {
+        list.limit = Some(PAGE_MAX);
         let page = succeeded(connection.send(Operation::ListBookings(list.clone())).await?)?;
         for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
-            count += 1;
+            if !seen.insert([partition, account, booking].map(String::clone)) {
+                continue;
+            }
             if json {
                 print_json(listed)?;
                 continue;
@@ -200,13 +202,10 @@ pub async fn print_bookings(connection: &Connection, mut list: ListBookings, jso
             println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
             details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
         }
-        list.cursor = page.next;
-        if list.cursor.is_none() {
-            break;
-        }
+        lists.extend(page.next.map(|next| ListBookings { cursor: Some(next), ..list }));
     }
     if !json {
-        println!("{}", counted(count, "booking"));
+        println!("{}", counted(seen.len(), "booking"));
     }
     Ok(())
 }

@@ -53,9 +53,14 @@ pub async fn run(Args { partition, ledger, cursor, follow, target }: Args) -> Re
     Ok(())
 }
 
-fn describe_change(Change { height, account, booking, state, holds, released, replaced_by, .. }: &Change) -> String {
+fn describe_change(
+    Change { height, account, booking, state, holds, released, replaced_by, revoked_by, reason, .. }: &Change,
+) -> String {
     let (deed, holds) = match replaced_by {
         _ if !released.is_empty() => ("has released these".into(), released),
+        _ if let Some((ledger, reason)) = revoked_by.as_ref().zip(reason.as_ref()) => {
+            (format!("is revoked by {}: {}", printable(ledger), printable(reason)), holds)
+        }
         Some(other) => (format!("is replaced by {}", printable(other)), holds),
         None => (format!("is {}", words(state)), holds),
     };

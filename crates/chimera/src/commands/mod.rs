@@ -3,13 +3,13 @@
 pub mod accounts;
 pub mod bookings;
 pub mod bulk;
+pub mod control;
 pub mod feed;
 pub mod items;
 pub mod output;
 pub mod pools;
 pub mod rebalance;
 mod release;
-pub mod retire;
 pub mod status;
 pub mod stock;
 pub mod target;

@@ -40,11 +40,20 @@ pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Res
         units => format!("{} ({units})", units.len()),
     };
     let row = |read: &Outcome| {
-        [read.partition.clone().unwrap_or_default(), cell(&read.free), cell(&read.booked), cell(&read.pending)]
+        [
+            read.partition.clone().unwrap_or_default(),
+            cell(&read.free),
+            cell(&read.booked),
+            cell(&read.pending),
+            cell(&read.closed),
+        ]
     };
     match target.json {
         true => reads.iter().try_for_each(print_json)?,
-        false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING"], reads.iter().map(row)),
+        false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING", "CLOSED"], reads.iter().map(row)),
+    }
+    if let Some(rules) = reads.iter().find_map(|read| read.rules).filter(|_| !target.json) {
+        println!("Rules: {}", serde_json::to_string(&rules)?);
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -85,12 +94,19 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     let search = Search { partition, ledger, pools, prefix, cursor, limit: Some(limit) };
     let outcome = connection.send(Operation::Search(search)).await?;
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
-    let row = |PoolCounts { pool, free, booked, pending, elsewhere }: &PoolCounts| {
+    let row = |PoolCounts { pool, free, booked, pending, closed, elsewhere }: &PoolCounts| {
         let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
         let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
-        [pool.clone(), free.to_string(), booked.to_string(), pending.to_string(), elsewhere.join(", ")]
+        [
+            pool.clone(),
+            free.to_string(),
+            booked.to_string(),
+            pending.to_string(),
+            closed.to_string(),
+            elsewhere.join(", "),
+        ]
     };
-    print_table(["POOL", "FREE", "BOOKED", "PENDING", "FREE ELSEWHERE"], pools.iter().map(row));
+    print_table(["POOL", "FREE", "BOOKED", "PENDING", "CLOSED", "FREE ELSEWHERE"], pools.iter().map(row));
     if let Some(cursor) = &outcome.next {
         println!("There are more. The next page's --cursor is {cursor:?}");
     }

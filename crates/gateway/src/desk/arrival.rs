@@ -1,7 +1,8 @@
 //! An operator's write is answered once all that it sent has arrived: moved and stocked units can then be sold.
+//! A revocation is answered once committed blocks have carried it out.
 
 use chimera_ops::wire::Key;
-use chimera_ops::{Place, Sent};
+use chimera_ops::{OpKind, Place, Sent};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::{Step, Vantage};
@@ -15,13 +16,19 @@ pub struct Arrival {
     certified: Certified,
     ledger: LedgerId,
     awaited: Vec<Sent>,
+    revokes: bool,
+    /// How many orders to revoke the partition in hand had when this one had arrived there.
+    orders: Option<u64>,
 }
 
 impl Arrival {
     pub fn new(source: PartitionId, ledger: LedgerId, key: Key, certified: Certified) -> Box<Arrival> {
         let receipt = certified.receipts.receipt(certified.entry, certified.command);
-        let awaited = receipt.map(|receipt| receipt.leaf.verdict.sent().to_vec()).unwrap_or_default();
-        Box::new(Arrival { source, key, certified, ledger, awaited })
+        let leaf = receipt.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason.is_none());
+        let revokes = leaf.as_ref().and_then(|leaf| leaf.notes).is_some_and(|notes| notes.op == OpKind::Revoke);
+        let sent = leaf.iter().flat_map(|leaf| leaf.verdict.sent()).copied();
+        let awaited = sent.chain(revokes.then_some(Sent { to: source, count: 0 })).collect();
+        Box::new(Arrival { source, key, certified, ledger, awaited, revokes, orders: None })
     }
 
     pub(super) fn step(mut self: Box<Self>, vantage: Vantage) -> Step {
@@ -33,7 +40,13 @@ impl Arrival {
             if app.channel(self.ledger, self.source).received < count {
                 return Step::Wait(Task::Arrival(self));
             }
-            self.certified.arrivals.push(Place { partition, ledger, height: app.height(ledger) });
+            let (ordered, done) = app.revocations(self.ledger);
+            if self.revokes && done < *self.orders.get_or_insert(ordered) {
+                return Step::Wait(Task::Arrival(self));
+            }
+            self.orders = None;
+            let place = Place { partition, ledger, height: app.height(ledger) };
+            self.certified.arrivals.extend((to != self.source).then_some(place));
             self.awaited.pop();
         }
         Step::Answer(Answer::Certified(self.certified))

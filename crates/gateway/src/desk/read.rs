@@ -6,7 +6,8 @@ use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, Status, Tally, Token, Units,
+    BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules, Status, Tally, Token,
+    Units,
 };
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
@@ -149,14 +150,22 @@ impl Read {
     fn look(&self, view: View, source: Source, vantage: Vantage) -> (Answer, bool) {
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
-                let PoolView { free, booked, pending, .. } =
+                let PoolView { free, booked, pending, closed, rules, .. } =
                     vantage.replica.app().read_pool_by_digest(view.at(self.begun_ms), ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
-                if *counts {
+                let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
+                if *counts && closed.is_empty() && rules.is_none() {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
-                let [free, booked, pending] = units.map(|units: Units| Some(Tally::Units(units.iter().collect())));
-                (Outcome { free, booked, pending, ..source.outcome(&vantage.office.network) }.into(), awaits_verdict)
+                let tally = |units: Units| {
+                    if *counts { Tally::Count(units.len() as u32) } else { Tally::Units(units.iter().collect()) }
+                };
+                let [free, booked, pending] = units.map(tally).map(Some);
+                let closed = (!closed.is_empty()).then(|| tally(closed));
+                (
+                    Outcome { free, booked, pending, closed, rules, ..source.outcome(&vantage.office.network) }.into(),
+                    awaits_verdict,
+                )
             }
             (Subject::Other(op), _) => {
                 let outcome = self.fill(source, op, view, vantage);

@@ -21,5 +21,6 @@ mod releasing;
 mod replacing;
 mod retention;
 mod room;
+mod suppliers;
 mod upgrading;
 mod validators;

@@ -30,6 +30,8 @@ enum Step {
     Restore,
     /// A solo block in which the ledger moves units home. It is dated far ahead, and later ones aren't.
     Outlast(LedgerId),
+    /// An operator's operation on its base chain, which only that ledger imports if the chains have parted.
+    Decree(LedgerId, Value),
 }
 
 fn key() -> impl Strategy<Value = String> {
@@ -92,6 +94,10 @@ fn step_among_holds() -> impl Strategy<Value = Step> {
         8 => (prop_oneof![3 => Just(7), 1 => 1..7u8], ops).prop_map(|(deciders, ops)| Step::Joint(deciders, ops)),
         2 => (0..3u8).prop_map(Step::Outlast),
         3 => Just(Step::Settle),
+        2 => (0..3u8, prop::sample::select(&["close", "reopen", "revoke"][..]), 0..6u16).prop_map(|(ledger, op, unit)| {
+            let op = json!({"op": op, "ledger": LEDGERS[usize::from(ledger)], "pools": ["p"], "units": [unit]});
+            Step::Decree(ledger, if op["op"] == "revoke" { with(op, "reason", "why") } else { op })
+        }),
         1 => Just(Step::Restore),
     ]
 }
@@ -219,6 +225,14 @@ impl Trial {
                 self.step(Step::Solo(ledger, vec![home]));
                 self.chain().time_ms -= 2 * LAPSE_WAIT_MS;
             }
+            Step::Decree(ledger, op) => {
+                let name = LEDGERS[usize::from(ledger)];
+                let key = self.world.chain(name).time_ms.to_string();
+                self.world.order(with(op, "key", key));
+                let imports = self.world.imports(ledger, name, PARTITION);
+                let ledgers = if self.is_parted() { &[ledger][..] } else { &ALL };
+                self.extend(ledgers, ledgers, imports);
+            }
             Step::Fork(blocks, keep) => self.fork(&blocks, keep),
             Step::Return(ledger, count) => self.bring_in(ledger, count),
             Step::Settle => {
@@ -272,7 +286,7 @@ impl Trial {
                 [PARTITION, name].map(|at| self.world.chain(at).app.read_pool(View::Decided, ledger, pool));
             let mut units = held.remove(&(name.into(), pool.into())).unwrap_or_default();
             assert_eq!(here.booked, units.iter().copied().collect());
-            units.extend(here.free.iter().chain(home.free.iter()));
+            units.extend([here.free, here.closed, home.free, home.closed].iter().flat_map(Units::iter));
             units.sort_unstable();
             assert_eq!(units, (0..UNITS).collect::<Vec<_>>());
         }

@@ -1,0 +1,241 @@
+//! An operator's say over its pools, given by name or by a pattern such as a date: `retire`, `close`, `reopen`, `rules`
+//! and `revoke`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{
+    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status,
+    UnitList, nfc,
+};
+use chimera_types::Hash;
+use clap::builder::NonEmptyStringValueParser;
+use serde_json::json;
+
+use super::bookings::print_bookings;
+use super::bulk::{self, POOLS_PER_CHUNK_MAX};
+use super::output::{counted, headline, print_json, printable, show, succeeded};
+use super::target::{Connection, Operator};
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("which").required(true).multiple(true).args(["pools", "prefix", "containing"])))]
+pub struct Selection {
+    #[arg(value_name = "POOL", conflicts_with_all = ["prefix", "containing"])]
+    pools: Vec<String>,
+    /// Every pool whose name starts with this
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
+    /// Every pool whose name has this in it, such as /2027-07-14
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    containing: Option<String>,
+    /// Changes nothing, and lists what would be affected
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    by: Operator,
+}
+
+/// The pools that a selection names, on a network.
+struct Selected {
+    connection: Connection,
+    ledger: String,
+    key: String,
+    pools: Vec<String>,
+    /// They were listed one by one, so one operation has them all.
+    is_listed: bool,
+    dry_run: bool,
+    json: bool,
+}
+
+impl Selection {
+    async fn resolve(self) -> Result<Selected> {
+        let Selection { mut pools, prefix, containing, dry_run, by } = self;
+        let ((connection, ledger, key), is_listed) = (by.connect()?, !pools.is_empty());
+        if !is_listed {
+            pools = matching(&connection, &ledger, prefix.unwrap_or_default(), &containing.unwrap_or_default()).await?;
+        }
+        Ok(Selected { connection, ledger, key, pools, is_listed, dry_run, json: by.target.json })
+    }
+}
+
+impl Selected {
+    /// Does to the pools what `operation` makes of a key, the ledger and some of them. `done` is a word for that.
+    async fn apply(
+        &self,
+        done: &str,
+        operation: impl Fn(String, String, Vec<String>) -> Operation,
+    ) -> Result<ExitCode> {
+        let Selected { connection, ledger, key, pools, dry_run, .. } = self;
+        if self.is_listed && !dry_run {
+            return show(&connection.send(operation(key.clone(), ledger.clone(), pools.clone())).await?, self.json);
+        }
+        if !dry_run {
+            self.in_chunks(done, operation).await?;
+        }
+        match (self.json, dry_run) {
+            (true, _) => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": dry_run }))?,
+            (false, false) => println!("{done} {}.", counted(pools.len(), "pool")),
+            (false, true) => {
+                pools.iter().for_each(|pool| println!("{}", printable(pool)));
+                eprintln!("Found {}. Nothing was changed.", counted(pools.len(), "pool"));
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// A second run may find other pools, so a chunk's key comes from its contents and not from its position.
+    async fn in_chunks(&self, done: &str, operation: impl Fn(String, String, Vec<String>) -> Operation) -> Result<()> {
+        let chunk = |pools: &[String]| {
+            let key = hex::encode(&Hash::of("chimera/1/chunk", &(done, &self.key, pools)).0[..16]);
+            operation(format!("chunk-{key}"), self.ledger.clone(), pools.to_vec())
+        };
+        let (operations, mut refusals): (Vec<_>, _) =
+            (self.pools.chunks(POOLS_PER_CHUNK_MAX).map(chunk).collect(), Vec::new());
+        operations.iter().try_for_each(Operation::validate)?;
+        let note =
+            |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+        let written = bulk::write(&self.connection, "Sending", operations, note).await;
+        written.context("some pools may be left; run the command again")?;
+        ensure!(refusals.is_empty(), headline(&refusals[0]));
+        Ok(())
+    }
+}
+
+/// The base chain lists every pool that isn't retired. Only the first page asks a quorum: the rest follow its token.
+async fn matching(connection: &Connection, ledger: &str, prefix: String, part: &str) -> Result<Vec<String>> {
+    let (prefix, limit, part) = (Some(prefix), Some(PAGE_MAX), nfc(part));
+    let mut search = Search { partition: ledger.into(), ledger: ledger.into(), prefix, limit, ..Search::default() };
+    let mut pools = Vec::new();
+    loop {
+        let consistency = search.cursor.is_some().then_some(Consistency::Local);
+        let request = Request { consistency, ..Operation::Search(search.clone()).into() };
+        let page = succeeded(connection.send(request).await?)?;
+        pools.extend(page.pools.into_iter().flatten().map(|counts| counts.pool).filter(|pool| pool.contains(&*part)));
+        search.cursor = page.next;
+        if search.cursor.is_none() {
+            return Ok(pools);
+        }
+    }
+}
+
+pub async fn retire(selection: Selection) -> Result<ExitCode> {
+    selection
+        .resolve()
+        .await?
+        .apply("Retired", |key, ledger, pools| Operation::Retire(Retire { key, ledger, pools }))
+        .await
+}
+
+#[derive(clap::Args)]
+pub struct CloseArgs {
+    /// Only these units, such as 101-102,110 [default: all]
+    #[arg(long)]
+    units: Option<String>,
+    #[command(flatten)]
+    selection: Selection,
+}
+
+pub async fn close(CloseArgs { units, selection }: CloseArgs, closes: bool) -> Result<ExitCode> {
+    let (done, kind): (_, fn(Close) -> Operation) =
+        if closes { ("Closed", Operation::Close) } else { ("Reopened", Operation::Reopen) };
+    let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
+    selection.resolve().await?.apply(done, operation).await
+}
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("rules").required(true).multiple(true)))]
+pub struct RulesArgs {
+    /// A minimum stay: the fewest pools in a leg
+    #[arg(long, group = "rules", value_name = "COUNT")]
+    min_pools: Option<u8>,
+    /// The longest hold
+    #[arg(long, group = "rules", value_name = "MS")]
+    max_hold_ms: Option<u64>,
+    /// When sales end, such as 2027-07-14T08:00:00+02:00
+    #[arg(long, group = "rules", value_name = "TIME", value_parser = parse_time_ms)]
+    sell_until: Option<u64>,
+    /// Until when the bookings made from now on can be cancelled or replaced
+    #[arg(long, group = "rules", value_name = "TIME", value_parser = parse_time_ms)]
+    cancel_until: Option<u64>,
+    /// Lifts every rule
+    #[arg(long, group = "rules", conflicts_with_all = ["min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
+    none: bool,
+    #[command(flatten)]
+    selection: Selection,
+}
+
+fn parse_time_ms(text: &str) -> Result<u64> {
+    text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
+}
+
+pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
+    let RulesArgs {
+        min_pools, max_hold_ms, sell_until: sell_until_ms, cancel_until: cancel_until_ms, selection, ..
+    } = args;
+    let rules = PoolRules { min_pools, max_hold_ms, sell_until_ms, cancel_until_ms };
+    let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules });
+    selection.resolve().await?.apply("Set the rules of", operation).await
+}
+
+#[derive(clap::Args)]
+#[command(mut_group("which", |which| which.arg("booking")))]
+pub struct RevokeArgs {
+    /// Why, for the feeds
+    #[arg(long, required_unless_present = "dry_run")]
+    reason: Option<String>,
+    /// One booking, in place of pools
+    #[arg(long, requires_all = ["account", "partition"])]
+    #[arg(conflicts_with_all = ["pools", "prefix", "containing", "units", "keep_open", "dry_run"])]
+    booking: Option<String>,
+    #[arg(long, requires = "booking")]
+    account: Option<String>,
+    #[arg(long, requires = "booking")]
+    partition: Option<String>,
+    /// Leaves the units on sale [default: closes them first]
+    #[arg(long)]
+    keep_open: bool,
+    #[command(flatten)]
+    on: CloseArgs,
+}
+
+pub async fn revoke(RevokeArgs { reason, booking, account, partition, keep_open, on }: RevokeArgs) -> Result<ExitCode> {
+    let (reason, units) = (reason.unwrap_or_default(), on.units.map(UnitList::Ranges));
+    if let Some(partition) = partition {
+        let (connection, ledger, key) = on.selection.by.connect()?;
+        let partition = Some(connection.partition(&partition)?);
+        let revoke = Revoke { key, ledger, reason, partition, account, booking, ..Revoke::default() };
+        return show(&connection.send(Operation::Revoke(revoke)).await?, on.selection.by.target.json);
+    }
+    let selected = on.selection.resolve().await?;
+    if selected.dry_run {
+        let list = |pools: &[String]| ListBookings {
+            ledger: selected.ledger.clone(),
+            pools: pools.to_vec(),
+            units: units.clone(),
+            ..ListBookings::default()
+        };
+        let lists = selected.pools.chunks(POOLS_PER_CHUNK_MAX).map(list).collect();
+        return print_bookings(&selected.connection, lists, selected.json).await.map(|()| ExitCode::SUCCESS);
+    }
+    let revoke = |key, ledger, pools| {
+        Operation::Revoke(Revoke {
+            key,
+            ledger,
+            pools,
+            units: units.clone(),
+            reason: reason.clone(),
+            ..Revoke::default()
+        })
+    };
+    if !keep_open {
+        // Nothing is closed for a revocation that would be turned away.
+        revoke(selected.key.clone(), selected.ledger.clone(), vec!["any".into()]).validate()?;
+        selected
+            .in_chunks("Closed", |key, ledger, pools| {
+                Operation::Close(Close { key, ledger, pools, units: units.clone() })
+            })
+            .await?;
+    }
+    selected.apply("Revoked the bookings on", revoke).await
+}
