@@ -8,7 +8,8 @@
  * @typedef {{ledger: string, height: number, leader: string | null}} Side
  * @typedef {{name: string, mode: "joint" | "solo", height: number, leader: string | null, ready: boolean,
  *   margins: Margin[], sides: Side[], in_flight: number}} Partition
- * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[]}} Status
+ * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[],
+ *   troubles: {kind: string}[]}} Status
  * @typedef {{pool: string, free: number, booked: number, pending: number}} Pool
  * @typedef {{books: boolean, operates: string[]}} Me
  * @typedef {{block: string, operation: string, author: {account?: string},

@@ -7,10 +7,11 @@ import { explainError, NO_ANSWER } from "./words.js";
 
 const PAGE_POOLS = 8;
 const SCAN_POOLS = 1_024;
-/** A search pauses after this many requests, and Next takes it further. */
+/** A search pauses after this many requests, the fewer if it has found something. Next takes it further. */
+const SCAN_PAGES_MIN = 6;
 const SCAN_PAGES_MAX = 256;
 
-/** @typedef {{cursor?: string, skip: number}} Position A page of the API's search, and a pool on it. */
+/** @typedef {{prefix: string, cursor?: string, skip: number}} Position A page of the API's search, and a pool on it. */
 
 /** @type {(text: string) => string} */
 const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
@@ -94,29 +95,32 @@ export class Inventory {
   }
 
   /**
-   * Finds a page of pools that have every word, in any case and with or without accents, or else an error.
+   * Finds a page of pools, or else an error. First come those that start with the text, which the node finds at once.
+   * Then come the others that have every word, in any case and with or without accents.
    * All stock starts on the base chain, so that is where the pools are listed.
    * @type {(ledger: string, choice: number) => Promise<string[] | Outcome>}
    */
   async #scan(ledger, choice) {
-    const words = fold(this.#words.value).split(/\s+/).filter(Boolean);
+    const text = this.#words.value.trim().normalize();
+    const words = fold(text).split(/\s+/);
+    /** @type {(pool: string) => boolean} */
+    const isOtherMatch = (pool) => !pool.startsWith(text) && words.every((word) => fold(pool).includes(word));
     /** @type {string[]} */
     const pools = [];
     /** @type {Position | undefined} */
-    let position = this.#positions.at(-1) ?? { skip: 0 };
+    let position = this.#positions.at(-1) ?? { prefix: text, skip: 0 };
     let pages = 0;
-    while (position && pools.length < PAGE_POOLS && pages++ < SCAN_PAGES_MAX) {
-      const [{ cursor, skip }, limit] = /** @type {[Position, number]} */ ([
-        position,
-        words.length > 0 ? SCAN_POOLS : PAGE_POOLS,
-      ]);
-      const page = await this.#api.read("search", { ledger, partition: ledger, prefix: "", cursor, limit });
+    while (position && pools.length < PAGE_POOLS && pages++ < (pools.length > 0 ? SCAN_PAGES_MIN : SCAN_PAGES_MAX)) {
+      const { prefix, cursor, skip } = /** @type {Position} */ (position);
+      const limit = prefix === text ? PAGE_POOLS : SCAN_POOLS;
+      const page = await this.#api.read("search", { ledger, partition: ledger, prefix, cursor, limit });
       if (!page.pools || choice !== this.#choice) return page;
-      position = page.next === undefined ? undefined : { cursor: page.next, skip: 0 };
+      const others = prefix === "" ? undefined : { prefix: "", skip: 0 };
+      position = page.next === undefined ? others : { prefix, cursor: page.next, skip: 0 };
       for (const [at, { pool }] of page.pools.entries()) {
-        if (at < skip || !words.every((word) => fold(pool).includes(word))) continue;
+        if (at < skip || !(prefix === text || isOtherMatch(pool))) continue;
         if (pools.length === PAGE_POOLS) {
-          position = { cursor, skip: at };
+          position = { prefix, cursor, skip: at };
           break;
         }
         pools.push(pool);

@@ -6,7 +6,7 @@ import { Booking } from "./booking.js";
 import { Bookings } from "./bookings.js";
 import { badge, find, show } from "./dom.js";
 import { Inventory } from "./inventory.js";
-import { isCutOff, showNetwork } from "./network.js";
+import { showNetwork } from "./network.js";
 import { Tools } from "./tools.js";
 import { showTraffic } from "./traffic.js";
 import { NO_ANSWER } from "./words.js";
@@ -59,7 +59,7 @@ function arrange(api, me, status) {
 
 /** @param {Status} status */
 function connection(status) {
-  if (isCutOff(status)) return badge("bad", `${status.role} cut off`);
+  if (status.troubles.some(({ kind }) => kind === "cut_off")) return badge("bad", `${status.role} cut off`);
   return status.ready ? badge("good", `${status.role} ready`) : badge("warn", `${status.role} not ready`);
 }
 

@@ -3,24 +3,11 @@
 /** @import {Ledger, Margin, Partition, Status, Validator} from "./api.js" */
 import { badge, drawing, element, figure, muted, shape, show, table } from "./dom.js";
 
-/**
- * A gateway that reaches nobody knows nothing of the ledgers.
- * @type {(status: Status) => boolean}
- */
-export const isCutOff = ({ ledgers }) =>
-  ledgers.some(({ reachable_weight }) => reachable_weight === 0) &&
-  ledgers.every(({ reachable_weight }) => !reachable_weight);
-
 /** @type {(ledger: Ledger) => boolean} */
 const lacksQuorum = ({ reachable_weight, quorum }) => reachable_weight !== null && reachable_weight < quorum;
 
 /** @param {Status} status */
-export function showNetwork(status) {
-  const { role, partitions } = status;
-  const cutOff = `This ${role} is cut off: it reaches no validator. The ledgers may be well, so try another one.`;
-  const warnings = isCutOff(status) ? [cutOff] : status.warnings;
-  const unknown = { reachable_weight: null, missing: [] };
-  const ledgers = isCutOff(status) ? status.ledgers.map((ledger) => ({ ...ledger, ...unknown })) : status.ledgers;
+export function showNetwork({ warnings, ledgers, partitions }) {
   show("#warnings", ...warnings.map((warning) => element("li", "", warning)));
   show("#ledgers", ...ledgers.map((ledger) => ledgerSummary(ledger, ledgers)));
   show("#overlap", table(["Ledgers", "Shared validators", "Margins", "State"], overlapRows(ledgers, partitions)));
