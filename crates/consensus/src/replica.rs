@@ -47,7 +47,7 @@ use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
-use crate::sync::{Ancestry, Archive, Snapshots, WantedPieces};
+use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
 use crate::tally::Tallies;
 use crate::timeliness::Timeliness;
 use crate::tree::Tree;
@@ -176,7 +176,7 @@ pub struct Replica<A, D> {
     gossip: gossip::Gossip,
     /// A proposal whose execution waits until the driver has had a chance to send it on.
     unfinished: Option<proposals::Unfinished>,
-    fetching: catch_up::Fetching,
+    fetching: Fetcher,
     snapshots: Snapshots,
     wanted_pieces: WantedPieces,
     wal: Wal,

@@ -2,12 +2,15 @@
 
 mod ancestry;
 mod archive;
+mod fetcher;
 mod manifest;
 mod pieces;
 mod snapshots;
+mod sources;
 
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+pub(crate) use self::fetcher::{Aim, Answer, Fetcher, Question};
 pub use self::manifest::{Manifest, SnapshotJob};
 pub(crate) use self::pieces::WantedPieces;
 pub(crate) use self::snapshots::{Certified, Snapshots};

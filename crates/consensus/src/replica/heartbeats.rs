@@ -120,7 +120,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let moved = *self.overlay.route(first) != heartbeat.route;
         let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, &holdings, margin);
         if repairs.awaits_proposals {
-            self.fetching.fed = Some((executed, self.cx.now.monotonic));
+            self.fetching.on_fed(executed, self.cx.now.monotonic);
         }
         let needed = |quorum: &&Quorum| match quorum.statement.kind {
             Kind::OneB => repairs.take_polka || (heartbeat.stalled && is_member),

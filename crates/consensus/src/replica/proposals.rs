@@ -64,7 +64,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.execute_wanted();
         if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
             node.followed = proposal.more;
-            self.fetching.fed = Some((node.height(), self.cx.now.monotonic));
+            self.fetching.on_fed(node.height(), self.cx.now.monotonic);
         }
         // A proposal that was overtaken gets a vote only as an ancestor of the newest.
         let (ledger, tree) = (proposal.ballot.sets[0].ledger, &self.tree);

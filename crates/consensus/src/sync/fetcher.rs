@@ -1,0 +1,193 @@
+//! Asks for missing blocks, one question at a time. It stays with a peer for as long as its answers help.
+
+use std::time::Duration;
+
+use chimera_types::{Hash, Height, Identity};
+
+use super::FETCH_BLOCKS_MAX;
+use super::sources::{Sources, recent_speaker};
+use crate::Message;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::peers::FailureDetector;
+
+/// A quorum often overtakes its block by a moment.
+const GRACE: Duration = Duration::from_millis(10);
+/// While proposals are coming, the next few are probably queued, and fetching them would only lengthen the queue.
+const FEED_PATIENCE: Duration = Duration::from_millis(150);
+const FEED_LAG_MAX: Height = 16;
+const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
+/// The pause after an answer that didn't help.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    sources: Sources,
+    /// A peer that has shown that it knows more.
+    hint: Option<Identity>,
+    asked: Option<Identity>,
+    /// The peer whose last answer helped.
+    helper: Option<Identity>,
+    /// Settled blocks up to here have been fetched, though not all executed.
+    cursor: Height,
+    next_at: Option<Duration>,
+    /// The block whose ancestry is being fetched.
+    target: Option<Hash>,
+    /// The newest proposal that could be executed, and when.
+    fed: Option<(Height, Duration)>,
+    /// An answer didn't help, so what is missing may fork below the blocks that were executed.
+    from_root: bool,
+    turn: u64,
+}
+
+/// The block to go for next.
+pub(crate) struct Aim {
+    pub block: Hash,
+    /// Whether to go by way of its waypoints. Nobody may have their ancestors any more.
+    pub by_waypoints: bool,
+}
+
+/// What to ask for.
+pub(crate) struct Question {
+    pub target: Hash,
+    /// The target's highest ancestor that isn't here.
+    pub missing: Option<Hash>,
+    /// The height up to which every chain is executed, if that is below all that is wanted.
+    pub executed: Option<Height>,
+    pub root: Height,
+}
+
+/// What came of an answer.
+pub(crate) struct Answer {
+    /// If its blocks reach down to the tree: the height up to which they are settled.
+    pub grounded: Option<Height>,
+    /// More is decided, or other blocks are missing than before.
+    pub progressed: bool,
+    pub decided: Height,
+}
+
+impl Fetcher {
+    pub fn hint(&mut self, peer: Identity) {
+        self.hint = Some(peer);
+    }
+
+    pub fn on_fed(&mut self, height: Height, now: Duration) {
+        self.fed = Some((height, now));
+    }
+
+    pub fn give_up_on(&mut self, peer: &Identity) {
+        if self.asked == Some(*peer) {
+            self.next_at = Some(Duration::ZERO);
+        }
+    }
+
+    pub fn pass_over(&mut self, peer: Identity) {
+        self.sources.pass_over(peer);
+    }
+
+    pub fn next_peer(&mut self, cx: &Context, detector: &FailureDetector) -> Identity {
+        self.sources.next(cx, detector)
+    }
+
+    /// A peer has no blocks up to `height`, and this replica has executed those already.
+    pub fn skip_to(&mut self, peer: Identity, height: Height, now: Duration) {
+        if height > self.cursor {
+            (self.asked, self.helper, self.cursor, self.next_at) = (None, Some(peer), height, Some(now));
+        }
+    }
+
+    pub fn finish(&mut self) {
+        (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.next_at.is_some()
+    }
+
+    pub fn was_asked(&self, peer: &Identity) -> bool {
+        self.asked == Some(*peer)
+    }
+
+    /// Whether it is time to ask for these blocks.
+    pub fn is_due(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
+        let now = cx.now.monotonic;
+        let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
+        now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay())
+            && !self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
+    }
+
+    /// Keeps to one block while that gets anywhere. Otherwise it draws one, often some ledger's highest decision, so
+    /// that neither a block that nobody has nor a ledger that certifies many such can hold up the rest.
+    pub fn aim(&mut self, wanted: &[(Height, Hash)], decisions: &[Option<Hash>]) -> Aim {
+        if let Some(peer) = self.asked {
+            self.pass_over(peer);
+            (self.helper, self.hint, self.cursor, self.from_root) = (None, None, 0, true);
+        }
+        self.turn += 1;
+        let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
+        if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
+            return Aim { block, by_waypoints: false };
+        }
+        let [side, any, kind, detour, ..] = Hash::of("chimera/1/fetch", &self.turn).0.map(usize::from);
+        let decided = decisions[side % decisions.len()].filter(|block| kind % 4 > 0 && is_wanted(block));
+        let block = decided.unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
+        Aim { block, by_waypoints: self.helper.is_some() || detour % 4 > 0 }
+    }
+
+    pub fn ask(&mut self, cx: &Context, outbox: &mut Outbox, detector: &FailureDetector, question: Question) {
+        let unanswered = self.asked.is_some_and(|peer| !detector.heard_within(cx, &peer, FETCH_TIMEOUT));
+        let hint = self.hint.take().filter(|peer| self.sources.is_worth_asking(cx, peer));
+        let speaker = unanswered.then(|| recent_speaker(cx, detector, self.turn)).flatten();
+        let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.next_peer(cx, detector));
+        let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
+        let above = self.cursor.max(executed.unwrap_or(question.root));
+        (self.asked, self.target) = (Some(peer), Some(question.target));
+        self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * detector.ambient_delay());
+        outbox.send([peer], Message::Fetch { above, block: question.missing });
+    }
+
+    pub fn on_answer(&mut self, from: Identity, answer: Answer, now: Duration) {
+        // Blocks that don't reach down to the tree are no ground to go on from, however many follow.
+        let forks_lower = answer.grounded.is_none() && !std::mem::replace(&mut self.from_root, true);
+        let cursor = if forks_lower { 0 } else { answer.grounded.unwrap_or(0).max(self.cursor) };
+        let advancing = cursor > self.cursor && cursor <= answer.decided + 2 * FETCH_BLOCKS_MAX as Height;
+        if advancing || forks_lower || answer.progressed {
+            (self.asked, self.helper, self.cursor, self.next_at) = (None, Some(from), cursor, Some(now));
+            self.sources.acquit(&from);
+        } else {
+            // Further answers that don't help must not put off asking another peer.
+            self.next_at = Some(self.next_at.map_or(now, |at| at.min(now + RETRY_DELAY)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::context;
+
+    /// Asks for a block at height 1,000, and returns whom, and above which height.
+    fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
+        let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
+        let target = fetcher.aim(&[(1_000, block)], &[None]).block;
+        let question = Question { target, missing: Some(block), executed: Some(7), root: 5 };
+        fetcher.ask(cx, &mut outbox, &FailureDetector::default(), question);
+        match outbox.take_messages()[..] {
+            [(peer, Message::Fetch { above, .. })] => (peer, above),
+            ref other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn it_stays_with_a_peer_that_helps_and_starts_from_the_root_with_the_next() {
+        let (mut fetcher, cx) = (Fetcher::default(), context(0));
+        let (first, above) = ask(&mut fetcher, &cx);
+        assert_eq!(above, 7);
+        fetcher.on_answer(first, Answer { grounded: Some(200), progressed: true, decided: 190 }, Duration::ZERO);
+        assert_eq!(ask(&mut fetcher, &cx), (first, 200));
+        // Blocks that nothing decides are no help for long.
+        fetcher.on_answer(first, Answer { grounded: Some(900), progressed: false, decided: 190 }, Duration::ZERO);
+        let (second, above) = ask(&mut fetcher, &cx);
+        assert!(second != first && second != cx.me && above == 5);
+    }
+}

@@ -1,0 +1,62 @@
+//! Whom to ask for blocks and pieces, when nobody has shown that it has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_types::{Hash, Identity, SetId};
+
+use crate::context::Context;
+use crate::peers::FailureDetector;
+
+const BLIND_ONE_IN: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Sources {
+    turn: usize,
+    /// Peers that were asked in vain. They aren't asked again until all of some ledger have been.
+    unhelpful: BTreeSet<Identity>,
+}
+
+impl Sources {
+    pub fn pass_over(&mut self, peer: Identity) {
+        self.unhelpful.insert(peer);
+    }
+
+    pub fn acquit(&mut self, peer: &Identity) {
+        self.unhelpful.remove(peer);
+    }
+
+    pub fn is_worth_asking(&self, cx: &Context, peer: &Identity) -> bool {
+        *peer != cx.me && !self.unhelpful.contains(peer)
+    }
+
+    /// Ledgers take turns, so that one can't crowd out another with validators who never answer. Every other turn goes
+    /// to a near validator. Those that just retired may have what new ones lack.
+    pub fn next(&mut self, cx: &Context, detector: &FailureDetector) -> Identity {
+        self.turn += 1;
+        let (turn, sides) = (self.turn, cx.ledgers().len());
+        let latest = cx.sets().latest(cx.ledgers()[turn / 2 % sides]).id;
+        let recent = [latest, SetId { epoch: latest.epoch.saturating_sub(1), ..latest }];
+        let cards = recent.iter().filter_map(|&id| cx.sets().get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
+        let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == cx.config.region)).collect();
+        let usable = |peer: &Identity| self.is_worth_asking(cx, peer) && !detector.is_down(cx, peer);
+        let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();
+        if turn % 2 == 0 && peers.iter().any(|peer| all[peer]) {
+            peers.retain(|peer| all[peer]);
+        }
+        if peers.is_empty() {
+            // Not only this ledger's, or those that it shares with another would keep the rest from ever being asked.
+            self.unhelpful.clear();
+            peers.extend(all.keys());
+        }
+        peers[(turn / 2 / sides + usize::from(cx.me.0[0])) % peers.len()]
+    }
+}
+
+/// A validator that has just been heard. When many are silent, each one asked blindly costs a timeout. Some turns are
+/// blind all the same, since those who speak may all be faulty.
+pub(super) fn recent_speaker(cx: &Context, detector: &FailureDetector, turn: u64) -> Option<Identity> {
+    let spoke = |peer: &Identity| *peer != cx.me && detector.heard_within(cx, peer, 2 * detector.patience(cx));
+    let speakers: Vec<_> = cx.members.everyone().members().filter(spoke).collect();
+    let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(cx.me, turn)).0;
+    speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))
+}
