@@ -36,14 +36,14 @@ pub(crate) enum Check {
 pub(crate) type Gaps = Arc<Mutex<Vec<Range<Position>>>>;
 
 impl Scrub {
-    /// Returns how many bytes it has checked.
+    /// Returns how many bytes it has read.
     pub fn run(self) -> usize {
         match self.0 {
             Check::Piece(pieces, hash) => pieces.get(&hash).map_or(0, |piece| piece.len()),
             Check::Segment { directory, number, segment, start, gaps } => {
-                let found = check_segment(&*directory, number, segment, start);
+                let (found, bytes) = check_segment(&*directory, number, segment, start);
                 lock(&gaps).extend(found);
-                segment.end
+                bytes
             }
         }
     }
@@ -54,13 +54,13 @@ fn check_segment(
     number: SegmentNumber,
     segment: Segment,
     start: Position,
-) -> Vec<Range<Position>> {
+) -> (Vec<Range<Position>>, usize) {
     let (name, at) = (format::segment_name(number), |offset| format::position(number, offset));
     let salvaged = || Ok(salvage(&*directory.open(&name, Access::Read)?)?.0.into());
     let bytes = match directory.read(&name).or_else(|_| salvaged()) {
         Ok(bytes) => bytes,
         Err(cause) if is_damage(&cause) => Default::default(),
-        Err(_) => return Vec::new(),
+        Err(_) => return (Vec::new(), 0),
     };
     // What lies beyond the end may be being written.
     let mut gaps = Scan::of(number, segment.salt, &bytes[..segment.end.min(bytes.len())], Some(segment.end)).gaps;
@@ -73,5 +73,5 @@ fn check_segment(
             gaps.push(at(0)..at(1));
         }
     }
-    gaps
+    (gaps, bytes.len())
 }

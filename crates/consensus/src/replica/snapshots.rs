@@ -127,7 +127,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
         let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
         let newer = self.snapshots.downloading().is_none_or(|old| old.height() < height);
-        self.wanted_pieces.on_refusal(&from);
+        self.wanted_pieces.on_refusal(&from, self.cx.now.monotonic);
         if !asked || !newer || manifest.statement() != quorum.statement {
             return;
         }

@@ -7,6 +7,8 @@ use chimera_types::{Hash, Identity};
 
 const IN_FLIGHT_MAX: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A refusal carries a whole list of pieces, so asking for one that nobody has must not spin.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct WantedPieces {
@@ -67,9 +69,9 @@ impl WantedPieces {
     }
 
     /// A peer lacks a piece. It answers in order, so that is the one which it was asked for first.
-    pub fn on_refusal(&mut self, from: &Identity) {
-        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && !until.is_zero());
-        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = Duration::ZERO);
+    pub fn on_refusal(&mut self, from: &Identity, now: Duration) {
+        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && *until > now + REFUSAL_PAUSE);
+        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = now + REFUSAL_PAUSE);
     }
 
     /// Takes back the questions that were in vain, and returns whom they went to.
@@ -95,7 +97,8 @@ mod tests {
             }
             assert_eq!(asked.len(), 20.min(IN_FLIGHT_MAX * (second as usize + 1)));
         }
-        wanted.on_refusal(&peer);
-        assert_eq!(wanted.expire(Duration::from_secs(2)), [peer]);
+        let now = Duration::from_secs(2);
+        wanted.on_refusal(&peer, now);
+        assert_eq!((wanted.expire(now), wanted.expire(now + REFUSAL_PAUSE)), (vec![], vec![peer]));
     }
 }

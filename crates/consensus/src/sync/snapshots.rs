@@ -226,3 +226,40 @@ impl Snapshots {
         self.divergence.as_mut().and_then(|divergence| divergence.asked.take_if(|asked| asked == from)).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Forest, quorum};
+
+    /// A snapshot whose one piece is named after `content`.
+    fn snapshot(height: Height, content: u8) -> Certified {
+        let forest = Forest::new();
+        let mut header = forest.node(forest.root()).block.header.clone();
+        header.draft.height = height;
+        let manifest = Arc::new(Manifest { header, pieces: vec![Hash([content; 32])] });
+        Certified { quorum: quorum(manifest.statement(), 0..4), manifest }
+    }
+
+    #[test]
+    fn pieces_from_before_a_start_stay_until_a_higher_snapshot_is_written() {
+        let mut snapshots = Snapshots::new(20);
+        snapshots.on_restored(&snapshot(10, 1).manifest);
+        assert!(snapshots.finish_job(&snapshot(20, 2).manifest) && snapshots.pieces_to_keep().is_none());
+        assert!(snapshots.finish_job(&snapshot(30, 3).manifest));
+        assert_eq!(snapshots.pieces_to_keep(), Some([Hash([3; 32])].into()));
+    }
+
+    #[test]
+    fn a_wrong_state_is_never_signed_and_one_snapshot_is_tried_only_once() {
+        let (mut snapshots, right) = (Snapshots::new(0), snapshot(10, 1));
+        snapshots.diverge(10);
+        assert!(!snapshots.finish_job(&snapshot(20, 9).manifest));
+        assert!(!snapshots.ends_divergence(9) && snapshots.ends_divergence(10));
+        snapshots.on_restored(&right.manifest);
+        snapshots.set_certified(right);
+        assert!(!snapshots.has_diverged());
+        snapshots.diverge(0);
+        assert!(!snapshots.ends_divergence(10) && snapshots.ends_divergence(11));
+    }
+}
