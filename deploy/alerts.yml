@@ -82,3 +82,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The state of {{ $labels.partition }} at {{ $labels.instance }} differed from the certified one. Check the machine's memory."
+      - alert: ChimeraNodeUnfit
+        expr: chimera_status_trouble{kind=~"cut_off|stuck_disk|stalled|wrong_clock|shared_key|dropped_fork"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has the trouble {{ $labels.kind }}. `chimera status` there says more."
+      - alert: ChimeraNodeNeedsAttention
+        expr: chimera_status_trouble{kind=~"time_ahead|not_admitted"} == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has the trouble {{ $labels.kind }}. `chimera status` there says more."

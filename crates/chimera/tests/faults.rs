@@ -43,3 +43,10 @@ fn searches_feeds_and_a_second_account_survive_a_death_amid_moves() {
     let promises = ["whole_pages", "counted_once", "true_feeds", "exact_expiry", "account_standing"];
     run_faults(&["--rate", "80", "--fault-ms", "200", "--wide", "--drills", "kill-mover"], 1, &promises);
 }
+
+#[test]
+fn promises_hold_through_each_other_drill() {
+    let drills = "dark-rush,lose-overlap,kill-source,kill-destination,suspend,rotate";
+    let promises = ["held_once", "moves", "account_standing", "accepted_keys"];
+    run_faults(&["--rate", "40", "--fault-ms", "1500", "--drills", drills], 6, &promises);
+}

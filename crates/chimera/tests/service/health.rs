@@ -89,3 +89,16 @@ fn two_processes_with_one_key_are_named() {
     eventually("the status", || site.get("one", "/v1/status").filter(|answer| answer.1.contains(text)));
     assert!(!site.read("gateway.log").contains(text));
 }
+
+#[test]
+fn a_name_that_does_not_resolve_is_logged() {
+    let mut site = Site::generate(&["a"]);
+    // No resolver is asked about a name with an empty label.
+    let seed = format!(
+        "[node]\nseeds = [{{ identity = '{}', address = 'no..name:7400' }}]",
+        chimera_types::Secret::from_seed([1; 32]).identity()
+    );
+    site.write("gateway.gateway.toml", site.read("gateway.gateway.toml").replace("[node]", &seed));
+    site.start(GATEWAY);
+    site.await_log(GATEWAY, "a peer's name doesn't resolve");
+}

@@ -1,0 +1,212 @@
+//! The files in `deploy/`, with real processes. `deploy/check` runs the tests that need other programs.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use crate::common::*;
+use crate::site::*;
+
+fn deployed(file: &str) -> String {
+    std::fs::read_to_string(format!("{DEPLOY}/{file}")).unwrap()
+}
+
+/// The words of each `KEY: [...]` in a YAML file.
+fn lists(yaml: &str, key: &str) -> Vec<Vec<String>> {
+    let lists = yaml.lines().filter_map(|line| line.trim().strip_prefix(key)?.strip_prefix(": [")?.strip_suffix(']'));
+    lists.map(|list| list.split(", ").map(|word| word.trim_matches('"').into()).collect()).collect()
+}
+
+#[test]
+#[ignore = "needs nginx"]
+fn every_command_works_behind_nginx_with_its_defaults() {
+    let mut site = Site::up(&["a"]);
+    let (proxy, gateway) = (SocketAddr::from((site.host, 18_080)), site.api(GATEWAY));
+    let scratch =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path nginx-{kind};"));
+    let server = format!("server {{ listen {proxy}; location / {{ proxy_pass http://{gateway}; }} }}");
+    let process = "user root; daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}";
+    site.write("nginx.conf", format!("{process} http {{ access_log access.log; {} {server} }}", scratch.concat()));
+    site.spawn(
+        "nginx",
+        Command::new("nginx").arg("-p").arg(site.path("")).args(["-e", "nginx.log", "-c", "nginx.conf"]),
+    );
+    eventually("nginx", || TcpStream::connect(proxy).ok());
+
+    // Several times the body that nginx takes.
+    let name = |number: u32| format!("A hotel with a long name/a room with a long name/{number:05}");
+    let rows: String = (0..30_000).map(|n| format!("hotel,{},0-{},hotel+rail\n", name(n), n % 1_000)).collect();
+    site.write("many.csv", format!("ledger,pool,units,partition\n{rows}"));
+    site.write("op.json", r#"{"op":"book","key":"sent","legs":[{"ledger":"hotel","pools":["home"],"count":1}]}"#);
+    let chimera = |role, words| site.run_at(proxy, role, words).ok();
+    chimera("hotel", "stock import many.csv");
+    chimera("account", "book --key b --hold-ms 600000 hotel:room rail:seat");
+    for words in [
+        "confirm b --partition hotel+rail",
+        "booking b --partition hotel+rail",
+        "cancel b --partition hotel+rail",
+        "send op.json",
+        "pool room --ledger hotel",
+        "search --ledger hotel --prefix A --partition hotel+rail",
+        "feed --partition hotel+rail",
+        "status",
+        "validators history",
+    ] {
+        chimera("account", words);
+    }
+    for words in [
+        "move --ledger hotel --all --from hotel+rail --record home.json",
+        "bookings --ledger hotel home",
+        "withdraw --ledger hotel home --count 1 --partition hotel",
+        "rebalance --ledger hotel --prefix home --seconds 1",
+        "retire --ledger hotel --prefix A",
+        "account limit marketplace --ledger hotel --max-units 50",
+        "operator rotate --ledger hotel --card ../keys/hotel.operator.card.json",
+        "validators set --ledger hotel a=2",
+    ] {
+        chimera("hotel", words);
+    }
+    let moved: Value = serde_json::from_str(&site.read("home.json")).unwrap();
+    assert!(moved.to_string().contains(&name(29_999)));
+    assert!(!site.read("access.log").contains("\" 413 ") && !site.read("nginx.log").contains("[error]"));
+}
+
+#[test]
+#[ignore = "needs Prometheus"]
+fn every_query_of_the_dashboard_and_the_alerts_has_data() {
+    let mut site = Site::up(&["a", "b"]);
+    let (address, validator) = (SocketAddr::from((site.host, 19_090)), site.api("b"));
+    let job =
+        format!("{{ job_name: chimera, static_configs: [{{ targets: ['{validator}', '{}'] }}] }}", site.api(GATEWAY));
+    let global = "global: { scrape_interval: 2s, evaluation_interval: 1s }";
+    site.write("prometheus.yml", format!("{global}\nrule_files: ['{DEPLOY}/alerts.yml']\nscrape_configs: [{job}]"));
+    let mut prometheus = Command::new("prometheus");
+    prometheus.current_dir(site.path("")).arg(format!("--web.listen-address={address}")).stderr(Stdio::null());
+    site.spawn("prometheus", prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]));
+    let has_data = |query: &str| {
+        let ran = finish(Command::new("promtool").args([
+            "query",
+            "instant",
+            "-o",
+            "json",
+            &format!("http://{address}"),
+            query,
+        ]));
+        ran.code == 0 && ran.json().as_array().unwrap().iter().any(|series| series["value"][1] != "NaN")
+    };
+
+    let dashboard: Value = serde_json::from_str(&deployed("dashboard.json")).unwrap();
+    let targets = dashboard["panels"].as_array().unwrap().iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let mut bookings = 0..;
+    for target in targets {
+        let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1m").replace("$instance", ".*");
+        eventually(&query, || {
+            let book = format!("book --key {} hotel:room rail:seat", bookings.next().unwrap());
+            has_data(&query).then_some(()).or_else(|| (site.run("account", &book), None).1)
+        });
+    }
+    // A company that runs only a validator scrapes only that.
+    let alerts = deployed("alerts.yml");
+    let queries = alerts.lines().filter_map(|line| line.trim().strip_prefix("expr: "));
+    let words = queries.flat_map(|query| query.split(|letter: char| !letter.is_alphanumeric() && letter != '_'));
+    let metrics: BTreeSet<_> = words.filter(|word| word.starts_with("chimera_")).collect();
+    assert!(metrics.len() > 10);
+    for metric in metrics {
+        eventually(metric, || has_data(&format!("{metric}{{instance=\"{validator}\"}}")).then_some(()));
+    }
+    site.kill("a");
+    for alert in ["ChimeraLedgerWithoutQuorum", "ChimeraNodeUnfit"] {
+        eventually(alert, || has_data(&format!("ALERTS{{alertname=\"{alert}\"}}")).then_some(()));
+    }
+}
+
+/// Loopback addresses stand in for the containers' names.
+#[test]
+fn the_compose_files_commands_make_a_network_that_books() {
+    let mut site = Site::generate(&["a"]);
+    let (image, volume) = (site.path("image"), site.path("volume"));
+    [&image, &volume].iter().for_each(|folder| std::fs::create_dir(folder).unwrap());
+    let copy = deployed("Containerfile").lines().find_map(|line| Some(line.strip_prefix("COPY deploy/")?.to_owned()));
+    for file in copy.unwrap().replace("deploy/", "").split(' ').filter(|file| !file.starts_with('/')) {
+        std::fs::copy(format!("{DEPLOY}/{file}"), image.join(file.rsplit('/').next().unwrap())).unwrap();
+    }
+    let names = ["a", "b", "c", "d", GATEWAY];
+    let base = site.host.to_bits() ^ 0x0060_0000;
+    let host = |name: &str| {
+        Ipv4Addr::from_bits(base + ((names.iter().position(|known| *known == name).unwrap() as u32) << 5)).to_string()
+    };
+    let table = names.iter().fold(site.read("image/network.csv"), |table, name| {
+        table.replace(&format!("local,{name},"), &format!("local,{},", host(name)))
+    });
+    site.write("image/network.csv", table);
+    let here = |word: &String| {
+        let word = names.iter().fold(word.clone(), |word, name| {
+            word.replace(&format!("network/{name}/"), &format!("network/{}/", host(name)))
+        });
+        word.replace("/usr/local/share/chimera", image.to_str().unwrap())
+            .replace("/var/lib/chimera", volume.to_str().unwrap())
+    };
+    let compose = deployed("compose/compose.yaml");
+    let setup: Vec<_> = lists(&compose, "entrypoint")[0].iter().map(here).collect();
+    let set_up = || finish(Command::new(&setup[0]).args([&setup[1], &host(&setup[2])]).env("CHIMERA", PROGRAM)).ok();
+    set_up();
+    let genesis = site.read("volume/network/genesis.json");
+    set_up();
+    assert_eq!(site.read("volume/network/genesis.json"), genesis);
+    for (name, words) in names.iter().zip(lists(&compose, "command")) {
+        let words: Vec<_> = words.iter().map(here).collect();
+        site.write(&words[2], site.read(&words[2]).replace("0.0.0.0", &host(name)));
+        site.spawn(name, command(&volume).args(words).stderr(Stdio::null()));
+    }
+    site.write("volume/stock.csv", "ledger,pool,units,partition\nhotel,room,0-9,hotel");
+    let at = format!("--url http://{}:8080 --genesis network/genesis.json --token-file network", host(GATEWAY));
+    run(&volume, format!("stock import stock.csv {at}/hotel.token").split(' ')).ok();
+    run(&volume, format!("book hotel:room {at}/account.token").split(' ')).ok();
+}
+
+/// Folders stand in for the pods' mounts. As in a pod, secrets are links to files that only their group may read.
+#[test]
+fn the_kubernetes_configs_make_a_network_that_certifies() {
+    let mut site = Site::generate(&["a"]);
+    for (name, role, key) in [
+        ("a", "validator", ("validator.key", "a.key")),
+        (GATEWAY, "gateway", ("account.key", "marketplace.account.key")),
+    ] {
+        let root = site.path(&format!("{role}-pod")).display().to_string();
+        let here = |text: &str| {
+            ["/etc/chimera", "/run/chimera", "/var/lib/chimera"]
+                .iter()
+                .fold(text.to_owned(), |text, mount| text.replace(mount, &format!("{root}{mount}")))
+        };
+        for mount in ["/etc/chimera", "/run/chimera/secrets/..data", "/var/lib/chimera"] {
+            std::fs::create_dir_all(here(mount)).unwrap();
+        }
+        for (secret, source) in [key, ("tokens.toml", "tokens.toml")] {
+            let file = here(&format!("/run/chimera/secrets/..data/{secret}"));
+            std::fs::copy(site.path(source), &file).unwrap();
+            std::fs::set_permissions(&file, PermissionsExt::from_mode(0o440)).unwrap();
+            symlink(format!("..data/{secret}"), here(&format!("/run/chimera/secrets/{secret}"))).unwrap();
+        }
+        let config = deployed(&format!("kubernetes/{role}.toml")).replace("0.0.0.0:8080", &site.api(name).to_string());
+        let config = here(&config.replace("0.0.0.0:7400", &format!("{}:17400", site.host)));
+        site.write(&here(&format!("/etc/chimera/{role}.toml")), config);
+        site.write(&here("/etc/chimera/genesis.json"), site.read("genesis.json"));
+        let manifest = deployed(&format!("kubernetes/{role}.yaml"));
+        let first = match &lists(&manifest, "command")[..] {
+            [keygen] => keygen[2].replace("chimera", PROGRAM),
+            _ => format!(
+                "{PROGRAM} validator init --config {} --pass {}",
+                here("/etc/chimera/validator.toml"),
+                site.path("a.key.unused").display()
+            ),
+        };
+        finish(Command::new("sh").current_dir(here("/var/lib/chimera")).args(["-c", &first])).ok();
+        let args: Vec<_> = lists(&manifest, "args")[0].iter().map(|word| here(word)).collect();
+        site.spawn(name, command(&site.path("")).args(args).stderr(Stdio::null()));
+    }
+    site.await_ready(GATEWAY);
+    assert_eq!(site.run("account", "book --json hotel:room").exits(3).json()["reason"], "unknown_pool");
+}
