@@ -113,7 +113,7 @@ impl Tallies {
         self.open.get(statement).is_some_and(|tally| tally.passed_on)
     }
 
-    /// For each validator of this hub's region, the sum of the seals of a polka's signers, if they all sent theirs.
+    /// For each validator of this aggregator's region, the sum of the seals of a polka's signers, if they all sent theirs.
     pub fn seals(&mut self, polka: &Quorum) -> Option<Vec<Seal>> {
         let mut seals = std::mem::take(&mut self.open.get_mut(&polka.statement)?.seals);
         let mut signers = polka.signers.iter();

@@ -20,7 +20,7 @@ pub struct Config {
     /// Where a validator accepts its peers. A gateway only dials.
     #[serde(default = "listen_default")]
     pub listen: SocketAddr,
-    /// Which hub a gateway follows. A validator's region is on its card.
+    /// Which aggregator a gateway follows. A validator's region is on its card.
     pub region: Option<String>,
     /// The least time between two blocks while this validator leads. It also sets the timeout and the pace of reads.
     pub block_interval_ms: Option<u64>,

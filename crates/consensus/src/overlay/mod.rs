@@ -11,6 +11,7 @@ mod route;
 mod standbys;
 #[cfg(test)]
 mod tests;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ use self::resender::Resender;
 pub(crate) use self::route::has_tree;
 use self::standbys::HeldBack;
 pub(crate) use self::standbys::Standbys;
+pub(crate) use self::watch::{Holdings, Progress};
+use self::watch::{Patience, Watch};
 use crate::context::Context;
 use crate::durations::{DIRECT_FEED_MIN, GONE_AFTER, HOLD};
 use crate::outbox::Outbox;
@@ -32,27 +35,16 @@ use crate::{Heartbeat, Lack, Message, Proposal, Route};
 /// The margins, beyond a round trip, after which a replica gives up on its aggregator and asks the leader itself.
 const MARGINS_FOR_AGGREGATOR: u32 = 2;
 
-/// What an earlier heartbeat announced.
-#[derive(Clone, Copy)]
-struct Announced {
-    at: Duration,
-    tip: Height,
-    polka: Height,
-}
-
 /// One current ballot's traffic.
 #[derive(Default)]
 struct Stream {
     resender: Resender,
     /// The height up to which the route is known. An older proposal's doesn't replace it.
     routed_to: Height,
-    announced: Option<Announced>,
-    /// Since when proposals have been missing.
-    lagging_since: Option<Duration>,
+    watch: Watch,
     /// When the aggregator was last asked for proposals, unless a relay has passed one on since.
     bypassed_at: Option<Duration>,
-    /// The last polka that had to be taken from a heartbeat.
-    polka_taken: Option<Height>,
+    /// When this replica last sent its votes again.
     repeated_at: Duration,
     /// Who was absent at the last two looks, and when the last was.
     absent: ([Signers; 2], Duration),
@@ -64,13 +56,6 @@ impl Stream {
     fn is_gone(&self, route: &Route, seat: usize) -> bool {
         self.absent.0.iter().chain([&route.absent]).all(|absent| absent.contains(seat))
     }
-}
-
-/// What a replica has of the ballot that a heartbeat is for.
-pub(crate) struct Holdings {
-    pub executed: Height,
-    /// The highest 1b and the highest polka in this ballot, if the replica is one of its members.
-    pub voting: Option<(Height, Height)>,
 }
 
 /// What a replica must do about a heartbeat.
@@ -202,72 +187,50 @@ impl Overlay {
         self.streams.get(&proposal.ballot).is_none_or(|stream| proposal.block.header.draft.height > stream.routed_to)
     }
 
-    /// Compares what an earlier heartbeat announced with what has come since, and tells the leader if this replica
-    /// hasn't kept up.
+    /// Takes a heartbeat's route, asks for what the route hasn't delivered, and tells the leader if this replica hasn't
+    /// kept up.
     pub fn on_heartbeat(
         &mut self,
         cx: &Context,
         outbox: &mut Outbox,
         heartbeat: &Heartbeat,
-        holdings: &Holdings,
+        holdings: Holdings,
         margin: Duration,
     ) -> Repairs {
         let (ballot, route, now) = (&heartbeat.ballot, &heartbeat.route, cx.now.monotonic);
         let Some(tip) = heartbeat.tip else { return Repairs::default() };
-        let moved = self.adopt(cx, outbox, ballot, route, tip);
-        let (rests, grace) = (self.rests(cx, ballot), self.lag(cx, ballot) + margin * 2 / 5);
-        let stream = self.streams.entry(ballot.clone()).or_default();
-        let mut repairs = Repairs::default();
-        if moved || (heartbeat.stalled && now >= stream.repeated_at + 2 * margin) {
-            (repairs.repeat_votes, stream.repeated_at) = (true, now);
-        }
-        let polka = heartbeat.polka().map_or(0, |polka| polka.statement.height);
-        let voting = holdings.voting.filter(|_| !rests);
-        let announced = *stream.announced.get_or_insert(Announced { at: now, tip, polka });
-        let overdue = now >= announced.at + grace;
-        // Once the aggregator has stopped sending polkas, each heartbeat's is taken until it resumes.
-        repairs.take_polka = voting.is_some_and(|(_, held)| {
-            held < polka && (stream.polka_taken == Some(held) || (overdue && held < announced.polka))
-        });
-        stream.polka_taken = if repairs.take_polka { Some(polka) } else { stream.polka_taken };
-
-        let gap = stream.resender.first_gap(holdings.executed, announced.tip);
-        stream.lagging_since = gap.and(stream.lagging_since.or(overdue.then_some(now)));
-        if gap.is_none()
-            && (overdue || voting.is_none_or(|(voted, held)| voted >= announced.tip && held >= announced.polka))
-        {
-            stream.announced = Some(Announced { at: now, tip, polka });
-        }
-        let (placement, leader) = (cx.members.placement(ballot), route.aggregators[0]);
-        let near = route.aggregator_in(placement, &cx.config.region);
-        let near = near.filter(|near| ![cx.me, leader].contains(near) && !route.calls_absent(placement, near));
-        let asks = gap.filter(|_| stream.lagging_since.is_some());
-        // The direct feed is renewed for as long as its copies are the only ones.
-        let is_relayed = || route.tree(placement, &cx.config.region, 0).is_some_and(|tree| !tree.is_trunk(&cx.me));
-        let renews = stream.bypassed_at.take_if(|at| now >= *at + DIRECT_FEED_MIN / 2).is_some() && is_relayed();
-        if asks.is_some() || renews {
-            let lack = Lack::Proposals { from: asks.unwrap_or(Height::MAX), resend: true };
-            let own_leader =
-                placement.region_of(&leader).is_some_and(|rank| placement.regions[rank].name == cx.config.region);
-            outbox
-                .send(near.or((renews && own_leader).then_some(leader)), Message::Ack { ballot: ballot.clone(), lack });
-            stream.bypassed_at = Some(now);
-        }
-        let lack = if let Some((from, since)) = gap.zip(stream.lagging_since) {
-            let patient = now < since + cx.round_trip_to(&leader) + MARGINS_FOR_AGGREGATOR * margin;
-            repairs.awaits_proposals = patient;
-            // What was lost for good is fetched, and then only the newest proposal is missing.
-            stream.announced = Some(Announced { tip: if patient { announced.tip } else { tip }, ..announced });
-            Some(Lack::Proposals { from, resend: near.is_none() || !patient })
-        } else if repairs.take_polka {
-            Some(Lack::Polka)
-        } else {
-            voting.filter(|&(voted, _)| overdue && voted < announced.tip).map(|_| Lack::Nothing)
+        let (moved, leader) = (self.adopt(cx, outbox, ballot, route, tip), route.aggregators[0]);
+        let holdings = Holdings { voted: holdings.voted.filter(|_| !self.rests(cx, ballot)), ..holdings };
+        let patience = Patience {
+            route: self.lag(cx, ballot) + margin * 2 / 5,
+            aggregator: cx.round_trip_to(&leader) + MARGINS_FOR_AGGREGATOR * margin,
         };
-        if let Some(lack) = lack {
-            outbox.send([leader], Message::Ack { ballot: ballot.clone(), lack });
+        let stream = self.streams.entry(ballot.clone()).or_default();
+        let newest = Progress { block: tip, polka: heartbeat.polka().map_or(0, |polka| polka.statement.height) };
+        let (mut lack, take_polka) = stream.watch.on_heartbeat(newest, &holdings, &stream.resender, &patience, now);
+        let awaits_proposals = matches!(lack, Some(Lack::Proposals { resend: false, .. }));
+
+        let placement = cx.members.placement(ballot);
+        let near = route.aggregator_in(placement, &cx.config.region);
+        let near = near.filter(|near| *near != cx.me && !route.calls_absent(placement, near));
+        let mut ask = |to: Option<Identity>, from| {
+            outbox.send(to, Message::Ack { ballot: ballot.clone(), lack: Lack::Proposals { from, resend: true } });
+            Some(now)
+        };
+        if let Some(Lack::Proposals { from, resend }) = &mut lack {
+            let other = near.filter(|near| *near != leader);
+            (stream.bypassed_at, *resend) = (ask(other, *from), *resend || other.is_none());
+        } else if stream.bypassed_at.take_if(|at| now >= *at + DIRECT_FEED_MIN / 2).is_some()
+            && route.tree(placement, &cx.config.region, 0).is_some_and(|tree| !tree.is_trunk(&cx.me))
+        {
+            // The direct feed is renewed for as long as its copies are the only ones.
+            stream.bypassed_at = ask(near, Height::MAX);
         }
-        repairs
+        lack.into_iter().for_each(|lack| outbox.send([leader], Message::Ack { ballot: ballot.clone(), lack }));
+
+        let repeat_votes = moved || (heartbeat.stalled && now >= stream.repeated_at + 2 * margin);
+        stream.repeated_at = if repeat_votes { now } else { stream.repeated_at };
+        Repairs { take_polka, repeat_votes, awaits_proposals }
     }
 
     /// Sends a replica the proposals of a current ballot from a height on.

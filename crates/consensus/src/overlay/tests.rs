@@ -140,7 +140,13 @@ fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_l
         Heartbeat { ballot, tip: Some(3), route, idle: false, margin_ms: 0, stalled: false, handoff: None, quorums };
     let mut asked = Vec::new();
     for _ in 0..8 {
-        overlay.on_heartbeat(&cx, &mut outbox, &heartbeat, &Holdings { executed: 1, voting: Some((1, 0)) }, MARGIN_MIN);
+        overlay.on_heartbeat(
+            &cx,
+            &mut outbox,
+            &heartbeat,
+            Holdings { executed: 1, voted: Some(Progress { block: 1, polka: 0 }) },
+            MARGIN_MIN,
+        );
         let resends = |(_, message): &(_, Message)| {
             matches!(message, Message::Ack { lack: Lack::Proposals { from: 2, resend: true }, .. })
         };

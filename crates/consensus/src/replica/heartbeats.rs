@@ -8,7 +8,7 @@ use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use super::{Replica, decided_in};
 use crate::acceptor::Mark;
 use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, STANDBY_PROMISED};
-use crate::overlay::Holdings;
+use crate::overlay::{Holdings, Progress};
 use crate::{Heartbeat, Lack, Message, Route};
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -114,11 +114,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let voting = ballot.ledgers().find(|ledger| self.cx.mine().contains(ledger));
         let executed = self.tree.get(&self.sides[&first].latest).map_or(0, |node| node.height());
-        let holdings = Holdings { executed, voting: voting.map(|ledger| self.votes_in(ballot, ledger)) };
+        let holdings = Holdings { executed, voted: voting.map(|ledger| self.votes_in(ballot, ledger)) };
         let margin =
             Duration::from_millis(heartbeat.margin_ms.into()).clamp(self.detector.margin(&self.cx), MARGIN_MAX);
         let moved = *self.overlay.route(first) != heartbeat.route;
-        let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, &holdings, margin);
+        let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, holdings, margin);
         if repairs.awaits_proposals {
             self.fetching.on_fed(executed, self.cx.now.monotonic);
         }
@@ -136,11 +136,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// The heights of this validator's highest 1b in a ballot, and of the highest polka that it has seen there.
-    fn votes_in(&self, ballot: &Ballot, ledger: LedgerId) -> (Height, Height) {
+    fn votes_in(&self, ballot: &Ballot, ledger: LedgerId) -> Progress {
         let height =
             |mark: Option<Mark>| mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map_or(0, |m| m.height);
         let sealed = self.sides[&ledger].sealed.as_ref().and_then(|polka| Mark::of(&polka.statement, ledger));
-        (height(self.acceptor.votes(ledger).voted), height(sealed).max(height(self.best(ledger))))
+        Progress {
+            block: height(self.acceptor.votes(ledger).voted),
+            polka: height(sealed).max(height(self.best(ledger))),
+        }
     }
 
     pub(super) fn on_ack(&mut self, from: Identity, ballot: &Ballot, lack: Lack) {

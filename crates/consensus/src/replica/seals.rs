@@ -1,6 +1,6 @@
 //! Lets a validator believe a polka without a pairing.
 //!
-//! With its 1b, a voter sends each hub a seal for every validator of that hub's region. The hub adds up each
+//! With its 1b, a voter sends each aggregator a seal for every validator of that aggregator's region. The aggregator adds up each
 //! recipient's seals as it adds up the signatures. A right sum shows the recipient that all those voters did vote, so
 //! the polka is real and a 2a is safe. It doesn't show that the aggregate signature is good, which matters only when
 //! the polka must be shown to a new leader, and is checked then.
@@ -18,23 +18,25 @@ impl<A: Application, D: Disk> Replica<A, D> {
         placement.seal_keys.get_or_init(|| placement.members().map(keys).collect())
     }
 
-    /// This validator's seals on a 1b, for the members of a hub's region in their order.
-    pub(super) fn seals_for(&self, hub: &Identity, statement: &Statement) -> Vec<Seal> {
+    /// This validator's seals on a 1b, for the members of an aggregator's region in their order.
+    pub(super) fn seals_for(&self, aggregator: &Identity, statement: &Statement) -> Vec<Seal> {
         let placement = self.cx.members.placement_of(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
-        let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(hub)?))) else { return Vec::new() };
+        let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(aggregator)?))) else {
+            return Vec::new();
+        };
         let (keys, digest) =
             (self.seal_keys(placement), statement.digest(&self.cx.config.network, self.cx.config.partition));
         let seal = |&seat: &usize| keys[seat].as_ref().map_or(Seal::default(), |keys| keys.make(&digest));
         placement.regions[rank].seats.iter().map(seal).collect()
     }
 
-    /// How many seals a vote for this hub must have.
+    /// How many seals a vote for this aggregator must have.
     pub(super) fn seals_expected(&self, statement: &Statement) -> Option<usize> {
         let placement = self.cx.members.placement_of(&statement.ballot.sets)?;
         Some(placement.regions[placement.region_of(&self.cx.me)?].members.len())
     }
 
-    /// Sends a polka to each of `to` that this hub has seals for, and leaves the others in `to`.
+    /// Sends a polka to each of `to` that this aggregator has seals for, and leaves the others in `to`.
     pub(super) fn send_sealed(&mut self, polka: &Quorum, to: &mut Vec<Identity>) {
         let Some(placement) = self.cx.members.placement_of(&polka.statement.ballot.sets).cloned() else { return };
         let Some((rank, seals)) = placement.region_of(&self.cx.me).zip(self.tallies.seals(polka)) else { return };
