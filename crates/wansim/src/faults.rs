@@ -24,6 +24,8 @@ pub enum Fault {
     CutThird,
     /// Random machines are cut off, until any other would make it a third of some ledger.
     CutRandomMachines,
+    /// The same, beginning with the leader's.
+    CutLeaderAndMore,
     /// The same with single validators, which comes closer to a third.
     CutRandomValidators,
     /// The leader's machine takes 45 ms over a sync.
@@ -89,13 +91,19 @@ impl World {
                 afflicted.1.extend(validators.iter().filter(|&&p| processes[p].region == region))
             }
             Fault::CutThird => {
-                afflicted.1 = self.just_under_a_third(THIRD_OF_THE_WEIGHT.into_iter().map(on).collect(), false)
+                afflicted.1 =
+                    self.just_under_a_third(Vec::new(), THIRD_OF_THE_WEIGHT.into_iter().map(on).collect(), false)
             }
             Fault::CutRandomMachines => {
-                afflicted.1 = self.just_under_a_third((0..self.layout.machines).map(on).collect(), true)
+                afflicted.1 = self.just_under_a_third(Vec::new(), (0..self.layout.machines).map(on).collect(), true)
+            }
+            Fault::CutLeaderAndMore => {
+                let others = (0..self.layout.machines).filter(|&machine| machine != leaders).map(on).collect();
+                afflicted.1 = self.just_under_a_third(on(leaders), others, true)
             }
             Fault::CutRandomValidators => {
-                afflicted.1 = self.just_under_a_third(validators.iter().map(|&process| vec![process]).collect(), true)
+                afflicted.1 =
+                    self.just_under_a_third(Vec::new(), validators.iter().map(|&process| vec![process]).collect(), true)
             }
             Fault::LeaderSlowDisk => self.machines[leaders].sync_time = 45 * MS,
             Fault::AggregatorSlowDisk => self.machines[aggregators].sync_time = 45 * MS,
@@ -123,9 +131,13 @@ impl World {
         victims.into_iter().for_each(|process| self.health[process] = health);
     }
 
-    /// Takes each group of validators that leaves every ledger more than two thirds of its weight.
-    fn just_under_a_third(&mut self, mut groups: Vec<Vec<usize>>, at_random: bool) -> Vec<usize> {
-        let mut victims = Vec::new();
+    /// Adds each group of validators that leaves every ledger more than two thirds of its weight.
+    fn just_under_a_third(
+        &mut self,
+        mut victims: Vec<usize>,
+        mut groups: Vec<Vec<usize>>,
+        at_random: bool,
+    ) -> Vec<usize> {
         while !groups.is_empty() {
             let next = if at_random { self.draw(groups.len() as u64) as usize } else { 0 };
             let with_group = [victims.clone(), groups.remove(next)].concat();
