@@ -174,6 +174,7 @@ impl World {
         if let Message::Proposal(proposal) = &message
             && let aggregators = &proposal.route.aggregators
             && (self.seats[seat].partition, self.identity(seat)) == (self.partitions[0].0, aggregators[0])
+            && to.len() > 1
             && self.tally.aggregators != *aggregators
         {
             self.tally.aggregators.clone_from(aggregators);
