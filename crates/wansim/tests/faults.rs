@@ -42,6 +42,11 @@ fn so_does_its_whole_region() {
 }
 
 #[test]
+fn so_does_the_leader_with_nearly_a_third() {
+    holds(Scenario { seed: 3, ..brief() }, Fault::CutLeaderAndMore, 1, 1_500, 460);
+}
+
+#[test]
 fn a_leader_that_is_stopped_hands_off() {
     holds(brief(), Fault::StopLeader, 1, 500, 350);
 }

@@ -98,6 +98,10 @@ impl Overlay {
         self.route(ballot.sets[0].ledger).lets_rest(cx.members.placement(ballot), &cx.me)
     }
 
+    pub fn calls_absent(&self, cx: &Context, ballot: &Ballot, member: &Identity) -> bool {
+        self.route(ballot.sets[0].ledger).calls_absent(cx.members.placement(ballot), member)
+    }
+
     /// How late this replica may be sent a current ballot's blocks.
     pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
         let placement = cx.members.placement(ballot);

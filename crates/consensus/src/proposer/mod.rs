@@ -9,7 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Ballot, Hash, Height, Identity, Kind, LedgerId, Statement};
+use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Statement};
 
 pub(crate) use self::opening::{Opening, Tip, can_inherit};
 use self::tempo::Tempo;
@@ -29,8 +29,8 @@ use crate::{Heartbeat, Lack, Proposal, Route, SideStatus};
 /// standbys and sending blocks again would only add to it.
 const LAGS_PER_MARGIN: u32 = 3;
 
-/// How long a block may keep a leader's thread from its timers, and the heartbeats over which its lateness is averaged.
-const BUSY_TIME_PER_BYTE: Duration = Duration::from_nanos(60);
+/// How long a block's work may keep a leader's thread from its timers, and the heartbeats over which its lateness is averaged.
+const BUSY_TIME_PER_WORK: Duration = Duration::from_nanos(500);
 const BEATS_PER_AVERAGE: u32 = 24;
 
 /// A ballot's newest proposal.
@@ -52,7 +52,9 @@ pub(crate) struct Lead {
     /// The ballot has had no proposal, or no block of its own. After a handover it has had neither, but has a `last`.
     is_new: bool,
     owes_block: bool,
+    /// When it last built a block, and how long that kept its thread by the block's work.
     built_at: Duration,
+    busy_for: Duration,
     /// When a block last recorded a verdict, and when one last did so early.
     settled_at: Duration,
     settled_early_at: Duration,
@@ -121,7 +123,8 @@ impl Lead {
         (now >= self.settled_at + SETTLE_INTERVAL, now >= self.settled_early_at + SETTLE_INTERVAL / 3)
     }
 
-    pub fn on_built(&mut self, cx: &Context, settles_early: bool) {
+    pub fn on_built(&mut self, cx: &Context, work: u64, settles_early: bool) {
+        self.busy_for = BUSY_TIME_PER_WORK * work.min(BLOCK_WORK_MAX) as u32;
         (self.built_at, self.owes_block) = (cx.now.monotonic, false);
         self.settled_early_at = if settles_early { cx.now.monotonic } else { self.settled_early_at };
     }
@@ -188,7 +191,7 @@ pub(crate) struct Proposer {
     /// When heartbeats last went out, and whether they said that this leader was idle.
     beat_at: Duration,
     idle: bool,
-    /// A moving average of how late they went out, beyond what the size of a block explains.
+    /// A moving average of how late they went out, beyond what the work of a block explains.
     lateness: Duration,
     /// The process is about to stop.
     leaving: bool,
@@ -240,6 +243,7 @@ impl Proposer {
                     is_new: true,
                     owes_block: true,
                     built_at: Duration::ZERO,
+                    busy_for: Duration::ZERO,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,
@@ -312,8 +316,8 @@ impl Proposer {
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
     pub fn on_heartbeats(&mut self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
         if !self.idle && !self.beat_at.is_zero() {
-            let bytes = self.leads.values().filter_map(|lead| lead.last).map(|last| last.bytes).max().unwrap_or(0);
-            let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT + BUSY_TIME_PER_BYTE * bytes as u32);
+            let excused = self.leads.values().map(|lead| lead.busy_for).max().unwrap_or_default();
+            let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT + excused);
             self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[2])) / BEATS_PER_AVERAGE;
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));

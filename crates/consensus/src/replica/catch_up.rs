@@ -44,7 +44,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let executed = self.sides.values().filter_map(|side| self.tree.get(&side.latest)).map(Node::height).min();
         let (executed, root) = (executed.filter(|&height| height < wanted[0].0), self.tree.root().height());
-        self.fetching.ask(&self.cx, &mut self.outbox, &self.detector, Question { target, missing, executed, root });
+        let (ballot, question) = (self.ballot_of(self.cx.ledgers()[0]), Question { target, missing, executed, root });
+        let is_absent = |peer: &Identity| self.overlay.calls_absent(&self.cx, &ballot, peer);
+        self.fetching.ask(&self.cx, &mut self.outbox, &mut self.detector, question, is_absent);
     }
 
     pub(super) fn next_peer(&mut self) -> Identity {

@@ -66,9 +66,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             ballot.ledgers().all(credible) && can_inherit(&self.tree, ballot, &tips, last)
         };
         if let Some(last) = self.sides[&first].inherited.and_then(|last| self.tree.get(&last)).filter(is_left) {
-            // The block extends every lock, and each further quorum would cost everyone a pairing.
-            let certificate = distinct(ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger)));
-            return self.propose(ballot, last.block.clone(), certificate);
+            // The block extends every lock, so no polka is needed. Voters may have missed the last verdict, though.
+            let certificate = ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger));
+            return self.propose(ballot, last.block.clone(), distinct(certificate.chain(&self.learning.unanimous)));
         }
         let backoff = self.pacemaker.deadline(&self.cx, &self.detector, first) - progress_deadline(self.patience());
         match lead.opening(&self.cx, &self.detector, &self.tree, (ballot, &tips), backoff / 4) {
@@ -176,7 +176,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let rules = Rules::for_new_block(self.app.agreed_rules(&draft));
         draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
         let execution = self.app.execute_hashed(&draft, &picked.entries, &picked.hashes);
-        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_built(&self.cx, early));
+        let work = execution.iter().flat_map(|execution| &execution.work).map(|(_, work)| work).sum();
+        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_built(&self.cx, work, early));
         match execution {
             Ok(execution) => {
                 let block = Arc::new(Block {

@@ -86,7 +86,7 @@ impl Fetcher {
     }
 
     pub fn next_peer(&mut self, cx: &Context, detector: &FailureDetector) -> Identity {
-        self.sources.next(cx, detector)
+        self.sources.next(cx, detector, |_| false)
     }
 
     /// A peer has no blocks up to `height`, and this replica has executed those already.
@@ -111,6 +111,9 @@ impl Fetcher {
     /// Whether it is time to ask for these blocks.
     pub fn is_due(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
         let now = cx.now.monotonic;
+        if let Some(peer) = self.asked.filter(|peer| detector.is_silent(cx, peer)) {
+            self.give_up_on(&peer);
+        }
         let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
         now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay())
             && !self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
@@ -134,15 +137,24 @@ impl Fetcher {
         Aim { block, by_waypoints: self.helper.is_some() || detour % 4 > 0 }
     }
 
-    pub fn ask(&mut self, cx: &Context, outbox: &mut Outbox, detector: &FailureDetector, question: Question) {
+    pub fn ask(
+        &mut self,
+        cx: &Context,
+        outbox: &mut Outbox,
+        detector: &mut FailureDetector,
+        question: Question,
+        is_absent: impl Fn(&Identity) -> bool,
+    ) {
         let unanswered = self.asked.is_some_and(|peer| !detector.heard_within(cx, &peer, FETCH_TIMEOUT));
         let hint = self.hint.take().filter(|peer| self.sources.is_worth_asking(cx, peer));
         let speaker = unanswered.then(|| recent_speaker(cx, detector, self.turn)).flatten();
-        let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.next_peer(cx, detector));
+        let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
         let above = self.cursor.max(executed.unwrap_or(question.root));
         (self.asked, self.target) = (Some(peer), Some(question.target));
         self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * detector.ambient_delay());
+        // The answer may be large, so a probe shows sooner that none will come.
+        detector.probe(cx, outbox, [peer]);
         outbox.send([peer], Message::Fetch { above, block: question.missing });
     }
 

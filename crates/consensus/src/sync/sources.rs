@@ -30,8 +30,14 @@ impl Sources {
     }
 
     /// Ledgers take turns, so that one can't crowd out another with validators who never answer. Every other turn goes
-    /// to a near validator. Those that just retired may have what new ones lack.
-    pub fn next(&mut self, cx: &Context, detector: &FailureDetector) -> Identity {
+    /// to a near validator. Those that just retired may have what new ones lack. Those whom the leader calls absent
+    /// come last.
+    pub fn next(
+        &mut self,
+        cx: &Context,
+        detector: &FailureDetector,
+        is_absent: impl Fn(&Identity) -> bool,
+    ) -> Identity {
         self.turn += 1;
         let (turn, sides) = (self.turn, cx.ledgers().len());
         let latest = cx.sets().latest(cx.ledgers()[turn / 2 % sides]).id;
@@ -40,6 +46,9 @@ impl Sources {
         let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == cx.config.region)).collect();
         let usable = |peer: &Identity| self.is_worth_asking(cx, peer) && !detector.is_down(cx, peer);
         let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();
+        if !peers.iter().all(&is_absent) {
+            peers.retain(|peer| !is_absent(peer));
+        }
         if turn % 2 == 0 && peers.iter().any(|peer| all[peer]) {
             peers.retain(|peer| all[peer]);
         }
