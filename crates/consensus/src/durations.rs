@@ -93,11 +93,9 @@ pub const SOLO_WORK_MAX: Duration = ms(2_000);
 /// How long a leader stays before it gives way to a better placed one, and to one that is as well placed.
 pub const TENURE_MIN: Duration = ms(10_000);
 pub const TENURE: Duration = ms(60_000);
-/// A leader whose heartbeats go out this late on average is crowded, and gives way to one that is as well placed. At the
-/// second figure it gives way to any. No heartbeat counts for more than the third, so one stall never does.
-pub const CROWDED_BY: [Duration; 3] = [ms(4), ms(12), ms(20)];
-/// How long a crowded leader stays at least. That doubles with each such handoff, since all may be crowded.
-pub const CROWDED_TENURE_MIN: Duration = ms(1_000);
+/// A leader whose heartbeats go out this late on average is crowded, and gives way to one that is as well placed. No
+/// heartbeat counts for more than the second figure, so a few stalls never do.
+pub const CROWDED_BY: [Duration; 2] = [ms(7), ms(20)];
 /// How long a leader that was evicted, or left early, gets no handoff. It doubles at each eviction.
 pub const BAN_MIN: Duration = ms(20_000);
 pub const BAN_MAX: Duration = ms(3_600_000);
@@ -134,7 +132,7 @@ mod tests {
                 &[TAIL_DELAY, SETTLE_INTERVAL, BUSY_FOR],
                 "a promised block comes, and is settled, while heartbeats are frequent",
             ),
-            (&CROWDED_BY, "an average can reach each threshold"),
+            (&CROWDED_BY, "an average can reach the threshold"),
             (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
         ];
         for (durations, reason) in ascending {

@@ -36,8 +36,10 @@ const STRIKES_PER_FAILURE: u32 = 3;
 const DOUBLINGS_MAX: u32 = 4;
 /// A view that fails within this many deadlines suggests that the deadline is too short.
 const SHORT_VIEW_DEADLINES: u32 = 4;
+/// Until a block is decided after a start, everyone may be starting, with every connection to make.
+const BACKOFF_AT_START: u32 = 3;
 const SOLO_DOUBLINGS_MAX: u32 = 3;
-const EARLY_HANDOFFS_MAX: u32 = 6;
+const EARLY_HANDOFFS_MAX: u32 = 3;
 
 /// What the pacemaker needs to know of one ledger's chain and of the work that waits.
 #[derive(Default)]
@@ -127,6 +129,7 @@ impl Pacemaker {
                 view: pace.view,
                 certificate: std::mem::take(&mut pace.certificate),
                 entered_at: cx.now.monotonic,
+                history: History { backoff: BACKOFF_AT_START, ..History::default() },
                 ..Pace::default()
             };
         }
@@ -349,7 +352,9 @@ impl Pacemaker {
             ),
             // A view's first blocks may be old ones, which hold no new entry.
             (
-                situation.omitted_since.is_some_and(|since| expired(since.max(pace.entered_at + deadline))),
+                situation.omitted_since.is_some_and(|since| {
+                    expired(since.max(pace.entered_at + deadline).max(pace.history.rejoining_at.unwrap_or_default()))
+                }),
                 TimeoutReason::EntryOmitted,
             ),
             (apart, TimeoutReason::PartnerLeft),
@@ -404,7 +409,8 @@ impl Pacemaker {
         let failure = self.failure(cx, detector, ledger, situation);
         let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
         let leader = cx.members.leader(&self.ballot(cx, ledger));
-        let late = late_at(cx, detector, &leader).is_some_and(|at| now >= at);
+        let (late, deadline) =
+            (late_at(cx, detector, &leader).is_some_and(|at| now >= at), self.deadline(cx, detector, ledger));
         let pace = self.pace(ledger);
         let (view, solo, shared) = (pace.view, pace.view.1 > 0, cx.ledgers().len() > 1);
         let probe = |detector: &mut FailureDetector, outbox: &mut Outbox, exit: Exit, from: u32, to: u32| {
@@ -430,8 +436,7 @@ impl Pacemaker {
         let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));
         let strikes = pace.history.strikes + if gone { 1 } else { STRIKES_PER_FAILURE };
         let given_up = shared && (strikes >= STRIKES_MAX || situation.needs_solo || situation.shunned);
-        let patience = detector.patience(cx);
-        let waited = if pace.history.solo_spells > 0 { patience } else { progress_deadline(patience) };
+        let waited = if pace.history.solo_spells > 0 { detector.patience(cx) } else { deadline };
         let for_round = shared && pace.failed_at.is_some_and(|at| solo || given_up || now >= at + waited);
         // A vote for the term outlasts solo rounds: the rest of the ledger may be waiting in that term.
         let in_vain = pace.failed_at.is_some_and(|at| now >= at + SHORT_VIEW_DEADLINES * waited);

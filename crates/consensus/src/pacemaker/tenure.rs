@@ -8,7 +8,7 @@ use chimera_types::{Identity, LedgerId};
 use super::Pacemaker;
 use super::timeouts::{Exit, SKIPS_MAX};
 use crate::context::Context;
-use crate::durations::{BAN_MAX, BAN_MIN, CROWDED_TENURE_MIN, TENURE, TENURE_MIN};
+use crate::durations::{BAN_MAX, BAN_MIN, TENURE, TENURE_MIN};
 
 /// The leaders that were thrown out or left early: until when each gets no handoff, and how long that was. The best region may be
 /// wholly faulty, so the time doubles.
@@ -34,7 +34,6 @@ pub(crate) enum Fitness {
     Busy,
     /// Its thread waits for a core, or can't keep up.
     Crowded,
-    Overwhelmed,
     /// Its process is about to stop, or it can't hear.
     Unable,
 }
@@ -54,9 +53,8 @@ impl Pacemaker {
         let tenure = match fitness {
             Fitness::Idle => Duration::MAX,
             Fitness::Busy => TENURE,
-            Fitness::Crowded | Fitness::Overwhelmed => {
-                TENURE.min(CROWDED_TENURE_MIN * (1 << pace.history.early_handoffs))
-            }
+            // All may be crowded, and each handoff costs a round trip.
+            Fitness::Crowded => TENURE.min(TENURE_MIN * (1 << pace.history.early_handoffs)),
             Fitness::Unable => Duration::ZERO,
         };
         if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) {
@@ -68,8 +66,7 @@ impl Pacemaker {
         let successors = (1..=reach).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
         let fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next) && !self.evictions.bans(next, now));
         let will_do = |&(next, _): &(Option<usize>, u32)| {
-            let urgent = matches!(fitness, Fitness::Overwhelmed | Fitness::Unable);
-            next < rank(&cx.me) || (age >= tenure && (urgent || next == rank(&cx.me)))
+            next < rank(&cx.me) || (age >= tenure && (fitness == Fitness::Unable || next == rank(&cx.me)))
         };
         let best = fit.map(|(steps, next)| (rank(&next), steps)).min().filter(will_do);
         best.map(|(_, steps)| steps).or((fitness == Fitness::Unable).then_some(1))

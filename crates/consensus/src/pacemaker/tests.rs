@@ -37,6 +37,7 @@ impl Bench {
         let mut bench =
             Bench { cx, detector, pacemaker, situation, silent: Vec::new(), votes: Vec::new(), reasons: Vec::new() };
         bench.watch();
+        bench.decide();
         bench.run(100);
         bench
     }
@@ -233,5 +234,16 @@ fn crowded_leaders_hand_off_ever_less_often() {
         bench.enter((term, 0));
         bench.pacemaker.evictions = Evictions::default();
     }
-    assert_eq!(tenures, [1, 2, 4, 8]);
+    assert_eq!(tenures, [10, 20, 40, 60]);
+}
+
+#[test]
+fn a_validator_blames_no_leader_while_it_rejoins_nor_for_some_seconds_after_its_start() {
+    let mut bench = Bench::new();
+    bench.pacemaker.restart(&bench.cx);
+    (bench.situation.rejoining, bench.situation.omitted_since) = (true, Some(bench.cx.now.monotonic));
+    assert_eq!(bench.run(10_000), []);
+    bench.situation.rejoining = false;
+    assert_eq!(bench.run(2_900), []);
+    assert_eq!(bench.run(200), [(1, 0)]);
 }

@@ -31,7 +31,7 @@ const LAGS_PER_MARGIN: u32 = 3;
 
 /// How long a block's work may keep a leader's thread from its timers, and the heartbeats over which its lateness is averaged.
 const BUSY_TIME_PER_WORK: Duration = Duration::from_nanos(500);
-const BEATS_PER_AVERAGE: u32 = 24;
+const BEATS_PER_AVERAGE: u32 = 48;
 
 /// A ballot's newest proposal.
 #[derive(Clone, Copy)]
@@ -318,7 +318,7 @@ impl Proposer {
         if !self.idle && !self.beat_at.is_zero() {
             let excused = self.leads.values().map(|lead| lead.busy_for).max().unwrap_or_default();
             let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT + excused);
-            self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[2])) / BEATS_PER_AVERAGE;
+            self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[1])) / BEATS_PER_AVERAGE;
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
         self.idle
@@ -345,7 +345,6 @@ impl Proposer {
         let fitness = match () {
             _ if self.leaving || deaf => Fitness::Unable,
             _ if self.idle => Fitness::Idle,
-            _ if lateness >= CROWDED_BY[1] => Fitness::Overwhelmed,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
             _ => Fitness::Busy,
         };

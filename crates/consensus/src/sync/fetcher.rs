@@ -183,9 +183,9 @@ mod tests {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
         let target = fetcher.aim(&[(1_000, block)], &[None]).block;
         let question = Question { target, missing: Some(block), executed: Some(7), root: 5 };
-        fetcher.ask(cx, &mut outbox, &FailureDetector::default(), question);
+        fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
         match outbox.take_messages()[..] {
-            [(peer, Message::Fetch { above, .. })] => (peer, above),
+            [(_, Message::Ping { .. }), (peer, Message::Fetch { above, .. })] => (peer, above),
             ref other => panic!("{other:?}"),
         }
     }
