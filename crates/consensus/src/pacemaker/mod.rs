@@ -37,7 +37,7 @@ const DOUBLINGS_MAX: u32 = 4;
 /// A view that fails within this many deadlines suggests that the deadline is too short.
 const SHORT_VIEW_DEADLINES: u32 = 4;
 /// Until a block is decided after a start, everyone may be starting, with every connection to make.
-const BACKOFF_AT_START: u32 = 3;
+const DOUBLINGS_AT_START: u32 = 2;
 const SOLO_DOUBLINGS_MAX: u32 = 3;
 const EARLY_HANDOFFS_MAX: u32 = 3;
 
@@ -66,6 +66,8 @@ pub(crate) struct Situation {
 #[derive(Default, Clone, Copy)]
 struct History {
     progressed_at: Duration,
+    /// No view has decided a block since this replica started.
+    starting: bool,
     /// When this validator was last rejoining.
     rejoining_at: Option<Duration>,
     /// For the terms that have failed since one did its work.
@@ -129,7 +131,7 @@ impl Pacemaker {
                 view: pace.view,
                 certificate: std::mem::take(&mut pace.certificate),
                 entered_at: cx.now.monotonic,
-                history: History { backoff: BACKOFF_AT_START, ..History::default() },
+                history: History { starting: true, ..History::default() },
                 ..Pace::default()
             };
         }
@@ -194,6 +196,7 @@ impl Pacemaker {
     pub fn deadline(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Duration {
         let pace = &self.paces[&ledger];
         let doublings = pace.history.backoff.saturating_sub(1).max(pace.merging.into());
+        let doublings = doublings.max(DOUBLINGS_AT_START * u32::from(pace.history.starting));
         progress_deadline(detector.patience(cx)) * (1 << doublings)
     }
 
@@ -292,6 +295,7 @@ impl Pacemaker {
         }
         pace.fruitful_at.get_or_insert(now);
         (pace.owes_block, pace.merging) = (false, pace.merging && draft.is_merge());
+        history.starting = false;
         history.failed_rounds *= u32::from(starving);
         // A Byzantine partner can vote for every merge, and for nothing after it.
         if !(solo || starving || draft.is_merge()) {
