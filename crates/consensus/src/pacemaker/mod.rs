@@ -6,6 +6,7 @@
 //! `docs/protocol.md`.
 
 mod certificates;
+mod judging;
 mod tenure;
 #[cfg(test)]
 mod tests;
@@ -14,17 +15,15 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Ballot, Block, Identity, LedgerId, Quorum};
+use chimera_types::{Ballot, Block, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
 use self::tenure::Evictions;
 pub(crate) use self::tenure::Fitness;
-use self::timeouts::{Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
+use self::timeouts::{SKIPS_MAX, Timeouts};
 use crate::context::Context;
-use crate::durations::{BACKOFF_DECAY, SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, TENURE_MIN, progress_deadline};
-use crate::outbox::Outbox;
+use crate::durations::{BACKOFF_DECAY, TENURE, TENURE_MIN, progress_deadline};
 use crate::peers::FailureDetector;
-use crate::{Note, TimeoutReason};
 
 /// A term and a round.
 pub(crate) type View = (u32, u32);
@@ -38,7 +37,6 @@ const DOUBLINGS_MAX: u32 = 4;
 const SHORT_VIEW_DEADLINES: u32 = 4;
 /// Until a block is decided after a start, everyone may be starting, with every connection to make.
 const DOUBLINGS_AT_START: u32 = 2;
-const SOLO_DOUBLINGS_MAX: u32 = 3;
 const EARLY_HANDOFFS_MAX: u32 = 3;
 
 /// What the pacemaker needs to know of one ledger's chain and of the work that waits.
@@ -302,221 +300,4 @@ impl Pacemaker {
             (history.strikes, history.solo_spells) = (0, 0);
         }
     }
-
-    /// Who will lead next, if the current leader is silent or hands off.
-    pub fn heir(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Option<Identity> {
-        let pace = &self.paces[&ledger];
-        let leader = cx.members.leader(&self.ballot(cx, ledger));
-        let gone = detector.is_suspected(cx, &leader);
-        let exit = if pace.view.1 == 0 { Exit::Term } else { Exit::Round };
-        let since = detector.overdue_at(cx, &leader).filter(|_| detector.is_silent(cx, &leader));
-        let live = || exit.first_live(cx, detector, ledger, pace.view, since).unwrap_or_else(|steps| steps);
-        pace.handoff.or(gone.then(live)).map(|steps| exit.leader(cx, ledger, pace.view, steps))
-    }
-
-    pub fn may_lead_soon(&self, cx: &Context, ledger: LedgerId) -> bool {
-        let view = self.view(ledger);
-        let exit = if view.1 == 0 { Exit::Term } else { Exit::Round };
-        (1..=SKIPS_MAX).any(|steps| exit.leader(cx, ledger, view, steps) == cx.me)
-    }
-
-    /// When the leader's silence will call for the next look.
-    pub fn next_look_at(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Option<Duration> {
-        let (pace, leader) = (&self.paces[&ledger], cx.members.leader(&self.ballot(cx, ledger)));
-        let next = (1..=SKIPS_MAX)
-            .filter(|_| pace.doubted_at.is_some())
-            .map(|steps| Exit::Term.leader(cx, ledger, pace.view, steps));
-        let verdicts = next.chain([leader]).filter_map(|peer| detector.suspected_at(cx, &peer));
-        verdicts.chain(late_at(cx, detector, &leader)).filter(|&at| at > cx.now.monotonic).min()
-    }
-
-    /// Why a ledger's view has failed, if it has. (Rule 2.)
-    fn failure(
-        &self,
-        cx: &Context,
-        detector: &FailureDetector,
-        ledger: LedgerId,
-        situation: &Situation,
-    ) -> Option<TimeoutReason> {
-        let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
-        let (leader, deadline) = (cx.members.leader(&self.ballot(cx, ledger)), self.deadline(cx, detector, ledger));
-        let expired = |since: Duration| now >= since + deadline + situation.lag;
-        let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
-        // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
-        let missed = pace.busy_since.or(situation.omitted_since).is_some();
-        // After a stall of this validator's own, the heartbeats are probably waiting to be read.
-        let has_listened = pace.noticed_at.is_some_and(|at| now >= at + detector.margin(cx) / 2);
-        let apart = pace.view.1 == 0 && self.paces.values().any(|other| other.view != pace.view);
-        [
-            (missed && detector.is_down(cx, &leader), TimeoutReason::LeaderDown),
-            (detector.is_silent(cx, &leader) && has_listened, TimeoutReason::LeaderSilent),
-            (
-                pace.busy_since.is_some_and(|since| expired(since.max(pace.history.progressed_at) + unseen)),
-                TimeoutReason::NoProgress,
-            ),
-            // A view's first blocks may be old ones, which hold no new entry.
-            (
-                situation.omitted_since.is_some_and(|since| {
-                    expired(since.max(pace.entered_at + deadline).max(pace.history.rejoining_at.unwrap_or_default()))
-                }),
-                TimeoutReason::EntryOmitted,
-            ),
-            (apart, TimeoutReason::PartnerLeft),
-            (situation.restarted, TimeoutReason::Restarted),
-            (pace.view.1 == 0 && situation.shunned, TimeoutReason::PartnerBeyondBound),
-        ]
-        .into_iter()
-        .find_map(|(holds, reason)| holds.then_some(reason))
-    }
-
-    /// Why a new term would be better than a working view, if it would. (Rule 4.)
-    fn preference(
-        &self,
-        cx: &Context,
-        detector: &FailureDetector,
-        ledger: LedgerId,
-        situation: &Situation,
-    ) -> Option<TimeoutReason> {
-        let (pace, timeout) = (&self.paces[&ledger], cx.config.timing.timeout);
-        let age = cx.now.monotonic.saturating_sub(pace.entered_at);
-        if pace.view.1 > 0 {
-            let spells = pace.history.solo_spells.saturating_sub(1).min(SOLO_DOUBLINGS_MAX);
-            let least = timeout * (1 << spells) * situation.reluctance;
-            let served = !pace.owes_block && (situation.omitted_since.is_none() || age >= least + SOLO_WORK_MAX);
-            return (served && age >= least && !cx.members.has_rivals()).then_some(TimeoutReason::SoloWorkDone);
-        }
-        let slow = detector.is_slow(&cx.members.leader(&self.ballot(cx, ledger)));
-        let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
-        // A correct leader has handed off long before.
-        let overstays = pace.busy_since.is_some_and(|since| cx.now.monotonic >= since + 2 * TENURE);
-        handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(overstays.then_some(TimeoutReason::TenureOver))
-    }
-
-    /// Judges one of this validator's ledgers, and casts or repeats its timeout votes. (Rules 2 to 5.)
-    pub fn on_timer(
-        &mut self,
-        cx: &Context,
-        outbox: &mut Outbox,
-        detector: &mut FailureDetector,
-        ledger: LedgerId,
-        situation: &Situation,
-        aggregators: &[Identity],
-    ) {
-        let (now, pace) = (cx.now.monotonic, self.pace(ledger));
-        if situation.rejoining {
-            (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
-            return;
-        }
-        let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
-        pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
-        pace.rested |= situation.rests;
-        let failure = self.failure(cx, detector, ledger, situation);
-        let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
-        let leader = cx.members.leader(&self.ballot(cx, ledger));
-        let (late, deadline) =
-            (late_at(cx, detector, &leader).is_some_and(|at| now >= at), self.deadline(cx, detector, ledger));
-        let pace = self.pace(ledger);
-        let (view, solo, shared) = (pace.view, pace.view.1 > 0, cx.ledgers().len() > 1);
-        let probe = |detector: &mut FailureDetector, outbox: &mut Outbox, exit: Exit, from: u32, to: u32| {
-            detector.probe(
-                cx,
-                outbox,
-                (from..=to).map(|steps| exit.leader(cx, ledger, view, steps)).collect::<Vec<_>>(),
-            );
-        };
-        // The next leaders are probed while this one is only late, so that the answers are in when it counts as silent.
-        if pace.doubted_at.is_none() && (late || failure.is_some()) {
-            let exit = if solo { Exit::Round } else { Exit::Term };
-            probe(detector, outbox, exit, 1, PROBED_TOGETHER);
-            if late && (1..=PROBED_TOGETHER).any(|steps| exit.leader(cx, ledger, view, steps) == cx.me) {
-                detector.probe(cx, outbox, cx.members.placement(&cx.members.ballot_at(ledger, view)).members());
-            }
-        }
-        let missed_at = detector.overdue_at(cx, &leader).filter(|_| late).unwrap_or(now);
-        pace.doubted_at = pace.doubted_at.or(Some(missed_at)).filter(|_| late || failure.is_some());
-        pace.noticed_at = pace.noticed_at.or(Some(now)).filter(|_| late);
-        pace.failed_at = pace.failed_at.or(Some(now)).filter(|_| failure.is_some());
-
-        let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));
-        let strikes = pace.history.strikes + if gone { 1 } else { STRIKES_PER_FAILURE };
-        let given_up = shared && (strikes >= STRIKES_MAX || situation.needs_solo || situation.shunned);
-        let waited = if pace.history.solo_spells > 0 { detector.patience(cx) } else { deadline };
-        let for_round = shared && pace.failed_at.is_some_and(|at| solo || given_up || now >= at + waited);
-        // A vote for the term outlasts solo rounds: the rest of the ledger may be waiting in that term.
-        let in_vain = pace.failed_at.is_some_and(|at| now >= at + SHORT_VIEW_DEADLINES * waited);
-        let for_term = reason.is_some() && !situation.shunned && (failure.is_none() || in_vain || !(solo || given_up));
-
-        let (address, was_cast) =
-            (Address { ledger, view, aggregators }, pace.for_term.is_cast() || pace.for_round.is_cast());
-        for (exit, wanted, timeouts) in
-            [(Exit::Term, for_term, &mut pace.for_term), (Exit::Round, for_round, &mut pace.for_round)]
-        {
-            // A broken connection shows that one process has ended, and its successor is most likely there.
-            let since = pace.doubted_at.filter(|_| failure != Some(TimeoutReason::LeaderDown));
-            let steps = match exit.first_live(cx, detector, ledger, view, since) {
-                _ if !wanted => {
-                    *timeouts = Timeouts::default();
-                    continue;
-                }
-                // Partners that were dark would only vote for the next term.
-                _ if exit == Exit::Term && (solo || for_round) => 1,
-                Ok(steps) => pace.handoff.filter(|_| failure.is_none()).unwrap_or(steps),
-                Err(steps) => {
-                    if detector.overdue_at(cx, &exit.leader(cx, ledger, view, steps)).is_none() {
-                        probe(detector, outbox, exit, steps, SKIPS_MAX.min(steps + PROBED_TOGETHER - 1));
-                    }
-                    continue;
-                }
-            };
-            let Some(attempt) = timeouts.take_turn(steps, detector.ambient_delay(), now) else { continue };
-            timeouts::cast(cx, outbox, &address, exit, steps, attempt);
-            if failure.is_some() {
-                probe(detector, outbox, exit, 1, steps);
-            }
-            if exit == Exit::Term && attempt == 1 && shared && failure.is_some() {
-                probe(detector, outbox, Exit::Round, 1, PROBED_TOGETHER);
-            }
-        }
-        if let Some(reason) = reason.filter(|_| !was_cast && (pace.for_term.is_cast() || pace.for_round.is_cast())) {
-            outbox.note(Note::TimedOut(reason));
-        }
-    }
-
-    /// This validator's ledgers that would follow others' timeout votes for a ballot of one ledger, and don't vote that
-    /// way already. A ledger joins over a third of itself, and in round 0 seconds a partner's quorum for a term. (Rule 6.)
-    pub fn would_follow(&self, cx: &Context, ballot: &Ballot, is_quorum: bool) -> Vec<LedgerId> {
-        let follows = |&ledger: &LedgerId| {
-            let (pace, own) = (&self.paces[&ledger], ballot.sets[0] == cx.sets().latest(ledger).id);
-            // Others' complaints may be from before it could vote.
-            if pace.history.rejoining_at.is_some_and(|at| cx.now.monotonic < at + cx.config.timing.timeout) {
-                return false;
-            }
-            let seconds = is_quorum && pace.view.1 == 0 && pace.history.strikes + STRIKES_PER_FAILURE < STRIKES_MAX;
-            match ballot.is_joint() {
-                true => pace.view.0 < ballot.term && !pace.for_term.is_cast() && (own || seconds),
-                false => {
-                    own && Exit::Round.after(pace.view, 1) == (ballot.term, ballot.round) && !pace.for_round.is_cast()
-                }
-            }
-        };
-        cx.mine().iter().copied().filter(follows).collect()
-    }
-
-    /// Casts one such vote. It isn't repeated, since the collector shows the others' again for as long as they are.
-    pub fn follow(
-        &self,
-        cx: &Context,
-        outbox: &mut Outbox,
-        ledger: LedgerId,
-        ballot: &Ballot,
-        collectors: &[Identity],
-    ) {
-        let (view, exit) = (self.view(ledger), if ballot.is_joint() { Exit::Term } else { Exit::Round });
-        timeouts::cast(cx, outbox, &Address { ledger, view, aggregators: collectors }, exit, 1, 0);
-    }
-}
-
-/// When a leader's heartbeat is late enough to ask after its successors.
-fn late_at(cx: &Context, detector: &FailureDetector, leader: &Identity) -> Option<Duration> {
-    Some(detector.overdue_at(cx, leader)? + detector.margin(cx) / 5)
 }

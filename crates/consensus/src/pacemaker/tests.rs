@@ -1,9 +1,11 @@
-use chimera_types::{Aggregate, Hash, Kind, SetId, Signers, Statement};
+use chimera_types::{Aggregate, Hash, Identity, Kind, SetId, Signers, Statement};
 
+use super::timeouts::Exit;
 use super::*;
 use crate::durations::{HEARTBEAT, MARGIN_MIN};
+use crate::outbox::Outbox;
 use crate::testing::{A, B, Forest, context};
-use crate::{Message, Output};
+use crate::{Message, Note, Output, TimeoutReason};
 
 /// One of A's validators, which leads none of the first views.
 struct Bench {

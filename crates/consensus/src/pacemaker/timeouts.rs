@@ -1,5 +1,6 @@
 //! Casts and repeats one ledger's timeout votes. They bind nobody, so they aren't logged.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use chimera_types::{Ballot, Hash, Identity, Kind, LedgerId, Statement, Vote};
@@ -25,6 +26,11 @@ pub(super) enum Exit {
 }
 
 impl Exit {
+    /// The way that a failed view is left first.
+    pub fn first_from((_, round): View) -> Exit {
+        if round == 0 { Exit::Term } else { Exit::Round }
+    }
+
     pub fn after(self, (term, round): View, steps: u32) -> View {
         match self {
             Exit::Term => (term.saturating_add(steps), 0),
@@ -91,6 +97,20 @@ pub(super) struct Address<'a> {
     pub ledger: LedgerId,
     pub view: View,
     pub aggregators: &'a [Identity],
+}
+
+impl Address<'_> {
+    /// Probes the leaders of the views that lie these steps ahead.
+    pub fn probe(
+        &self,
+        cx: &Context,
+        outbox: &mut Outbox,
+        detector: &mut FailureDetector,
+        exit: Exit,
+        steps: RangeInclusive<u32>,
+    ) {
+        detector.probe(cx, outbox, steps.map(|steps| exit.leader(cx, self.ledger, self.view, steps)));
+    }
 }
 
 /// Votes for each view up to `steps` ahead, so that validators who pass over different leaders still agree on one.
