@@ -1,0 +1,102 @@
+# One failure detector and one pacemaker
+
+**Problem.** On separate machines, cutting off 30% of each ledger at peak load made bundles wait 29 s, and 32.9% stopped them for the
+whole outage. Live leaders were thrown out in turn. The seeded simulator had never shown it: it has a dozen validators, charges no CPU,
+and allows 90 s. So I first wrote `chimera-wansim`, which runs all 145 with costs. It showed the stall at its first run.
+
+Unless stated, figures are from that simulator: `hotel+rail` of `tessera` at 25,000/s in all, p99.9 in ms over seven seconds with the
+fault after the first, ordered streams, and one cell for each seed. A wait of 16,000 means that the run ended first.
+
+## What caused it
+
+Reading the old code had suggested five causes. I removed each alone.
+
+| Change to the old code | 32.9% cut off | A random third | Verdict |
+|---|---|---|---|
+| None | 10,018, 4,081, 4,320 | 2,659, 16,089, 3,189 | up to 8 terms, and solo rounds |
+| Fetches time out after 250 ms, and far aggregators are judged sooner | 3,217, 3,291, 1,545 | 1,831, 3,293, 2,974 | Confirmed: repairs were slower than eviction. |
+| Nobody ever asks for another leader | 2,063, 4,012, 2,461 | 3,287, 3,174, 2,859 | Evictions made the long tail, but repair alone still took 2 to 4 s. |
+| A leader is never called silent | 6,063, 15,259, 9,217 | 2,798, 4,981, 2,853 | A full window did look like silence, and that was the first reason given. But "nothing is decided" took over. |
+| Gateways never complain | 4,474, 4,464, 3,026 | 2,675, 16,089, 2,227 | A backlog was taken for censorship, to little effect. |
+| Votes count after a retry, and the leader's own standbys wake | 10,018, 16,089, 4,392 | 2,654, 5,715, 3,141 | Refuted as a cause. |
+
+I did not isolate the split of wishes over three terms. So the fault was in the repair: with no weight to spare every live validator is
+needed, most of them sat behind a dead relay, and the leader could only find that out by trying one aggregator after another. Even
+after that the pace stayed slow, and p99 was over a second for the rest of the run.
+
+## Each step's gain
+
+Seed 0. Each row has the rows above it.
+
+| Step | 32.9% | Random third | Leader silent | Its region | It is deaf | It is stopped | A gateway's link |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 10,018 | 2,659 | 823 | 1,091 | 1,670 | 471, killed | 15,829 |
+| Heartbeats, one margin, repair of the route, and 1 s for progress | 674 | 871 | 685 | 1,099 | 1,693 | | 15,831 |
+| Timeout votes for one ledger, and handoffs | 674 | 663 | 702 | 952 | 770 | 489 | 15,812 |
+| The next leader gets the waiting batches, and passes a gateway's on | 645 | 672 | 670 | 1,067 | 740 | 422 | 487 |
+| The next leaders speak up when they miss a heartbeat | | | 633 | 739 | | | |
+| Blocks every 12 ms, 7% of weight to spare, and unsynced 1b votes | 708 | | 553 | 658 | 957 | 377 | 472 |
+| A deaf leader keeps its aggregators, and notices sooner | 687 | 808 | | 661 | 636 | | |
+
+The 952 had another leader, whose successor lay in another region, and the last three rows are of shorter runs.
+
+- **Acknowledge only what is wrong.** A member that has its blocks votes, and one that hasn't answers the heartbeat. So the leader
+  tells the dead from the unserved after one round trip, and a healthy network pays for no acknowledgements. Probing late voters
+  would have taken two round trips.
+- **The polka rides in the heartbeat.** A new aggregator's connections are cold, and the leader's never are.
+- **Cumulative timeout votes.** Passing over a dead leader used to split the votes by each validator's own pings. A validator now signs
+  every view up to its choice, so the lowest choice always gets a certificate. For the same reason one ledger's quorum for a later term
+  stands for earlier ones.
+- **Votes go to collectors, not to everyone.** All-to-all would open 13,000 connections for each partition. A collector that gets a vote
+  twice shows everyone the sum so far, and those who join need no state, since they are shown it again.
+- **Speaking up** replaced waiting for a probe to run out, which from Tokyo took 317 ms against the 150 for silence. Heartbeats from the
+  successors would have done the same at twice the healthy cost.
+
+## What failed, and wrong guesses
+
+- **I had tested the leader and the third apart.** Together they took 838, 2,052, 1,570, 2,398, 2,635 and 2,057. The survivors lacked the
+  dead leader's last blocks and its last verdict, which no repair of the new ballot brings, and asked dead peers for them at 750 ms each.
+  A fetch now ends on suspicion and avoids the absent, and an inherited block brings the verdict: 835, 1,164, 910, 1,179, 1,523 and 1,327.
+  Letting the new leader send the old one's proposals again should take off a few hundred more, and isn't built.
+- **Overload woke the standbys.** With half the cores of one host taken away, everyone was late, so everyone was made to vote and blocks
+  were sent twice. p99 was 878 against the old code's 517. The leader now adds the votes' median lateness to its margin, which a failure
+  doesn't move and overload does at once: 570. Three times the rate gave 914, and then 627, against 599. So overload on one host is
+  still a little worse than before.
+- **A validator's own stalls** looked like the leader's, on a machine with a load of 200. It now listens for half a margin before it votes,
+  and collectors forget a vote after 1.5 s and not 4.
+- **Cold starts changed leaders 20 to 40 times** on real machines, and then still went solo. Validators that could vote blamed the leader
+  for those that couldn't yet, who joined them. Those now cast no timeout vote, and the deadline is fourfold until a first block.
+- **Handing off for crowding** at 4 ms of lateness, after a second and to any region, fired up to three times in a run on rented machines, and
+  each time cost 430 to 710 ms for a second. It now takes 7 ms and ten seconds, and stays in the region. Where a host takes the core in one
+  turn of five, it brought the later p99 from 392 to 327. A crowded aggregator is not replaced unless its region complains.
+- **Stalls of 2 s counted toward patience,** so a partner that flapped held up own business for 2.5 s. Only those under a second count.
+
+## The pace
+
+The leader used to add to its gap whatever a polka took beyond the genesis's round trip and 8 ms, averaged, so jitter and a lost region
+both looked like load. It now takes the least lateness of four polkas in a row, against the best of the last seconds. With a third cut
+off, blocks went from 18 to 29 a second and the later p99 from 491 to 437.
+
+On separate hosts the default gap then went from 24 to about 12 ms, with four relays under an aggregator for small blocks, and a fifth of
+the heartbeats for standbys. Together they took p50/p99 from 243/306 to 235/294, for a fifth more CPU. One host keeps the longer gap.
+
+**Spare weight near each region.** The simulator said that 8% in place of 1% gains 3 ms for 30% more messages, and I dropped it. That was
+wrong, because its machines are all alike. On rented ones, in turn, p99 was 389, 344, 396 and 337 with 1%, and 329, 327 and 324 with 7%, for a
+tenth more CPU: with 1%, one slow machine makes a region's quorum wait for Tokyo. One host keeps 1%.
+
+**Tenure** of a minute left p99 at 323 on noisy machines, the same as without a handoff. p99.9 was 349, and the longest wait 497.
+
+**Not built:** sending a block before executing it. The header has the outcomes' root, and at this pace execution takes half a millisecond.
+
+## On separate machines
+
+25 eight-core machines in five regions, at 25,000/s with 0.1% loss, before the last changes above. Hosts took back a quarter of the worst
+machines. Each row is one run, and every history passed the checker.
+
+| | p50 | p99 | p99.9 |
+|---|--:|--:|--:|
+| No fault | 258 | 346 | 387 |
+| The leader is asked to stop | 262 | 363 | 408 |
+| It is paused | 265 | 360 | 506 |
+| It is killed, 5 s after a handoff for crowding that set the p99.9 | 282 | 457 | 675 |
+| Its region is cut off; p99 then stays between 460 and 530 | 310 | 526 | 716 |
