@@ -255,6 +255,8 @@ impl Disk for Store {
                 gap.end = gap.end.max(format::position(number, segment.end));
             }
         }
+        // Otherwise a repaired gap would seem to grow when the segments before it are dropped.
+        gaps.iter_mut().for_each(|gap| gap.start = gap.start.max(self.floor));
         if let Some(last) = gaps.iter().map(|gap| gap.end).max() {
             self.leaves_segment |= format::segment_of(last) == format::segment_of(self.end);
             self.last_read = None;

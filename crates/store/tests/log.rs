@@ -152,7 +152,14 @@ fn the_scrub_finds_what_the_next_start_would() {
     directory.forget("0000000002.log").unwrap();
     directory.tamper(&format!("{hash}.piece"), |bytes| bytes[0] ^= 1).unwrap();
     let gaps = open(&directory.copy()).take_damage().gaps;
+    let gap = gaps[1].clone();
     assert_eq!((gaps.len(), scrub(&mut store)), (2, Damage { gaps, pieces: vec![hash] }));
+
+    // A gap doesn't grow when the segments before it are dropped.
+    let floor = gap.end - 8;
+    store.drop_before(floor);
+    flush(&mut store);
+    assert_eq!(open(&directory.copy()).take_damage().gaps[0], floor..gap.end);
 
     // A file that is gone can still be dropped.
     let (&last, _) = fill(&mut store, 1, 8).first_key_value().unwrap();

@@ -154,6 +154,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             } else if side.standing == Standing::Starting
                 && self.rejoin.may_trust_log(set, self.cx.me, self.pacemaker.progressed_at(ledger), now)
                 && self.has_caught_up(ledger)
+                && self.leads_to_latest_set(ledger)
             {
                 self.resume(ledger, true);
                 self.begin_read();
@@ -165,6 +166,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.send_status(unheard, true);
+    }
+
+    /// A snapshot that only a partner has vouched for may be of another past, however high it is.
+    fn leads_to_latest_set(&self, ledger: LedgerId) -> bool {
+        let next = self.tree.get(&self.sides[&ledger].decided.1).and_then(|node| node.child_link(ledger));
+        next.is_some_and(|link| link.set == self.cx.sets().latest(ledger).id)
     }
 
     fn ask_to_rejoin(&mut self, ledger: LedgerId) {

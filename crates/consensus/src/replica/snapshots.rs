@@ -9,7 +9,7 @@ use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum}
 use super::Replica;
 use crate::sync::{Archive, Certified};
 use crate::tree::{Node, Tree};
-use crate::{Manifest, Message, Note, Now, Output, Record, SnapshotJob};
+use crate::{Manifest, Message, Note, Now, Output, Record, SnapshotJob, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn queue_snapshot(&mut self, block: Hash) {
@@ -229,8 +229,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .positions_above(snapshot.height())
             .chain(nodes.into_iter().flat_map(Node::positions))
             .collect();
+        let (block, mut doubted) = (snapshot.manifest.header.hash(), snapshot.manifest.header.draft.sets());
+        doubted.retain(|&set| {
+            self.cx.mine().contains(&set.ledger) && !self.ancestry.trusts(&self.cx, &self.tree, set, &block)
+        });
         if !self.restore(&snapshot.manifest) {
             return;
+        }
+        // For a ledger that hasn't vouched, this may be another past. It counts once it has led to that ledger's handover.
+        if doubted.iter().any(|set| self.sides[&set.ledger].standing == Standing::Ready) {
+            self.start_over();
         }
         self.stranded.replay_later(logged);
         self.outbox.emit(Output::Restored);
