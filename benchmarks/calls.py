@@ -101,6 +101,42 @@ class Calls:
         operation = write(op, ledger="hotel", pools=self.pools("hotel", pools), **fields)
         return Call([operation], is_right, self.operators["hotel"])
 
+    def cancel_leg(self) -> Call:
+        cancel = write("cancel", partition=PARTITION, booking=self.prepare(self.trip())["key"], legs=[0])
+        return Call([cancel], lambda outcome: outcome["effect"] == "released", self.account)
+
+    def read_account(self) -> Call:
+        op = {"op": "read_account", "partition": PARTITION, "ledger": "hotel"}
+        return Call([op], lambda outcome: outcome["account"]["units"] > 0, self.account)
+
+    def list_bookings(self, count: int) -> Call:
+        legs = self.trip(units=count)["legs"]
+        self.book_many(legs, count)
+        op = {
+            "op": "list_bookings",
+            "ledger": "rail",
+            "partition": PARTITION,
+            "pools": legs[0]["pools"],
+            "limit": count,
+        }
+        return Call([op], lambda page: 0 < len(page["bookings"]) <= count, self.operators["rail"])
+
+    def book_many(self, legs: list[Json], count: int) -> None:
+        ops = [write("book", legs=legs) for _ in range(count)]
+        while ops:
+            done = {o["key"] for o in Http(self.net).send(self.account, ops)[1] if o["status"] == "committed"}
+            assert done, "nothing was booked"
+            ops = [op for op in ops if op["key"] not in done]
+
+    def control(self, op: str, pools: int, **fields: object) -> Call:
+        return Call(
+            [write(op, ledger="hotel", pools=self.pools("hotel", pools), **fields)], bool, self.operators["hotel"]
+        )
+
+    def revoke(self) -> Call:
+        booking = {"partition": PARTITION, "account": "marketplace", "booking": self.prepare(self.trip())["key"]}
+        return Call([write("revoke", ledger="hotel", reason="flood", **booking)], bool, self.operators["hotel"])
+
     def limit_account(self) -> Call:
         op = write("limit_account", ledger="hotel", account="marketplace", max_units=random.randrange(10**8, 10**9))
         return Call([op], bool, self.operators["hotel"])

@@ -67,6 +67,12 @@ impl Policies {
         if self.by_pool.is_empty() { None } else { self.by_pool.get(&pool) }
     }
 
+    fn in_order(&self) -> Vec<(&u32, &Policy)> {
+        let mut all: Vec<_> = self.by_pool.iter().collect();
+        all.sort_unstable_by_key(|(pool, _)| **pool);
+        all
+    }
+
     fn get_or_default(&self, pool: u32) -> Policy {
         self.get(pool).cloned().unwrap_or_default()
     }
@@ -104,9 +110,7 @@ impl Policies {
 /// As a list, in order of pool.
 impl BorshSerialize for Policies {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut all: Vec<_> = self.by_pool.iter().collect();
-        all.sort_unstable_by_key(|(pool, _)| **pool);
-        all.serialize(writer)
+        self.in_order().serialize(writer)
     }
 }
 
@@ -120,6 +124,16 @@ impl BorshDeserialize for Policies {
 }
 
 impl Side {
+    /// The items that give another partition the policy of each pool that has one here.
+    pub fn pool_policy_items(&self) -> Vec<Item> {
+        let items = |(&pool, Policy { closed, rules }): (&u32, &Policy)| {
+            let lot = |units| Lot { pool: self.pools.name_text(pool), units };
+            let open = Item::Close(lot(Units::every()), false);
+            [open, Item::Close(lot(closed.clone()), true), Item::PoolRules(self.pools.name_text(pool), *rules)]
+        };
+        self.summary.v2.policies.in_order().into_iter().flat_map(items).collect()
+    }
+
     /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.
     fn edit_policy(&mut self, name: &str, edit: impl FnOnce(&mut Policy)) {
         let (pool, policies) = (self.pools.find_or_create(name), &mut self.summary.v2.policies);

@@ -141,7 +141,11 @@ impl Side {
         let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
         let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
         let peers: Vec<_> = self.summary.channels.keys().copied().collect();
-        for item in accounts.chain([Item::Operators(authority.operators.clone())]).chain(consent) {
+        for item in accounts
+            .chain([Item::Operators(authority.operators.clone())])
+            .chain(consent)
+            .chain(self.pool_policy_items())
+        {
             peers.iter().for_each(|&peer| _ = self.send(peer, &item));
         }
     }
