@@ -33,7 +33,10 @@ limits what a forger gains before the handover is recorded.
 since the handover's own decision vouches for them.
 
 **Wrong guess.** I first meant to require every ledger's word for a snapshot. A Byzantine partner could then void all snapshots with
-a handover that leads nowhere, and keep a correct ledger's new validators out. A validator needs its own ledgers' word.
+a handover that leads nowhere, and keep a correct ledger's new validators out. So I asked for the word of all of a validator's
+own ledgers, which was wrong too: the partner can name anybody in its set. Seven simulator seeds in 6,000 stalled on that. The word of one
+own ledger is enough. The stricter rule had only stopped somebody with both a retired set's keys and the partner's, who can as well sign
+false pieces for a true block. The validator casts no vote for the other ledger until it has reached that ledger's handover.
 
 **What is left.** A header doesn't commit to the state, so a snapshot of a true block with false pieces still rests on the set that
 certified it. And a verifier that has seen no handover can be shown a rival one. Both need most of a retired set's keys.

@@ -59,13 +59,13 @@ impl Ancestry {
         traced
     }
 
-    /// A validator needs the word of its own ledgers, and a follower that of any one. Were all needed, a Byzantine
-    /// partner could void every snapshot with a handover that leads nowhere.
+    /// A validator needs the word of one of its own ledgers, and a follower that of any one. Were more needed, a
+    /// Byzantine partner could void every snapshot with a handover that leads nowhere and names this validator.
     pub fn trusts_snapshot(&mut self, cx: &Context, tree: &Tree, header: &Header) -> bool {
         let (block, sets) = (header.hash(), header.draft.sets());
         let known = sets.iter().filter(|set| cx.ledgers().contains(&set.ledger));
         let trusted: Vec<_> = known.filter(|&&set| self.trusts(cx, tree, set, &block)).map(|set| set.ledger).collect();
-        !trusted.is_empty() && cx.mine().iter().all(|ledger| trusted.contains(ledger))
+        trusted.iter().any(|ledger| cx.mine().is_empty() || cx.mine().contains(ledger))
     }
 
     pub fn deadline(&self) -> Option<Duration> {

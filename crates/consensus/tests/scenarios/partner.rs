@@ -5,9 +5,9 @@ use std::sync::Arc;
 use chimera_consensus::{Message, Now, Output};
 use chimera_types::*;
 
-use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
 use crate::disjoint;
-use crate::fakes::{Command, Tape};
+use crate::fakes::{Command, MemoryDisk, Tape};
 
 fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -> Arc<Block> {
     let partition = cluster.replica(GATEWAY).sets().partition();
@@ -105,26 +105,39 @@ fn the_root_moves_once_every_chain_has_settled_it() {
     assert!(cluster.replica(GATEWAY).block(&start).is_none());
 }
 
+/// B's validators hand over to those of `next` in a block whose parent doesn't exist.
+fn dead_end(sets: &Sets, height: Height, next: &ValidatorSet) -> Arc<Handover> {
+    let (old, partition) = (sets.latest(B).id, sets.partition());
+    let set = Arc::new(ValidatorSet { id: SetId { epoch: old.epoch + 1, ..old }, ..next.clone() });
+    let links = vec![Link { set: old, parent: Hash::ZERO }];
+    let draft = Draft { partition, height, links, time_ms: 0, settled: 0, body: Hash::ZERO };
+    let results = Results { handovers: vec![set.hash()], ..Tape::default().execute(&draft, &[]).unwrap().results };
+    let (header, ballot) = (Header { draft, results }, Ballot { term: 0, round: 1, sets: vec![old] });
+    let statement = Statement { kind: Kind::TwoA, ballot, height, block: header.hash() };
+    Arc::new(Handover { set, header, decision: quorum(sets, statement, 4..8) })
+}
+
 #[test]
 fn a_ledger_cannot_hand_over_without_end() {
     let mut sets = disjoint().replica(GATEWAY).sets().clone();
-    let (network, partition) = (sets.network().clone(), sets.partition());
-    let signers: Vec<_> = (4..8).map(secret).collect();
-    let mut hand_over = |epoch: Epoch| {
-        let old = sets.latest(B).clone();
-        let set = Arc::new(ValidatorSet { id: SetId { ledger: B, epoch }, ..ValidatorSet::clone(&old) });
-        let links = vec![Link { set: old.id, parent: Hash::ZERO }];
-        let draft = Draft { partition, height: epoch.into(), links, time_ms: 0, settled: 0, body: Hash::ZERO };
-        let results = Results { handovers: vec![set.hash()], ..Tape::default().execute(&draft, &[]).unwrap().results };
-        let (header, ballot) = (Header { draft, results }, Ballot { term: 0, round: 1, sets: vec![old.id] });
-        let statement = Statement { kind: Kind::TwoA, ballot, height: epoch.into(), block: header.hash() };
-        let digest = statement.digest(&network, partition);
-        let shares = signers.iter().map(|secret| secret.share(Scheme::Simulated, &digest)).collect::<Vec<_>>();
-        let decision =
-            Quorum::new(statement, Signers(vec![0b1111]), Scheme::Simulated.aggregate(shares.iter()).unwrap());
-        sets.adopt(&Arc::new(Handover { set, header, decision })).is_ok()
-    };
-    assert_eq!((1..20_000).take_while(|&epoch| hand_over(epoch)).count(), 16_384);
+    let mut hand_over = |height| sets.adopt(&dead_end(&sets, height, sets.latest(B))).is_ok();
+    assert_eq!((1..20_000).take_while(|&height| hand_over(height)).count(), 16_384);
+}
+
+#[test]
+fn a_partner_cannot_keep_a_validator_from_snapshots_by_naming_it_in_a_false_handover() {
+    let mut cluster = disjoint();
+    cluster.load(7_000, |_, _| {});
+    cluster.kill(1);
+    cluster.disks[1] = MemoryDisk::default();
+    cluster.start(1);
+    let (handover, now) = (dead_end(cluster.replica(GATEWAY).sets(), 1, &set(B, 1, [1, 5, 6, 7])), cluster.clock());
+    cluster.replica(1).receive(secret(4).identity(), Message::Handovers(vec![handover]), now);
+    assert_eq!(cluster.replica(1).sets().latest(B).id.epoch, 1);
+    cluster.cut.extend(4..8);
+    cluster.run(10_000);
+    assert_eq!(cluster.restored, [1]);
+    assert_eq!(cluster.replica(1).decided(A), cluster.replica(0).decided(A));
 }
 
 /// B wishes for a term and goes dark. Its ticket reaches A `solo_ms` after A has gone solo. Returns whether A then decides
