@@ -1,5 +1,7 @@
 # The transport
 
+This is about threads, sockets and injected delay. [Datagrams](datagrams.md) is about what crosses a real network.
+
 ## Problem
 
 A 145-validator localnet passes about 150,000 small messages a second on 32 cores, so the CPU for each message counts
