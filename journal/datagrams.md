@@ -70,6 +70,21 @@ The first collapsed to its least window, because its own bursts overflowed the s
 losses for the path's own, and added parity to an overloaded link. The second let one link take everything while another sat at
 the floor, as any controller that only multiplies does.
 
+Four links were too few a test. With each of 30 machines capped at 200 Mbit/s, half of all datagrams were repeats. The least
+window was 16 KB, which on a round trip of 2 ms is 8 MB/s, and a machine has a hundred such links. The least window is now two
+packets, steps are smaller, and heavy loss shrinks the window by its own share. With forty simulated links on one cap, the share
+of bytes that the queue dropped was:
+
+| Round trip, queue | Before | After |
+|---|--:|--:|
+| 2 ms, 50 ms | 47% | 13% |
+| 68 ms, 50 ms | 41% | 28% |
+| 2 ms, 5 ms | 67% | 38% |
+| 68 ms, 5 ms | 55% | 44% |
+
+With the short queue half of the bytes end up on TCP, before and after, because a link that loses a whole burst hears nothing
+that would shrink its window. Shrinking on silence was not tried: it would also slow the link to every peer that had paused.
+
 ## Bursts
 
 With 1% loss in bursts of three on average, on a simulated link with a round trip of 148 ms. Times are how late frames were at

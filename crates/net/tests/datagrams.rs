@@ -37,11 +37,14 @@ fn frames_of_every_size_arrive_in_order_through_loss() {
         a.send(&b, frame.clone());
         b.send(&a, frame.clone());
     }
+    a.endpoint.flush();
+    assert!(a.endpoint.is_backlogged(&b.identity));
     let last = frames.last().unwrap();
     run_until([&mut a, &mut b], |[a, b]| {
         a.frames_from(b.identity).contains(last) && b.frames_from(a.identity).contains(last)
     });
     assert!(without_chat(a.frames_from(b.identity)) == frames && without_chat(b.frames_from(a.identity)) == frames);
+    run_until([&mut a, &mut b], |[a, b]| !a.endpoint.is_backlogged(&b.identity));
     for traffic in [a.endpoint.traffic(), b.endpoint.traffic()] {
         assert!(
             traffic.datagram_bytes_sent > 1 << 20 && traffic.repairs.rebuilt > 0 && traffic.downs == 0,

@@ -53,6 +53,7 @@ struct Outcome {
     late: Vec<Vec<Duration>>,
     frame_bytes: usize,
     datagram_bytes: usize,
+    overflowed_bytes: usize,
     stream_bytes: usize,
     on_datagrams: bool,
 }
@@ -126,6 +127,7 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
                 let mut leaves = now;
                 if let Some((rate, queue)) = path.cap.filter(|_| side == 0) {
                     if free_at > now + queue {
+                        outcome.overflowed_bytes += packet.len();
                         continue;
                     }
                     free_at = free_at.max(now) + Duration::from_secs_f64(packet.len() as f64 / rate);
@@ -231,6 +233,17 @@ fn links_that_overload_a_cap_share_it_and_waste_little() {
         let figures = format!("{queue:?}: {ends:?} s, {:.2} times the bytes", outcome.bytes_ratio());
         println!("{figures}");
         assert!(ends.iter().all(|end| (30..60).contains(end)) && outcome.bytes_ratio() < 1.6, "{figures}");
+    }
+}
+
+#[test]
+fn forty_links_that_overload_one_uplink_send_little_more_than_it_carries() {
+    // They are offered 10 MB/s for 16 s, and 5 MB/s can pass.
+    for one_way in [ms(1), ms(34)] {
+        let path = Path { one_way, cap: Some((5e6, ms(50))), ..Path::default() };
+        let outcome = run(&path, 40, &[25_000], ms(100), 16);
+        let dropped = outcome.overflowed_bytes as f64 / outcome.datagram_bytes as f64;
+        assert!(dropped < 0.33 && outcome.stream_bytes < outcome.frame_bytes / 20, "{one_way:?}: {dropped}");
     }
 }
 

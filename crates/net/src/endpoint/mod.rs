@@ -172,6 +172,13 @@ impl Endpoint {
         self.peers.get(identity).is_some_and(|peer| peer.known)
     }
 
+    /// Whether frames that were flushed to a peer still wait for room on the way, so that another would only queue.
+    pub fn is_backlogged(&self, identity: &Identity) -> bool {
+        let peer = self.peers.get(identity);
+        let connection = peer.and_then(|peer| self.connections.get(&peer.sending_on?));
+        connection.is_some_and(|connection| connection.has_unsent() || connection.link.is_backlogged())
+    }
+
     /// Makes a peer a stranger again.
     pub fn forget(&mut self, identity: &Identity) {
         if let Some(peer) = self.peers.get_mut(identity) {

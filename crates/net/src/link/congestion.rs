@@ -24,11 +24,10 @@ const SHRINK: f64 = 0.7;
 /// For how long after shrinking the window grows in steps and doesn't double, packets are evenly
 /// spaced, and loss isn't taken for chance.
 const CAUTION: Duration = Duration::from_secs(5);
-/// The initial window has this many such steps.
-const STEPS: f64 = 40.0;
 /// A window is so many bytes, plus so many a second for one round trip.
 const WINDOW_INITIAL: (f64, f64) = (256e3, 4e6);
-const WINDOW_MIN: (f64, f64) = (16e3, 200e3);
+const WINDOW_STEP: (f64, f64) = (1e3, 100e3);
+const WINDOW_MIN: (f64, f64) = (2.7e3, 40e3);
 /// Pacing sends a few packets at each wake-up, and not one.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const RATE_MAX: f64 = 100e6;
@@ -181,11 +180,11 @@ impl Congestion {
         let queued = shortest > self.base() + QUEUE_MIN;
         let congested = (heavy && was_heavy) || (queued && lost > 1.0 + 2.0 * self.redundancy.loss() * packets);
         if congested && now >= self.calm_until {
-            self.window = SHRINK * self.window.min(round.peak_in_flight as f64);
+            self.window = SHRINK.min(1.0 - lost / packets.max(lost)) * self.window.min(round.peak_in_flight as f64);
             (self.calm_until, self.cautious_until) = (now + self.round_trip() + super::GAP_AGE_MAX, now + CAUTION);
         } else if queued || heavy || self.is_cautious() {
             // Equal steps let links that share a queue converge on equal shares.
-            self.window += if round.was_limited || self.window < initial { initial / STEPS } else { 0.0 };
+            self.window += if round.was_limited || self.window < initial { self.sized(WINDOW_STEP) } else { 0.0 };
         } else {
             self.redundancy.observe(round.tally);
             self.window = if round.was_limited { 2.0 * self.window } else { 0.97 * self.window }.max(initial);

@@ -124,6 +124,11 @@ impl Link {
         self.sender.is_idle() && self.receiver.is_idle() && self.uncut.is_none() && self.records.is_empty()
     }
 
+    /// Whether the last transmission left something for lack of window.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_behind || self.sender.has_ready()
+    }
+
     pub fn has_records(&self) -> bool {
         self.owes_pong || !self.records.is_empty()
     }
