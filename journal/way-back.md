@@ -57,4 +57,5 @@ right.
 ## Not done
 
 Disks that are lost in the middle of a change of validators need a chain of handovers signed by different sets. The plan refuses
-that case.
+that case. It also refuses a base chain that is older than a handover which others have verified: they would take any new line of
+handovers for a rival.

@@ -102,3 +102,13 @@ fn a_name_that_does_not_resolve_is_logged() {
     site.start(GATEWAY);
     site.await_log(GATEWAY, "a peer's name doesn't resolve");
 }
+
+#[test]
+fn two_validators_with_one_key_are_named() {
+    let mut site = Site::up(&FOUR);
+    site.configure_validator("twin", "hotel,rail");
+    site.write("twin.key", site.read("d.key"));
+    std::fs::remove_file(site.path("twin.key.unused")).unwrap();
+    site.start("twin");
+    ["d", "twin"].iter().for_each(|name| site.await_log(name, "another process is running with this node's key"));
+}
