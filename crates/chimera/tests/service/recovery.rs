@@ -71,9 +71,11 @@ fn a_backup_restores_the_data_and_never_the_standing() {
     let mut site = Site::up(&FOUR);
     let before = site.book("before");
     site.local("validator backup --config d.validator.toml --to d.backup").fails_with("another process is using it");
-    site.back_up("d");
+    // It casts no later vote, so only the backup itself can say that it may be old.
+    site.stop("d");
+    site.local("validator backup --config d.validator.toml --to d.backup").ok();
     site.book("after");
-    ["a", "b", "c", "d"].iter().for_each(|name| site.kill(name));
+    ["a", "b", "c"].iter().for_each(|name| site.kill(name));
     site.replace_disk("d", Some("d.backup"));
     ["a", "b"].iter().for_each(|name| site.start(name));
     // With an old disk that passed for intact, these three would be a quorum.

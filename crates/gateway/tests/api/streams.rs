@@ -129,14 +129,17 @@ fn an_unread_http2_stream_holds_up_no_other() {
         let handshake = h2::client::Builder::new().initial_connection_window_size(1 << 30).handshake(socket);
         let (mut client, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
-        let (_unread, mut lines) = client.send_request(post("/v1/stream"), false).unwrap();
-        // Each gets a long error, so the gateway soon stops reading.
+        // Each line gets a long error, so the gateway soon stops reading.
         let junk = Bytes::from(format!("{{\"op\":\"{}\"}}\n", "x".repeat(50)).repeat(1 << 10));
-        loop {
-            lines.reserve_capacity(junk.len());
-            let room = std::future::poll_fn(|task| lines.poll_capacity(task));
-            let Ok(room) = tokio::time::timeout(Duration::from_secs(2), room).await else { break };
-            lines.send_data(junk.slice(..room.unwrap().unwrap().min(junk.len())), false).unwrap();
+        // The second takes whatever window the first has left.
+        let mut unread = [(); 2].map(|()| client.send_request(post("/v1/stream"), false).unwrap());
+        for (_, lines) in &mut unread {
+            loop {
+                lines.reserve_capacity(junk.len());
+                let room = std::future::poll_fn(|task| lines.poll_capacity(task));
+                let Ok(room) = tokio::time::timeout(Duration::from_secs(2), room).await else { break };
+                lines.send_data(junk.slice(..room.unwrap().unwrap().min(junk.len())), false).unwrap();
+            }
         }
         let (answer, mut body) = client.send_request(post("/v1/ops"), false).unwrap();
         body.send_data(with(bundle("behind"), json!({"wait_ms": 60_000})).to_string().into(), true).unwrap();
