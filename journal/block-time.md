@@ -45,3 +45,18 @@ the chain wherever the partner liked. Its floor is the last block that all chain
 A leader could also merge in a healthy term, over an empty solo block of its own making. Every merge begins an era, which made
 the waiting batches stale and dropped the complaints about them, so it ordered nothing for 600 s and nobody objected. A
 validator now votes for a merge only as its first vote in a ballot, so there is at most one for each leader.
+
+## Does the simulator see it?
+
+Each fix was taken out alone, with the rest left in.
+
+| Taken out | Seeds that fail | How |
+|---|--:|---|
+| The tolerance counts from the parent again | 11 of 192 | A block is decided 7 to 8 s ahead of every clock. |
+| Old times are accepted | 3 of 192 | A block is decided a minute, or decades, before it was made. |
+| A merge may come at any time | 2 of 192 | A ballot has two merges. |
+| An overdue hold is no reason to change the leader | OVERDUE | A hold lives on. |
+| The queue is first come, first served | 12 of 192 | A batch waits for 13 to 16 of another account's. |
+
+The fourth check first caught nothing in 192 seeds, since a time bender is usually replaced long before the calm. Now any faulty
+leader that has lasted until then sets its clock back.

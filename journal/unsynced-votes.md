@@ -1,0 +1,31 @@
+# Sending a 1b before it is synced
+
+## The problem
+
+A bundle waited for two syncs at every voter, one before each vote. In a trace on the reference layout the first took 3.0 ms at the
+median and 6.8 ms at p90, and a quorum waits for the slowest of about five voters in a region.
+
+## The rule
+
+A later rank needs only the rank of a validator's last 1b. So the first 1b of a ballot is synced, and the next ones leave at once. A
+restarted validator can't know which it sent, and casts no more in that rank. That costs nothing when it rejoins with a nonce. When the
+whole cluster restarts it costs one change of view, which validators ask for at once.
+
+Voting again above the lost heights isn't enough. The new block need not extend the lost ones, and the rank would then have polkas on
+two chains.
+
+GAIN
+
+## What else relied on that sync
+
+| It gave | Without it | Now |
+|---|---|---|
+| A polka's block is on a third of the disks. | After a power loss, a polka can outlive every copy of its block, and each leader would wait for that for good. | A polka counts only where its block is. A leader waits one timeout for a higher one's. |
+| Any vote that the log lacks shows an old disk. | Every power loss would look like a rollback. | A 1b of the last rank, within a window, shows nothing. Peers keep a voter's last 2a instead. |
+| The voters behind a lock remember that its block was timely. | A lock that nobody can prove, on a block that has grown old, stops the ledger. | See below. |
+
+For the last, I first let a restarted validator accept any block up to 2 s after its last logged vote. The simulator failed 11 of 480
+seeds at once: after a blackout, a faulty leader had new blocks decided with times up to 9 s old. No rule can be exact here, since a
+validator that has lost its vote can't tell a real lock from a lie. It is now a last resort, for a block that a peer reports as its lock,
+and only once six views have passed since the restart. A correct leader would have had a fresh block decided by then, if that were
+possible. The price is a stated limit of P7, and a slow recovery when a false signature, a power loss and a silent validator coincide.
