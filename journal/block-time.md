@@ -55,7 +55,7 @@ Each fix was taken out alone, with the rest left in.
 | The tolerance counts from the parent again | 11 of 192 | A block is decided 7 to 8 s ahead of every clock. |
 | Old times are accepted | 3 of 192 | A block is decided a minute, or decades, before it was made. |
 | A merge may come at any time | 2 of 192 | A ballot has two merges. |
-| An overdue hold is no reason to change the leader | OVERDUE | A hold lives on. |
+| An overdue hold is no reason to change the leader | 18 of 300 | A hold lives on. |
 | The queue is first come, first served | 12 of 192 | A batch waits for 13 to 16 of another account's. |
 
 The fourth check first caught nothing in 192 seeds, since a time bender is usually replaced long before the calm. Now any faulty

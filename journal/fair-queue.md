@@ -29,6 +29,9 @@ at most half of its time so.
 A fixed rate of 200,000 is best for the light account, but anybody's trickle would then hold a large marketplace to 16,000 bookings a
 second in a partition. The rising rate costs up to 10 ms more, and gives idle machines to whoever wants them.
 
+With blocks every 12 ms, three later runs had a p99 of 293 without a flood, 318 to 328 with the bookings, and 337 to 355 with the work.
+The worst of those is 21% more, and so misses the aim. The leader changed once in that run.
+
 ## Complaints
 
 An account can complain of more than any leader can order, and of a different batch to each validator. With no excuse, that deposes

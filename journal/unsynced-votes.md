@@ -14,7 +14,16 @@ whole cluster restarts it costs one change of view, which validators ask for at 
 Voting again above the lost heights isn't enough. The new block need not extend the lost ones, and the rank would then have polkas on
 two chains.
 
-GAIN
+Without that abstention the simulator fails 69 of 300 seeds, nearly all because a correct validator signs twice.
+
+`chimera-wansim` at 25,000 bookings a second gave these p99 in ms, in three runs each. Its syncs take 1 ms, which is a third of what
+the trace showed, so real machines should gain more.
+
+| | Every 1b synced | Now |
+|---|--:|--:|
+| No fault | 293 to 294 | 292 to 293 |
+| The leader's machine takes 45 ms over a sync | 325 to 328 | 314 |
+| Cores in use, with no fault | 11.5 | 11.1 |
 
 ## What else relied on that sync
 
