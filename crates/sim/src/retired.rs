@@ -84,7 +84,12 @@ impl World {
         };
         let forged = ledgers.iter().filter(|&&ledger| self.cast.is_sound(ledger)).find_map(next_block);
         let Some((set, draft)) = forged.filter(|_| self.dice.percent(25)) else { return };
-        let Some(header) = self.rehearse(seat, draft, &[]) else { return };
+        // A quorum on the true block would be passed on, and rightly stop the signers that still use their keys.
+        let later = Draft { time_ms: draft.time_ms + 1, ..draft.clone() };
+        let forged = [draft, later].into_iter().find_map(|draft| {
+            self.rehearse(seat, draft, &[]).filter(|header| !self.chains.blocks.contains_key(&header.hash()))
+        });
+        let Some(header) = forged else { return };
         let Some(quorum) = self.sign_as(&set, &header, &me) else { return };
         let (settled_to, blocks) = (header.draft.height, vec![Arc::new(Block { header, entries: Vec::new() })]);
         let answer = Message::Blocks { blocks, quorums: vec![quorum], settled_to };
