@@ -112,15 +112,7 @@ export interface Certificate {
 }
 
 export type BookingState =
-  | "booked"
-  | "cancelled"
-  | "refused"
-  | "pending"
-  | "unknown"
-  | "held"
-  | "expired"
-  | "replaced"
-  | "revoked";
+  "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced" | "revoked";
 
 export interface Booking {
   state: BookingState;
