@@ -248,4 +248,4 @@ def test_names_are_composed_and_64_bit_integers_are_exact(start: Start) -> None:
     op: Json = {"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": "Zu\u0308rich", "wait_ms": 600_000}
     assert client(gateway).send(op)["height"] == 2**64 - 1
     assert gateway.received == [op | {"pool": "Z\u00fcrich"}]
-    assert client(gateway).send(op | {"wait_ms": 2**64 - 1})["error"]["message"] == "wait_ms: must be at most 600000"
+    assert client(gateway).send(op | {"wait_ms": 2**64 - 1})["error"]["message"].endswith(f"not {2**64 - 1}")

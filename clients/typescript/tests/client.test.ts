@@ -188,5 +188,5 @@ test("names are composed, and 64-bit integers are exact", async (context) => {
   assert.deepEqual(await client([gateway]).send(op), answer);
   assert.deepEqual(gateway.received, [{ ...op, pool: "Z\u00fcrich" }]);
   const tooLong = await client([gateway]).send({ ...op, wait_ms: 2n ** 64n - 1n });
-  assert.equal(tooLong.status === "error" && tooLong.error.message, "wait_ms: must be at most 600000");
+  assert.match(tooLong.status === "error" ? tooLong.error.message : "", /^wait_ms: .* not 18446744073709551615$/);
 });

@@ -175,7 +175,10 @@ impl<'a> Stories<'a> {
                 return f64::NEG_INFINITY;
             };
             let hold_ms = write.op.hold_ms.filter(|_| !story.is_confirmed);
-            story.doubt_ms.min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
+            story
+                .doubt_ms
+                .min(write.revoked_ms[0])
+                .min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
         };
         self.with_original(partition, key).map(own).fold(f64::INFINITY, f64::min)
     }
@@ -226,6 +229,7 @@ impl<'a> Stories<'a> {
             match claim_of(op.op, outcome) {
                 Some(Claim::Ended) if write.is_partial => {}
                 Some(claim) => {
+                    self.outlives_no_revocation(partition, key, claim, write.sent_ms, by);
                     self.hear_state(partition, key, state_in(outcome), by);
                     self.hear(partition, key, claim, by);
                 }
@@ -309,12 +313,15 @@ impl<'a> Stories<'a> {
         let View::Booking { key, booking } = &read.view else { return };
         let claim = match booking.state.as_str() {
             "booked" | "held" => Claim::Live,
-            "cancelled" | "expired" | "replaced" => Claim::Ended,
+            "cancelled" | "expired" | "replaced" | "revoked" => Claim::Ended,
             "refused" => Claim::Refused,
             "unknown" => Claim::Absent,
             _ => return self.report.cannot_judge("reads of a booking whose verdict was pending"),
         };
         let by = Witness { line: read.line, place: Place::end_of(read.height), done_ms: read.done_ms, write: None };
+        if read.is_latest {
+            self.outlives_no_revocation(read.chain.partition, key, claim, read.sent_ms, by);
+        }
         self.hear_state(read.chain.partition, key, booking.state.as_str(), by);
         if booking.state.as_str() == "expired" && self.overdue_ms(read.chain.partition, key) <= read.done_ms {
             self.story(read.chain.partition, key).is_released = true;
@@ -336,11 +343,22 @@ impl<'a> Stories<'a> {
         self.hear(partition, key, if has_expired { Claim::Ended } else { Claim::Live }, by);
     }
 
+    fn outlives_no_revocation(&mut self, partition: Name, key: &'a str, claim: Claim, asked_ms: f64, by: Witness) {
+        if self.story(partition, key).write.is_some_and(|number| self.writes[number].revoked_ms[1] < asked_ms) {
+            self.report.require(Promise::OperatorControl, claim != Claim::Live, by.line, || {
+                format!("booking {key:?} stands at {}, after its revocation was answered", by.place)
+            });
+        }
+    }
+
     /// Checks the very state that an answer names: held or booked, and how the booking ended.
     fn hear_state(&mut self, partition: Name, key: &'a str, named: &'static str, by: Witness) {
         let is_a_hold = |story: &Story| {
             !story.is_confirmed && story.write.is_none_or(|number| self.writes[number].op.hold_ms.is_some())
         };
+        let is_revocable =
+            |story: &Story| story.write.is_none_or(|number| self.writes[number].revoked_ms[0] <= by.done_ms);
+        let may_be_revoked = self.with_original(partition, key).any(is_revocable);
         let may_expire = self.with_original(partition, key).any(is_a_hold);
         let may_be_ended = self
             .with_original(partition, key)
@@ -352,7 +370,8 @@ impl<'a> Stories<'a> {
         let is_possible = match (named, story.ending) {
             ("held", _) => is_hold,
             ("booked", _) => !is_hold || story.confirm_doubt_ms <= by.done_ms,
-            ("cancelled" | "expired" | "replaced", Some(ending)) => named == ending,
+            ("revoked", None) => may_be_revoked,
+            ("cancelled" | "expired" | "replaced" | "revoked", Some(ending)) => named == ending,
             ("expired", None) => may_expire,
             ("cancelled" | "replaced", None) => may_be_ended,
             _ => return,
@@ -420,7 +439,7 @@ fn state_in(outcome: &Outcome) -> &'static str {
     match (outcome.effect(), outcome.reason()) {
         ("confirmed", _) => "held",
         ("already_confirmed", _) => "booked",
-        (_, reason @ ("cancelled" | "expired" | "replaced")) => reason,
+        (_, reason @ ("cancelled" | "expired" | "replaced" | "revoked")) => reason,
         (effect, _) => effect.strip_prefix("already_").unwrap_or_default(),
     }
 }
@@ -431,10 +450,14 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         (Kind::Cancel, Status::Committed, "released") | (Kind::Confirm | Kind::Book, Status::Committed, _) => {
             Claim::Live
         }
-        (Kind::Cancel, Status::Committed, "already_cancelled" | "already_expired" | "already_replaced") => Claim::Ended,
+        (
+            Kind::Cancel,
+            Status::Committed,
+            "already_cancelled" | "already_expired" | "already_replaced" | "already_revoked",
+        ) => Claim::Ended,
         (Kind::Cancel, Status::Committed, "was_refused") => Claim::Refused,
         (Kind::Cancel, Status::Committed, "preempted") => Claim::Absent,
-        (_, Status::Refused, "expired" | "replaced") => Claim::Ended,
+        (_, Status::Refused, "expired" | "replaced" | "revoked") => Claim::Ended,
         (Kind::Confirm, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
         _ => return None,
     })

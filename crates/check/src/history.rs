@@ -144,6 +144,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
     qualify_keys(&mut line);
     let entry = match line.op.op {
         Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
+        Kind::ReadBooking if line.op.account.is_some() => Entry::Unjudged("an operator's reads of bookings"),
         kind if kind.is_read() => read(number, line).map_or(Entry::Nothing, Entry::Read),
         _ => Entry::Attempt(attempt(number, line, flaw.is_none())),
     };
@@ -259,8 +260,9 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
             View::Feed(Box::new(FeedPage { ledger, account, cursor, limit, changes, moves, next, more }))
         }
         _ => {
+            // The replay takes a closed unit for a free one that no booking may have.
             let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));
-            View::Pool { pool: op.pool, free: outcome.free?, booked: outcome.booked?, pending }
+            View::Pool { pool: op.pool, free: outcome.free?.and(outcome.closed), booked: outcome.booked?, pending }
         }
     };
     let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest");

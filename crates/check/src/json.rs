@@ -38,6 +38,10 @@ pub enum Kind {
     LimitAccount,
     SuspendAccount,
     RotateOperator,
+    Close,
+    Reopen,
+    SetRules,
+    Revoke,
     ReadPool,
     ReadBooking,
     Search,
@@ -92,6 +96,15 @@ pub struct Request {
     pub max_units: Option<u32>,
     #[serde(default)]
     pub suspended: bool,
+    pub rules: Option<Box<Rules>>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Rules {
+    pub min_pools: Option<usize>,
+    pub max_hold_ms: Option<u64>,
+    pub sell_until_ms: Option<u64>,
+    pub cancel_until_ms: Option<u64>,
 }
 
 impl Request {
@@ -100,7 +113,7 @@ impl Request {
         let marketplace = (&self.traveler, &self.terms, &self.legs, self.hold_ms, &self.replaces, &self.booking);
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
-        let standing = (self.account, &self.identities, self.max_units, self.suspended);
+        let standing = (self.account, &self.identities, self.max_units, self.suspended, &self.rules);
         (self.op, self.partition, marketplace, operator, standing)
     }
 
@@ -127,6 +140,7 @@ impl Request {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
             Kind::Cancel | Kind::Confirm | Kind::ReadBooking | Kind::Feed => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
+            Kind::Revoke if self.booking.is_some() => own(self.partition),
             _ => own(self.ledger),
         }
     }
@@ -245,6 +259,7 @@ pub struct Outcome {
     pub free: Option<Listing>,
     pub booked: Option<Listing>,
     pub pending: Option<Listing>,
+    pub closed: Option<Listing>,
     pub booking: Option<Box<Booking>>,
     pub expires_ms: Option<u64>,
     pub pools: Option<Box<[Row]>>,
@@ -301,6 +316,8 @@ pub struct Row {
     pub free: u32,
     pub booked: u32,
     pub pending: u32,
+    #[serde(default)]
+    pub closed: u32,
     #[serde(default)]
     pub elsewhere: BTreeMap<Name, u32>,
 }
@@ -360,6 +377,14 @@ pub enum Listing {
 }
 
 impl Listing {
+    pub fn and(self, other: Option<Listing>) -> Listing {
+        match (self, other) {
+            (own, None) => own,
+            (Self::Units(own), Some(Self::Units(other))) => Self::Units(own | other),
+            (own, Some(other)) => Self::Count(own.count().saturating_add(other.count())),
+        }
+    }
+
     pub fn count(&self) -> u64 {
         match self {
             Self::Count(count) => *count,

@@ -95,9 +95,16 @@ pub struct Write<'h> {
     pub losses: Option<Box<Losses>>,
     /// For a cancel of some legs: it did not end the booking, and its answer doesn't say that anything else has.
     pub is_partial: bool,
+    /// For a booking: when the first revocation was sent that may cover it, and when one that does was answered.
+    pub revoked_ms: [f64; 2],
 }
 
 impl<'h> Write<'h> {
+    /// Whether it has taken effect, or may have.
+    pub fn may_count(&self) -> bool {
+        self.is_unresolved || self.committed().is_some()
+    }
+
     pub fn committed(&self) -> Option<&'h Outcome> {
         self.outcome.filter(|outcome| outcome.status == Status::Committed)
     }
@@ -181,6 +188,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         account: first.account,
         losses: None,
         is_partial: false,
+        revoked_ms: [f64::INFINITY; 2],
         signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),
     }
 }

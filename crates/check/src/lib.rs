@@ -8,6 +8,7 @@
 
 mod bookings;
 mod command;
+mod control;
 mod expiry;
 mod feed;
 mod history;
@@ -35,6 +36,8 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
     let mut writes = keys::merge_attempts(history, &mut report);
     partial::mark(&mut writes, &mut report);
+    control::mark_revoked(&mut writes);
+    control::check(&writes, &mut report);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);

@@ -17,12 +17,12 @@ fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
     let is_bundle = op.op == Kind::Book;
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
-    let names_a_booking = op.op == Kind::Confirm || op.replaces.is_some();
+    let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke) || op.replaces.is_some();
     match outcome.reason() {
         "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),
-        "expired" | "replaced" | "unknown_booking" => names_a_booking,
+        "expired" | "replaced" | "revoked" | "unknown_booking" => names_a_booking,
         "replacement_open" => op.replaces.is_some() || is_partial,
         "unknown_leg" => is_partial,
         "cancelled" => is_bundle || names_a_booking,

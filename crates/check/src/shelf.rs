@@ -29,6 +29,8 @@ pub struct Shelf {
     pub is_ours: bool,
     /// When the first operation was sent that may have changed this shelf unseen.
     pub blurred_ms: Option<f64>,
+    /// When the first closure or rule was sent, which may keep free units from a booking.
+    pub restricted_ms: Option<f64>,
     /// The times between which the pool was retired here, if it was.
     pub closing: Option<Window>,
     /// The bookings that hold units here and that may end unseen.

@@ -1,6 +1,6 @@
 //! Suspensions, caps and keys. Each change is in force in every partition from some time between request and answer.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::bookings::Fates;
 use crate::json::{Kind, Outcome, Request, Status};
@@ -49,6 +49,10 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
     for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
         write.outcome.inspect(|outcome| check_refusal(&settings, write, outcome, report));
     }
+    // Units of a retired pool stop counting against a cap.
+    let retirements = writes.iter().filter(|write| write.op.op == Kind::Retire);
+    let retired: HashSet<_> =
+        retirements.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))).collect();
     let mut own: Vec<_> = writes.iter().zip(&fates.of).filter(|(write, _)| write.account.is_some()).collect();
     own.sort_by_key(|(write, _)| write.place);
     // The units of bookings that never end, by account, partition and ledger.
@@ -61,7 +65,8 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
         }
         let takes_units = write.op.op == Kind::Book && outcome.status == Status::Committed;
         for ledger in write.chain.partition.ledgers().filter(|_| takes_units || outcome.effect() == "confirmed") {
-            let holds = outcome.holds.iter().filter(|hold| hold.ledger == ledger);
+            let holds =
+                outcome.holds.iter().filter(|hold| hold.ledger == ledger && !retired.contains(&(ledger, hold.pool)));
             let units: u64 = holds.map(|hold| hold.units.len() as u64).sum();
             let kept = kept.entry((write.account, write.chain.partition, ledger)).or_default();
             // A swap may keep an account above a cap that came later.

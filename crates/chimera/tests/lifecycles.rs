@@ -24,6 +24,23 @@ fn booking(rng: &mut Rng, key: &str) -> Value {
     op
 }
 
+/// The hotel's operator steps in.
+fn order(rng: &mut Rng, booking: &str) -> Value {
+    let (pools, first) = ([rng.choice(POOLS)], rng.u16(..39));
+    let units = [first, first + 1];
+    let mut op = match rng.u8(..6) {
+        0 => json!({"op": "close", "pools": [POOLS[0]], "units": units}),
+        1 => json!({"op": "reopen", "pools": [POOLS[0]]}),
+        2 => json!({"op": "set_rules", "pools": [POOLS[0]], "rules": {"max_hold_ms": rng.u64(200..2 * HOLD_MS_MAX)}}),
+        3 => json!({"op": "revoke", "reason": "leak", "pools": pools, "units": units}),
+        _ => {
+            json!({"op": "revoke", "reason": "fraud", "partition": PARTITION, "account": "marketplace", "booking": booking})
+        }
+    };
+    (op["key"], op["ledger"]) = (format!("order-{booking}").into(), "hotel".into());
+    op
+}
+
 /// A booking, and then anything at all about it and its replacements, a few milliseconds apart.
 fn story(rng: &mut Rng, number: u64) -> Vec<(u64, Value)> {
     let (mut keys, mut at_ms) = (vec![format!("{number}")], number * STORY_GAP_MS);
@@ -31,7 +48,7 @@ fn story(rng: &mut Rng, number: u64) -> Vec<(u64, Value)> {
     for step in 0..8 {
         let (key, earlier) = (format!("{number}-{step}"), keys[rng.usize(..keys.len())].clone());
         let about = |op| json!({"op": op, "key": key, "partition": PARTITION, "booking": earlier});
-        let op = match rng.u8(..10) {
+        let op = match rng.u8(..11) {
             0..3 => {
                 let mut replacement = booking(rng, &key);
                 replacement["replaces"] = earlier.into();
@@ -40,11 +57,19 @@ fn story(rng: &mut Rng, number: u64) -> Vec<(u64, Value)> {
             }
             3..5 => about("confirm"),
             5 => about("cancel"),
+            9 => {
+                let mut cancel = about("cancel");
+                cancel["legs"] = json!([rng.u8(..3)]);
+                cancel
+            }
             6..9 => json!({"op": "read_booking", "partition": PARTITION, "booking": earlier}),
             _ => json!({"op": "read_pool", "partition": PARTITION, "ledger": "hotel", "pool": rng.choice(POOLS)}),
         };
         at_ms += rng.u64(..120);
         ops.push((at_ms, op));
+    }
+    if number.is_multiple_of(8) {
+        ops.push((at_ms - rng.u64(..=at_ms.min(300)), order(rng, &keys[0])));
     }
     let undo = |key| json!({"op": "cancel", "key": format!("undo-{key}"), "partition": PARTITION, "booking": key});
     ops.extend(keys.iter().map(|key| (at_ms + rng.u64(100..HOLD_MS_MAX), undo(key))));
@@ -54,7 +79,7 @@ fn story(rng: &mut Rng, number: u64) -> Vec<(u64, Value)> {
 #[test]
 fn holds_replacements_and_cancels_tell_one_story() {
     let net = Net::up(&[]);
-    let rows = ["hotel", "rail"].map(|ledger| POOLS.map(|pool| format!("{ledger},{pool},0-79,{PARTITION}\n")).concat());
+    let rows = ["hotel", "rail"].map(|ledger| POOLS.map(|pool| format!("{ledger},{pool},0-39,{PARTITION}\n")).concat());
     net.write("stock.csv", format!("ledger,pool,units,partition\n{}", rows.concat()));
     net.run("stock import stock.csv", &[]).ok();
 
@@ -86,7 +111,16 @@ fn holds_replacements_and_cancels_tell_one_story() {
     net.write("history", &history);
     let verdict = run(net.home.path(), "check history --inventory stock.csv".split(' '));
     assert!(verdict.out.ends_with(" 0 violations\n"), "{verdict:?}");
-    for word in ["replacement_open", "already_replaced", "already_expired", "already_confirmed", "sold_out"] {
+    for word in [
+        "replacement_open",
+        "already_replaced",
+        "already_expired",
+        "already_confirmed",
+        "sold_out",
+        "revoked_by",
+        "\"released\":",
+        "\"closed\":",
+    ] {
         assert!(history.contains(word), "no story met {word}");
     }
 }

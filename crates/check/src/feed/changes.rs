@@ -118,6 +118,10 @@ impl<'a> Expected<'a> {
                     place.height == change.height && std::mem::replace(&mut last, place) <= place
                 }
                 (None, Some(write)) if state == "expired" => write.op.hold_ms.is_some(),
+                (None, Some(write)) if state == "revoked" => {
+                    let original = write.op.original().and_then(|original| self.bookings.get(original));
+                    [write].into_iter().chain(original).any(|write| write.revoked_ms[0] <= read.done_ms)
+                }
                 (None, Some(_)) if self.ends_with_original(change) => true,
                 (None, _) if self.doubtful.contains(key) || (booking.is_none() && !is_private()) => {
                     report.cannot_judge("changes in feeds that other clients or unanswered operations made");
@@ -144,12 +148,18 @@ impl<'a> Expected<'a> {
     }
 
     /// Every change that happened precedes the end of each page that has got past its height.
-    pub(super) fn find(&self, sequence: &Sequence<Change>, report: &mut Report) {
+    pub(super) fn find(&self, sequence: &Sequence<Change>, ledger: Option<Name>, report: &mut Report) {
         let shown = sequence.items.iter().map(|(change, _)| (&*change.booking, change.state.as_str()));
         let is_step = |(_, position): &(Step, usize)| sequence.items[*position].0.released.is_none();
         let positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
         let steps = self.steps.iter().map(|(step, place)| (place.height, *step));
         let steps = steps.chain(self.expiries.iter().map(|(key, height)| (*height, (*key, "expired"))));
+        // A ledger hears no more of a booking once its last leg there is cancelled.
+        let has_left = |height, key| {
+            let write = self.bookings.get(key).filter(|write| write.losses.is_some() && write.place.height < height);
+            write.is_some_and(|write| write.held(&[], [Place::end_of(height); 2], |hold| Some(hold.ledger) == ledger))
+        };
+        let steps = steps.filter(|(height, (key, _))| ledger.is_none() || !has_left(*height, *key));
         let mut due: Vec<_> =
             steps.map(|(height, step)| (height, positions.get(&step).copied().unwrap_or(usize::MAX), step)).collect();
         due.sort_unstable();

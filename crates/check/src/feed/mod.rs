@@ -44,7 +44,7 @@ pub fn check<'a>(
         let changes = Sequence::join(&pages, |page| &page.changes, &mut report);
         changes.check_audience(ledger, account, &mut report);
         expected.explain(&changes, ledger, origins, &mut report);
-        expected.find(&changes, &mut report);
+        expected.find(&changes, ledger, &mut report);
         if ledger.is_some() {
             let moves = Sequence::join(&pages, |page| &page.moves, &mut report);
             moves::check(&moves, Chain { partition, ledger }, writes, origins, &mut report);

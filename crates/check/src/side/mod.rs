@@ -145,6 +145,15 @@ impl<'a> Side<'a> {
             if write.op.op == Kind::Retire && write.op.ledger == self.ledger {
                 self.expect_retirement(write);
             }
+            if matches!(write.op.op, Kind::Close | Kind::SetRules)
+                && write.op.ledger == self.ledger
+                && write.may_count()
+            {
+                for &pool in &write.op.pools {
+                    let restricted_ms = &mut self.shelf(pool).restricted_ms;
+                    *restricted_ms = Some(restricted_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
+                }
+            }
             if write.is_unresolved && (is_here || comes_here) {
                 self.blur(write, write.sent_ms);
             } else if comes_here {

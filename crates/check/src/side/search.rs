@@ -38,7 +38,8 @@ fn asks_for(page: &SearchPage, pool: Name) -> bool {
 impl<'a> Side<'a> {
     pub(super) fn search(&mut self, read: &Read, page: &'a SearchPage) {
         for row in &page.rows {
-            let [free, booked, pending] = [row.free, row.booked, row.pending].map(|n| Listing::Count(n.into()));
+            let [free, booked, pending] =
+                [row.free.saturating_add(row.closed), row.booked, row.pending].map(|n| Listing::Count(n.into()));
             self.read_pool(read, row.pool, [&free, &booked, &pending]);
             self.check_closed(row.pool, page.prefix.is_none(), "a prefix finds it");
             self.check_elsewhere(row);
@@ -88,7 +89,7 @@ impl<'a> Side<'a> {
                 .report
                 .cannot_judge("counts of other partitions, in pools whose whole stock is unknown");
         };
-        let here = [row.free, row.booked, row.pending];
+        let here = [row.free, row.closed, row.booked, row.pending];
         let counted: u64 = here.iter().chain(row.elsewhere.values()).map(|count| u64::from(*count)).sum();
         let is_other = |name: &Name| *name != self.partition && name.ledgers().any(|own| own == self.ledger);
         let holds = counted <= most && row.elsewhere.keys().all(is_other);

@@ -60,11 +60,19 @@ impl Side<'_> {
                 }
                 self.see_free(hold.pool, &units, Promise::HeldOnce);
             }
-            if let Some(chosen) = chosen_option(leg, position, &outcome.holds).filter(|_| !op.has_rival_legs()) {
+            if let Some(chosen) = chosen_option(leg, position, &outcome.holds)
+                .filter(|_| !op.has_rival_legs() && !self.is_restricted(leg))
+            {
                 self.check_choice(op, leg, chosen, &holds);
             }
             holds.into_iter().for_each(|hold| self.take(number, hold));
         }
+    }
+
+    fn is_restricted(&self, leg: &Leg) -> bool {
+        let mut since =
+            leg.options.iter().flat_map(|option| &option.pools).filter_map(|pool| self.shelves[pool].restricted_ms);
+        since.any(|restricted_ms| restricted_ms <= self.window.latest_ms)
     }
 
     fn check_choice(&mut self, op: &Request, leg: &Leg, chosen: usize, holds: &[&Hold]) {
@@ -124,6 +132,9 @@ impl Side<'_> {
             self.infer(&pools, Promise::JustifiedRefusals, may_be_free, || {
                 format!("{:?} is refused for leg {failed}, but an earlier leg had nothing free", op.key)
             });
+        }
+        if op.legs[failed].ledger == ledger && self.is_restricted(&op.legs[failed]) {
+            return self.replay.report.cannot_judge("refusals on pools with closures or rules");
         }
         if outcome.reason() == "unknown_pool" && op.legs[failed].ledger == ledger {
             let pools: Vec<_> = op.legs[failed].options.iter().flat_map(|option| &option.pools).copied().collect();

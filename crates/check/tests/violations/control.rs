@@ -1,0 +1,44 @@
+//! Closures, rules and revocations.
+
+use super::*;
+
+fn order(op: &str, height: u64, fields: Value) -> Value {
+    let op = json!({"op": op, "key": format!("{op}-{height}"), "ledger": "hotel", "pools": ["room"]});
+    committed(with(op, fields), height, json!({}))
+}
+
+#[test]
+fn a_closed_unit_is_skipped_until_it_is_reopened() {
+    let close = order("close", 2, json!({"units": [0]}));
+    let shown = |closed| with(read(1, json!([2, 3]), json!([1])), json!({"outcome": {"closed": closed}}));
+    passes(&[close.clone(), book("a", 1, &[1], &[0]), shown(json!([0]))]);
+    passes(&[close.clone(), order("reopen", 3, json!({})), book("a", 1, &[0], &[0])]);
+    breaks(Promise::OperatorControl, &[close.clone(), book("a", 1, &[0], &[0])]);
+    breaks(Promise::UnitsConserved, &[close, book("a", 1, &[1], &[0]), shown(json!([]))]);
+}
+
+#[test]
+fn rules_bind_and_only_they() {
+    let (rules, booking) =
+        (|height, rules| order("set_rules", height, json!({"rules": rules})), book("a", 1, &[0], &[0]));
+    let two_nights = rules(2, json!({"min_pools": 2}));
+    passes(&[two_nights.clone(), refused(booking.clone(), "min_pools")]);
+    passes(&[two_nights.clone(), rules(3, json!({})), booking.clone()]);
+    breaks(Promise::OperatorControl, &[two_nights.clone(), booking.clone()]);
+    breaks(Promise::OperatorControl, &[rules(2, json!({"max_hold_ms": 10})), hold("a", 1, 60_000)]);
+    breaks(Promise::OperatorControl, &[two_nights, refused(booking, "sell_until_ms")]);
+}
+
+#[test]
+fn a_revocation_ends_just_what_it_covers() {
+    let (booking, gone) = (book("a", 1, &[0], &[0]), read_booking("a", 3, "revoked", json!([])));
+    let stands = read_booking("a", 3, "booked", booking["outcome"]["holds"].clone());
+    let by_key = json!({"pools": [], "partition": JOINT, "account": "tours", "booking": "a"});
+    for revoke in [order("revoke", 2, json!({})), order("revoke", 2, by_key)] {
+        let after = |lines: &[Value]| [&[booking.clone(), revoke.clone()], lines].concat();
+        passes(&after(&[gone.clone(), about("cancel", "a", 4, "already_revoked"), book("b", 5, &[0], &[0])]));
+        breaks(Promise::OperatorControl, &after(std::slice::from_ref(&stands)));
+        breaks(Promise::OperatorControl, &after(&[about("cancel", "a", 4, "released")]));
+    }
+    breaks(Promise::TrueReads, &[booking, order("revoke", 2, json!({"units": [3]})), gone]);
+}
