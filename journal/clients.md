@@ -32,6 +32,17 @@ attempts at one gateway go as one finite request, below the retry loop, which is
 lone call, and with a silent gateway would open 6,000 connections in one timeout at 2 ms. The wait is instead 0.5 µs times the square of the
 open requests: nothing when idle, 3.5 ms between requests when answers take 300 ms, and under 300 connections after 12 s of silence.
 
+At 2,000 holds a second with WAN delay, on an idle machine, taking turns:
+
+| Spacing | Added at p99 in Python, ms | In TypeScript | Cores |
+|---|--:|--:|--:|
+| **0.5 µs** | 2.2, 5.1, 5.8 | 4.1, 3.2, 4.2 | 0.72 to 0.78; 0.60 to 0.62 |
+| 0.06 µs | 4.4, 6.0, 5.3 | 4.0, 3.6, 4.4 | 0.79 to 0.83; 0.64 to 0.67 |
+
+The first measurements, on a shared machine, showed 66 to 143 ms added, and the spacing was suspected. It was the wait for a core. The
+benchmark also ran the generator before the client, so that it compared two different moments; it now runs beside it. It no longer
+compares medians, which with two partitions of unlike latency jump by 35 ms either way.
+
 ## What callers are told
 
 - **An error after a doubtful attempt becomes `pending`, or is raised.** `overloaded` says that this attempt changed nothing. A caller

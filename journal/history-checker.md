@@ -45,6 +45,21 @@ hides a double count.
 A hold's answer gives away its block's time, as `expires_ms` less `hold_ms`. So expiry is judged to the millisecond without
 the client's clock, where the first version allowed a second early and any lateness.
 
+## Wrong answers that it let through
+
+Fifteen planted answers passed. Two were overselling: a pool that the history had stocked was allowed any other unit as older stock, so a
+pool of one room could sell two. The default scope now takes such a pool's stock to be complete. That makes a history wrong that adds to an
+older pool without `--inventory`, which is rarer than it is to trust the default. The rest passed because the replay knew only "live" and
+"ended", and judged only refusals for missing units. Each state and reason is now compared with what could have caused it.
+
+Held replacements, cancels of some legs, closures, rules and revocations came later. Forged histories test that the checker rejects, and
+`chimera/tests/lifecycles.rs` that it accepts: 400 random lives on 240 units, against real processes. That found one wrong rule in the checker, which
+wanted a ledger's feed to show the end of a booking whose last leg there had been cancelled before. Three things are judged less than they could be:
+
+- On a pool that ever had a closure or a rule, lowest units and refusals for missing units are not judged.
+- `sell_until_ms` and `cancel_until_ms` are not compared with the blocks' times.
+- A hold that is 10 s overdue may have been released by one ledger alone, so from then on its units may be free anywhere.
+
 ## Speed
 
 6.06 million generated lines (3.4 GB) took 36 s on 32 cores, with 69 s of system time: the parsing threads queued on the name

@@ -30,6 +30,20 @@ on about two cores, verify every certificate, and leave a history from which a c
 Cores are averaged until the last answer, so runs with a backlog read low. The profile is flat: allocation 12%, copying 6%, the
 kernel 12%, SHA-256 3%, and BLS arithmetic a little over 7%.
 
+## Rush
+
+`holiday` arrives evenly, on 48,000 pools, from one account. `rush` adds what real traffic has, and three choices shaped it.
+
+- **The rate over time is a table, fixed by the seed.** Arrivals are drawn as before and mapped through it, so the count stays exact and the
+  generators of separate machines burst together with no word between them. Bursts drawn by each generator would have averaged out.
+- **Events never meet.** A burst on top of a sale would make one seed's p99 another's p99.9. They have fixed places in a cycle of 30 s, and
+  none is in the second at its middle, where fault runs strike.
+- **Marketplaces are gateways that the network already has**, dealt among accounts. Starting further gateways for a run would have cost cores,
+  and a localnet would not have delayed their traffic. The generator asks each gateway whose it is, since a retry at another marketplace's
+  gateway would book twice.
+
+At 8,000 a second for 30 s it stocked and audited 220,000 pools by partition, and its 1.3 million lines had no violation.
+
 ## Wrong guesses
 
 - The first lags looked like a defect in the lane's loop. In a run with 148 ms of lag at p50, `schedstat` showed each lane running

@@ -32,6 +32,8 @@ A million such rows take 18 s on a quiet machine, and took 24 s on a shared one.
 **Limits.** A file in which nearly every chunk has changed takes the slow path for nearly every row; that was not timed.
 A row whose units were all withdrawn is stocked again if its chunk has changed, because the ledger no longer knows them.
 In an unchanged chunk it used to be called "already there", on the word of the repeated key. Repeated chunks are now read back.
+That has a price: repeating an import of a million rows took 25 s on a busy machine, where it had taken 6 on a quiet one. A search's counts would be
+far cheaper to read, but can't tell withdrawn units from others that took their place.
 Stocking such a row again in silence would undo a withdrawal at every nightly import, so it is an error unless `--restock` is given.
 
 **The reader.** Row numbers can't come from the CSV library, which skips empty lines without counting them as records,
