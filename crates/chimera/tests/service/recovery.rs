@@ -1,6 +1,11 @@
 //! Backups, and the way back for a ledger that has lost too many disks.
 
+use std::collections::BTreeSet;
+use std::io::Write;
 use std::process::Command;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -197,4 +202,74 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
     site.start("b");
     site.await_unready("b", "has blocks that a recovery has dropped");
     assert!(site.run("hotel", "status").ok().out.contains("hotel has no quorum"));
+}
+
+#[test]
+fn disks_that_are_lost_under_load_lose_no_certified_booking() {
+    let mut site = Site::up(&FOUR);
+    for (ledger, rows) in [
+        ("hotel", "hotel,many,0-29999,hotel\nhotel,many,30000-59999,hotel+rail"),
+        ("rail", "rail,many,0-59999,hotel+rail"),
+    ] {
+        site.write("many.csv", format!("ledger,pool,units,partition\n{rows}"));
+        site.run(ledger, "stock import many.csv").ok();
+    }
+    let (api, head) = (site.api(GATEWAY), site.head("POST", "/v1/ops"));
+    let post = |op: Value| {
+        let (mut socket, body) = (std::net::TcpStream::connect(api).ok()?, op.to_string());
+        write!(socket, "{head}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
+        serde_json::from_str::<Value>(&answer(socket)?.1).ok()
+    };
+    let (certified, done) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let book = |client: usize| {
+        let ledgers = &["hotel", "rail"][..1 + client % 2];
+        let legs: Vec<_> =
+            ledgers.iter().map(|ledger| json!({"ledger": ledger, "pools": ["many"], "count": 1})).collect();
+        for number in (0..20_000).take_while(|_| !done.load(Relaxed)) {
+            match post(json!({"op": "book", "key": format!("{client}-{number}"), "legs": legs, "wait_ms": 1_000})) {
+                Some(outcome) if outcome["status"] == "committed" => certified.lock().unwrap().push(outcome),
+                _ => std::thread::sleep(std::time::Duration::from_millis(100)),
+            }
+        }
+    };
+    let await_more = || {
+        let known = certified.lock().unwrap().len();
+        let has_more =
+            |partition| certified.lock().unwrap()[known..].iter().filter(|b| b["partition"] == partition).count() > 50;
+        eventually("bookings in both partitions", || (has_more("hotel") && has_more("hotel+rail")).then_some(()));
+    };
+    std::thread::scope(|scope| {
+        let _stop = Stop(&done);
+        (0..16).for_each(|client| drop(scope.spawn(move || book(client))));
+        await_more();
+        ["c", "d"].iter().for_each(|name| site.kill(name));
+        ["c", "d"].iter().for_each(|name| site.replace_disk(name, None));
+        for ledger in ["hotel", "rail"] {
+            site.without("c", &format!("recover plan --config c.validator.toml --ledger {ledger} --out {ledger}")).ok();
+            site.approve(ledger, ledger).ok();
+            ["a", "b", "c"].iter().for_each(|name| drop(site.sign(name, ledger).ok()));
+            site.finish(ledger, &["a", "b", "c"]).ok();
+        }
+        await_more();
+    });
+
+    let mut sold = BTreeSet::new();
+    for outcome in certified.into_inner().unwrap() {
+        let read = json!({"op": "read_booking", "partition": outcome["partition"], "booking": outcome["key"]});
+        let booking =
+            eventually("a read", || post(read.clone()).filter(|read| read["status"] == "ok"))["booking"].take();
+        assert_eq!((&booking["state"], &booking["holds"]), (&json!("booked"), &outcome["holds"]));
+        for hold in outcome["holds"].as_array().unwrap() {
+            assert!(sold.insert(json!([hold["ledger"], hold["units"]]).to_string()), "{hold} is sold twice");
+        }
+    }
+}
+
+/// Ends the load, however the test ends.
+struct Stop<'a>(&'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
 }
