@@ -37,7 +37,7 @@ kernel 12%, SHA-256 3%, and BLS arithmetic a little over 7%.
 - **The rate over time is a table, fixed by the seed.** Arrivals are drawn as before and mapped through it, so the count stays exact and the
   generators of separate machines burst together with no word between them. Bursts drawn by each generator would have averaged out.
 - **Events never meet.** A burst on top of a sale would make one seed's p99 another's p99.9. They have fixed places in a cycle of 30 s, and
-  none is in the second at its middle, where fault runs strike.
+  a burst varies only within its own stretch.
 - **Marketplaces are gateways that the network already has**, dealt among accounts. Starting further gateways for a run would have cost cores,
   and a localnet would not have delayed their traffic. The generator asks each gateway whose it is, since a retry at another marketplace's
   gateway would book twice.
