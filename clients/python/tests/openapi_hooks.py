@@ -16,7 +16,9 @@ BEYOND_THE_SCHEMA = [
     r"validators\[\d+\]\.card",
     r"units: must be inclusive ranges within",
     r"cursor: must be `now`",
+    r"identities\[\d+\]: is a key of small order",
 ]
+WAIT_MS_MAX = 600_000
 TOO_MANY_BYTES = re.compile(r"takes \d to \d+ bytes")
 VALIDATORS: dict[str, jsonschema_rs.Draft202012Validator] = {}
 
@@ -36,6 +38,11 @@ def localize(value: Json, field: str = "") -> Json:
 @schemathesis.hook
 def before_call(context: schemathesis.HookContext, case: Json, kwargs: Json) -> None:
     case.body, case.query = localize(case.body), localize(case.query)
+    # A feed that follows would use up its whole wait.
+    if isinstance(case.body, dict) and case.body.get("follow") is True:
+        wait_ms = case.body.get("wait_ms")
+        if wait_ms is None or (type(wait_ms) is int and 0 <= wait_ms <= WAIT_MS_MAX):
+            case.body["wait_ms"] = 0
 
 
 @schemathesis.hook

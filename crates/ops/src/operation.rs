@@ -178,6 +178,7 @@ bodies! {
         pub key: String,
         pub ledger: String,
         pub pools: Vec<String>,
+        #[serde(deserialize_with = "rules_by_name")]
         pub rules: PoolRules,
     }
 
@@ -359,6 +360,24 @@ bodies! {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub limit: Option<u32>,
     }
+}
+
+/// Serde would also take a list, and so read `[]` as lifting every rule.
+fn rules_by_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<PoolRules, D::Error> {
+    struct Named;
+
+    impl<'de> serde::de::Visitor<'de> for Named {
+        type Value = PoolRules;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("an object of rules")
+        }
+
+        fn visit_map<A: serde::de::MapAccess<'de>>(self, rules: A) -> Result<PoolRules, A::Error> {
+            PoolRules::deserialize(serde::de::value::MapAccessDeserializer::new(rules))
+        }
+    }
+    deserializer.deserialize_map(Named)
 }
 
 /// One option of a leg, whichever way the leg was written.

@@ -123,3 +123,12 @@ fn escapes_repeats_and_trailing_text_mean_the_same_wherever_op_is() {
     }
     assert!(Request::parse(format!(r#"{{{read},"booking":"k"}} 1"#).as_bytes()).is_err());
 }
+
+#[test]
+fn rules_are_an_object() {
+    let parse = |rules| {
+        let text = format!(r#"{{"op":"set_rules","key":"k","ledger":"hotel","pools":["a"],"rules":{rules}}}"#);
+        Request::parse(text.as_bytes()).map(drop).map_err(|error| error.field)
+    };
+    assert_eq!([parse("{}"), parse("[]")], [Ok(()), Err(Some("rules".into()))]);
+}
