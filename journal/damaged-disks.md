@@ -43,6 +43,8 @@ then 14 of 1,200. The causes, in the order in which they were found:
 5. A start that fell back on an older snapshot dropped the pieces of a newer one, among them the network's last good copy. Every piece
    now stays until a higher snapshot is written.
 6. Damaged pieces that nobody needed were reported again after each start, and a download of the disk's own snapshot outlived its use.
+7. Damage took a handover, and the validator then compared a vote with its record for a ledger that it wasn't in, and gave up its standing.
+8. A repaired gap seemed to grow when the segments before it were dropped.
 
 One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
 nearest quorum, and so one validator with false heights kept it from ever becoming ready.
@@ -55,6 +57,17 @@ saved those, and was rejected: the witness may be restarting too.
 
 A vote that a peer shows is taken back into the validator's record. Otherwise a vote in a ballot above the one that it rejoined in could be shown again
 and again. The new nonce depends on the clocks, because two runs of one memory image would derive the same one.
+
+## Under load
+
+`chimera faults --faults damage` on `small`, at 300 stories a second, with checked histories and no violation. The machine was shared with other work.
+
+| Disks | Validators damaged, of 7 | Gaps and pieces found | Longest gap, s | Repaired after, s |
+|---|---|---|---|---|
+| New | 6, 7, 7 | 47, 59 and 55 gaps | 2.6, 3.3, 3.3 | 2.6, 3.6, 5.2 |
+| With 900,000 bookings, and the machine loaded three times over | 4, 1 | 31 gaps and 4 pieces; 13 and 2 | 19.3, 0.5 | 22.4, 8.6 |
+
+In the slow round the logs of one partition took 5 to 11 s to open, and a fallback on an older snapshot replays more. [Replay time](replay-time.md) has the scrub's cost.
 
 ## Not done
 

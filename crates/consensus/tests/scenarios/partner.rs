@@ -140,6 +140,20 @@ fn a_partner_cannot_keep_a_validator_from_snapshots_by_naming_it_in_a_false_hand
     assert_eq!(cluster.replica(1).decided(A), cluster.replica(0).decided(A));
 }
 
+#[test]
+fn a_validator_answers_for_no_ledger_whose_handover_its_chain_does_not_lead_to() {
+    let mut cluster = disjoint();
+    cluster.load(300, |_, _| {});
+    cluster.kill(1);
+    cluster.start(1);
+    // It alone is a quorum of this set, so it need hear from nobody before it trusts its log.
+    let (handover, now) = (dead_end(cluster.replica(GATEWAY).sets(), 1, &set(B, 1, [1])), cluster.clock());
+    cluster.replica(1).receive(secret(4).identity(), Message::Handovers(vec![handover]), now);
+    cluster.cut.extend(4..8);
+    cluster.run(10_000);
+    assert!(cluster.replica(1).has_started(A) && !cluster.replica(1).has_started(B));
+}
+
 /// B wishes for a term and goes dark. Its ticket reaches A `solo_ms` after A has gone solo. Returns whether A then decides
 /// its own business within `limit_ms`.
 fn outlasts_a_late_ticket(solo_ms: u64, limit_ms: u64) -> bool {
