@@ -58,9 +58,9 @@ pub(super) fn choose(tree: &Tree, ballot: &Ballot, tips: &[Tip], locks: &[(Ledge
     links.iter().map(|link| link.set).eq(ballot.sets.iter().copied()).then_some(Opening::Build(links))
 }
 
-/// A reported lock above every provable polka, to try building on. Only a faulty aggregator, which passed on good seals
-/// with a bad signature, or a lying reporter makes one. The real ones lie on one chain, so successive ballots try each
-/// highest claim in turn, and only the leader's own lock, until one wins a polka.
+/// A reported lock above every provable polka, to try building on. It comes of a faulty aggregator, which passed on good
+/// seals with a bad signature, of a damaged disk that held the only copy of a polka, or of a lying reporter. Successive
+/// ballots try each highest claim in turn, and only the leader's own lock, until one wins a polka.
 fn unproven_lock(tree: &Tree, ballot: &Ballot, tip: &Tip, reported: impl Iterator<Item = Mark>) -> Option<Mark> {
     let (ledger, best) = (tip.ledger, tip.polka?);
     let plausible = |lock: &Mark| {
@@ -68,7 +68,7 @@ fn unproven_lock(tree: &Tree, ballot: &Ballot, tip: &Tip, reported: impl Iterato
             tree.get(&lock.block).is_some_and(|node| node.height() == lock.height && node.next_sets.is_empty());
         let mut above = tree.chain(ledger, &lock.block).take_while(|node| node.height() > best.height);
         let ordinary = above.all(|node| !node.draft().is_merge());
-        lock.rank == best.rank && *lock > best && placed && ordinary && tree.extends(ledger, &lock.block, &best.block)
+        *lock > best && placed && ordinary && tree.extends(ledger, &lock.block, &best.block)
     };
     let own = tip.lock.filter(plausible);
     let claims: BTreeSet<Mark> = reported.filter(plausible).chain(own).collect();

@@ -262,3 +262,29 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
         assert_eq!(cluster.decided[&(A, block.draft.height)], block.hash());
     }
 }
+
+/// Only one validator saw a ballot's first polka, and locked on it. Its disk then lost the polka, and kept the lock.
+#[test]
+fn a_lock_whose_polka_is_lost_is_decided_though_no_polka_of_its_rank_is_left() {
+    let mut cluster = Cluster::base_chain(0..4);
+    let (gone, tip, ballot) = (cluster.leader(), cluster.tip(A), Ballot { term: 1, ..cluster.joint_ballot() });
+    let [locked, voter] = [1, 2].map(|step| (gone + step) % 4);
+    let header = child(&[(A, &tip)], tip.draft.time_ms + 2, Rules::LATEST);
+    let mark = Mark { rank: (0, 1, 0), height: header.draft.height, block: header.hash() };
+    let certificate = cluster.quorum(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO }, 0..4);
+    let decided = Mark { rank: (0, 0, 0), height: tip.draft.height, block: tip.hash() };
+    for (index, lock) in [(locked, mark), (voter, decided)] {
+        let votes = BTreeMap::from([(A, Votes { voted: Some(mark), lock: Some(lock) })]);
+        let records = [
+            Record::Quorum(certificate.clone()),
+            Record::Block(Arc::new(Block { header: header.clone(), entries: vec![] })),
+            Record::Votes(borsh::from_slice(&encode(&votes)).unwrap()),
+        ];
+        records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[index]));
+    }
+    cluster.now += Duration::from_secs(60);
+    (0..=GATEWAY).for_each(|index| cluster.start(index));
+    cluster.kill(gone);
+    assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
+    assert_eq!(cluster.decided[&(A, mark.height)], mark.block);
+}
