@@ -148,12 +148,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if ledgers.is_empty() || self.learning.knows(statement, &ledgers) {
             return;
         }
-        if statement.height >= self.tree.root().height() {
+        let is_remembered = statement.height >= self.tree.root().height();
+        if is_remembered {
             self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
             self.charge_for_quorum(payer, &quorum);
         }
         self.follow_view(&quorum, &ledgers, payer);
-        if !self.tallies.was_passed_on(statement) {
+        // One that isn't remembered is news each time, and aggregators that disagree on the route would pass it round for ever.
+        if is_remembered && !self.tallies.was_passed_on(statement) {
             self.announce(&quorum, &ledgers);
         }
         for &ledger in &ledgers {

@@ -26,6 +26,8 @@ pub(crate) struct Fetcher {
     /// A peer that has shown that it knows more.
     hint: Option<Identity>,
     asked: Option<Identity>,
+    /// That peer was silent already when it was asked, for want of a better one. Its silence is then no reason to ask again.
+    was_silent: bool,
     /// The peer whose last answer helped.
     helper: Option<Identity>,
     /// Settled blocks up to here have been fetched, though not all executed.
@@ -111,7 +113,7 @@ impl Fetcher {
     /// Whether it is time to ask for these blocks.
     pub fn is_due(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
         let now = cx.now.monotonic;
-        if let Some(peer) = self.asked.filter(|peer| detector.is_silent(cx, peer)) {
+        if let Some(peer) = self.asked.filter(|peer| !self.was_silent && detector.is_silent(cx, peer)) {
             self.give_up_on(&peer);
         }
         let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
@@ -151,6 +153,7 @@ impl Fetcher {
         let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
         let above = self.cursor.max(executed.unwrap_or(question.root));
+        self.was_silent = detector.is_silent(cx, &peer);
         (self.asked, self.target) = (Some(peer), Some(question.target));
         self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * detector.ambient_delay());
         // The answer may be large, so a probe shows sooner that none will come.
@@ -188,6 +191,19 @@ mod tests {
             [(_, Message::Ping { .. }), (peer, Message::Fetch { above, .. })] => (peer, above),
             ref other => panic!("{other:?}"),
         }
+    }
+
+    #[test]
+    fn asking_a_peer_that_is_silent_already_is_not_repeated_at_once() {
+        let (mut fetcher, mut cx, mut detector) = (Fetcher::default(), context(0), FailureDetector::default());
+        let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
+        let peers: Vec<_> = cx.members.everyone().members().filter(|peer| *peer != cx.me).collect();
+        detector.probe(&cx, &mut outbox, peers.iter().copied());
+        cx.now.monotonic = peers.iter().filter_map(|peer| detector.suspected_at(&cx, peer)).max().unwrap();
+        let question = Question { target: block, missing: Some(block), executed: None, root: 0 };
+        fetcher.ask(&cx, &mut outbox, &mut detector, question, |_| false);
+        assert!(detector.is_silent(&cx, &fetcher.asked.unwrap()));
+        assert!(!fetcher.is_due(&cx, &detector, &[(1, block)]));
     }
 
     #[test]

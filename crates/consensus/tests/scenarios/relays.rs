@@ -1,6 +1,9 @@
 //! Regions of four and five validators, so that some blocks pass through two relays.
 
-use crate::cluster::{A, Cluster, GATEWAY};
+use chimera_consensus::{Message, Output};
+use chimera_types::{Ballot, Hash, Kind, SetId, Statement};
+
+use crate::cluster::{A, B, Cluster, GATEWAY, secret};
 
 fn busy_cluster() -> Cluster {
     let mut cluster = Cluster::new(0..GATEWAY, 0..GATEWAY);
@@ -52,4 +55,24 @@ fn a_hub_feeds_the_one_beyond_it_until_it_fails_to() {
     assert!(cluster.load(2_000, |_, _| {}) < 600);
     assert_eq!(cluster.leader(), leader);
     assert!(cluster.withholding.iter().all(|&index| !cluster.is_hub(index)));
+}
+
+/// Two aggregators that each took the other for their audience passed such a polka back and forth without end.
+#[test]
+fn a_polka_below_the_root_is_not_passed_on_each_time_it_comes() {
+    let mut cluster = busy_cluster();
+    cluster.load(3_000, |_, _| {});
+    let ballot = Ballot { term: 9, round: 0, sets: [A, B].map(|ledger| SetId { ledger, epoch: 0 }).into() };
+    let polka = cluster.quorum(Statement { kind: Kind::OneB, ballot, height: 1, block: Hash([7; 32]) }, 0..GATEWAY);
+    let (now, from) = (cluster.clock(), secret(0).identity());
+    for index in 1..GATEWAY {
+        let replica = cluster.replica(index);
+        let mut deliver = || {
+            replica.receive(from, Message::Quorum(polka.clone()), now);
+            let is_relayed = |output: &Output| matches!(output, Output::Send { message: Message::Quorum(sent), .. } if *sent == polka);
+            replica.outputs().iter().any(is_relayed)
+        };
+        deliver();
+        assert!(!deliver(), "validator {index}");
+    }
 }
