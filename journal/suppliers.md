@@ -32,7 +32,7 @@ took 12.5 s, since each of 98 pages waits for a quorum of every ledger.
 ## What a booking pays
 
 The inventory's `measure` example with `50000 400000 250 --warm` gave these µs of CPU time for a booking, in five alternating runs on a
-crowded machine. Neither change shows above the noise. The two pairs differ by the commits that lie between them.
+crowded machine. Neither change shows above the noise. The example itself changed between the two pairs, so only each row compares.
 
 | Change | Before | After |
 |---|---|---|

@@ -169,6 +169,11 @@ impl World {
         let every = |entry| (0..).map_while(|command| receipts.receipt(entry, command)).collect::<Vec<_>>();
         let leaves = (0..block.entries.len()).filter(|_| draft.links.len() < ledgers.len()).flat_map(every);
         for leaf in leaves.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled)) {
+            // Revoking one booking waits for a joint block, whether or not any is unsettled. It must still be answered.
+            let sent = self.clients.orders.get(&leaf.key.to_string()).map(|order| &order.operation);
+            if matches!(sent, Some(Operation::Revoke(revoke)) if revoke.booking.is_some()) && leaf.is_put_off() {
+                continue;
+            }
             let awaits_verdict = self.chains.blocks.values().any(|known| {
                 let joint = &known.block.header.draft;
                 (joint.partition == draft.partition && joint.links.len() > 1)
