@@ -15,7 +15,7 @@ BEYOND_THE_SCHEMA = [
     r"after.*(token|certificate)",
     r"validators\[\d+\]\.card",
     r"units: must be inclusive ranges within",
-    r"cursor: must be `now`",
+    r"cursor: must be (`now`|an earlier page)",
     r"identities\[\d+\]: is a key of small order",
 ]
 WAIT_MS_MAX = 600_000
