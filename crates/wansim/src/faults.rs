@@ -52,6 +52,8 @@ pub enum Fault {
     FloodOfBookings,
     /// It sends few bytes, in batches that each take the work of the largest booking.
     FloodOfWork,
+    /// Each gateway is handed 7 MB of entries of 500 KB at once, as when stock is imported.
+    Bulk,
     /// Every machine loses half of its cores for 3 s.
     HalfTheCores,
 }
@@ -117,6 +119,7 @@ impl World {
             Fault::Surge => self.load.surge_until = self.now + 3 * SECOND,
             Fault::FloodOfBookings => self.flood(1_000, 1),
             Fault::FloodOfWork => self.flood(16, 250),
+            Fault::Bulk => self.load.hand_out_bulk(14),
             Fault::HalfTheCores => {
                 let cores = self.machines[0].cores.len();
                 self.schedule(self.now, Event::Cores(cores / 2));

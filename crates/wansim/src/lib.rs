@@ -41,6 +41,9 @@ pub struct Scenario {
     /// Packets lost on every path between regions, in thousandths.
     #[arg(long, default_value_t = 0)]
     pub loss_per_mille: u64,
+    /// What each machine can send, and receive, in Mbit/s.
+    #[arg(long, default_value_t = 1_000)]
+    pub mbit: u64,
     /// As on rented machines: one turn in five waits up to 4 ms for its core, a sync takes 3 ms, and the ways between
     /// regions are 2% longer than the genesis says.
     #[arg(long)]
@@ -67,6 +70,7 @@ impl Default for Scenario {
             all_partitions: false,
             rate: 25_000,
             loss_per_mille: 0,
+            mbit: 1_000,
             noisy: false,
             block_interval_ms: None,
             seconds: 6,

@@ -12,6 +12,7 @@ use crate::{MS, Micros, SECOND};
 /// As in the gateway. Bookings that it would turn away wait here, as a client that tries again does.
 const SEAL_INTERVAL: Micros = 5 * MS;
 const BOOKINGS_IN_FLIGHT_MAX: usize = (250_000 / BOOKING_WORK) as usize;
+const BOOKINGS_PER_BULK_ENTRY: usize = 7_000;
 const TRACED_GAP_MIN: Micros = 100 * MS;
 const BOOKINGS_PER_BATCH_MAX: usize = 512;
 
@@ -21,6 +22,8 @@ struct Desk {
     queue: VecDeque<Micros>,
     batches: BTreeMap<u64, Vec<Micros>>,
     in_flight: usize,
+    /// The large entries that it has yet to submit.
+    bulk: usize,
     seal_due: bool,
     committed_at: Micros,
 }
@@ -39,6 +42,10 @@ pub struct Load {
 }
 
 impl Load {
+    pub fn hand_out_bulk(&mut self, entries: usize) {
+        self.desks.values_mut().for_each(|desk| desk.bulk = entries);
+    }
+
     /// When each booking arrived that is still waiting.
     pub fn waiting(&self) -> impl Iterator<Item = Micros> {
         self.desks.values().flat_map(|desk| desk.queue.iter().chain(desk.batches.values().flatten())).copied()
@@ -86,6 +93,11 @@ impl World {
         let replica = &mut self.seats[seat].replica;
         // Each booking brings reads, and some of those are linearizable.
         replica.begin_read();
+        for _ in 0..std::mem::take(&mut desk.bulk) {
+            self.load.batches += 1;
+            replica.submit(batch(self.load.batches, BOOKINGS_PER_BULK_ENTRY)).expect("there is room for them");
+            desk.batches.insert(self.load.batches, Vec::new());
+        }
         let count = desk.queue.len().min(BOOKINGS_PER_BATCH_MAX).min(BOOKINGS_IN_FLIGHT_MAX - desk.in_flight);
         self.load.batches += 1;
         if count > 0 && replica.submit(batch(self.load.batches, count)).is_ok() {

@@ -9,8 +9,8 @@ use chimera_types::Identity;
 use crate::world::{Event, Health, Input, SeatId, World};
 use crate::{Hardware, MS, Micros, SECOND};
 
-/// A gigabit a second.
-const BYTES_PER_US: u64 = 125;
+/// Connections share a busy card, so a packet of its own waits no longer than the card's queue is deep.
+const CARD_QUEUE_MAX: Micros = 60 * MS;
 const PACKET_BYTES: u64 = 1_400;
 const OVERHEAD_BYTES: u64 = 80;
 const JITTER: Micros = MS;
@@ -43,6 +43,12 @@ pub struct Links {
     links: HashMap<(SeatId, SeatId), Link>,
     /// Pairs of processes that can't reach each other.
     pub severed: Vec<[usize; 2]>,
+}
+
+/// When something that takes this long is done, in a queue that is next free at `free_at`.
+fn queue(free_at: &mut Micros, at: Micros, takes: Micros) -> Micros {
+    *free_at = at.max(*free_at) + takes;
+    *free_at
 }
 
 impl World {
@@ -78,13 +84,14 @@ impl World {
         let spare = if self.scenario.transport == Transport::Datagrams && far { packets.div_ceil(5) } else { 0 };
         let on_wire = (bytes + packets * OVERHEAD_BYTES) * (packets + spare) / packets;
         self.tally.count_message(ends[0], on_wire);
-        let card = &mut self.machines[machine];
-        let mut leaves_at = at;
+        let (sending, mut leaves_at) = (on_wire * 8 / self.scenario.mbit, at);
         if !local {
-            card.card_free_at = card.card_free_at.max(at) + on_wire / BYTES_PER_US;
-            leaves_at = card.card_free_at;
+            let sent_at = queue(&mut self.machines[machine].card_free_at, at, sending);
+            let taken_at =
+                queue(&mut self.machines[self.layout.processes[ends[1]].machine].intake_free_at, at, sending);
+            leaves_at = sent_at.max(taken_at).min(if packets == 1 { at + CARD_QUEUE_MAX } else { Micros::MAX });
         }
-        let own_loss = card.sending_loss_per_mille * u64::from(!local);
+        let own_loss = self.machines[machine].sending_loss_per_mille * u64::from(!local);
         let real_wan = far && self.scenario.hardware == Hardware::Reference;
         let loss = own_loss + self.scenario.loss_per_mille * u64::from(real_wan);
         let mut arrival = leaves_at.max(open_at) + round_trip / 2 + self.draw(if far { JITTER } else { JITTER / 10 });

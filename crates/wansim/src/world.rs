@@ -41,9 +41,10 @@ pub enum Event {
 }
 
 pub struct Machine {
-    /// When each core, and the network card, is next free.
+    /// When each core, and each direction of the network card, is next free.
     pub cores: Vec<Micros>,
     pub card_free_at: Micros,
+    pub intake_free_at: Micros,
     pub sync_time: Micros,
     pub sending_loss_per_mille: u64,
     /// How many times longer than usual its work takes.
@@ -118,6 +119,7 @@ impl World {
         let machine = |_| Machine {
             cores: vec![0; cores],
             card_free_at: 0,
+            intake_free_at: 0,
             sync_time: if scenario.noisy { 3 * MS } else { MS },
             sending_loss_per_mille: 0,
             slowness: 1,
