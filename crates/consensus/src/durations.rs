@@ -23,6 +23,9 @@ pub const BUSY_FOR: Duration = ms(1_000);
 /// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.
 pub const MARGIN_MIN: Duration = ms(100);
 pub const MARGIN_MAX: Duration = ms(2_000);
+/// The most that a leader can make its members' margin, and for how long after its heartbeat.
+pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
+pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);
 /// How long a peer stays suspected after the last probe or broken connection.
 pub const SUSPICION_LIFETIME: Duration = ms(3_000);
 /// How long the lateness of an answer counts, and how long a leader's stall takes to be forgotten by half.
@@ -67,6 +70,8 @@ pub const BASELINE_MAX: Duration = ms(20);
 /// every block takes cores from all.
 pub const QUEUE_IGNORED: Duration = ms(12);
 pub const SHARED_QUEUE_IGNORED: Duration = ms(3);
+/// A polka that is this much later than the round trip shows that blocks are queued on some link.
+pub const CONGESTED_BY: Duration = ms(240);
 /// Their lateness says nothing about the validators once they have had no block for this long.
 pub const QUEUE_LIFETIME: Duration = ms(4_000);
 /// Validators verify a decision, and record it, at least this often.

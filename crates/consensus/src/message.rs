@@ -171,6 +171,8 @@ pub struct Heartbeat {
     pub ballot: Ballot,
     /// The height of the newest proposal. Without one, the leader is waiting for its members' statuses.
     pub tip: Option<Height>,
+    /// The height of the ballot's first proposal. Blocks below it must be fetched.
+    pub first: Height,
     pub route: Route,
     /// The leader has nothing to do, so its next heartbeat comes later.
     pub idle: bool,

@@ -12,7 +12,8 @@ use chimera_types::Identity;
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    HEARTBEAT, MARGIN_MAX, MARGIN_MIN, SAMPLE_LIFETIME, SLOW_BY, STALL_HALF_LIFE, SUSPICION_LIFETIME,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, SAMPLE_LIFETIME, SLOW_BY,
+    STALL_HALF_LIFE, SUSPICION_LIFETIME,
 };
 use crate::outbox::Outbox;
 
@@ -50,6 +51,8 @@ pub(crate) struct FailureDetector {
     ambient_delay: Duration,
     /// The longest that a leader's heartbeat has been overdue lately, and when that was.
     stall: (Duration, Duration),
+    /// The margin that a leader has asked for, since it has large blocks on their way, and until when.
+    announced: (Duration, Duration),
 }
 
 impl FailureDetector {
@@ -84,7 +87,7 @@ impl FailureDetector {
 
     /// One stall can at most triple the margin, and one that no margin would cover was an outage.
     fn note_stall(&mut self, cx: &Context, overdue: Duration) {
-        let counted = overdue.min(self.margin(cx) * 3 / STALLS_PER_MARGIN);
+        let counted = overdue.min(self.measured_margin(cx) * 3 / STALLS_PER_MARGIN);
         if overdue * STALLS_PER_MARGIN < MARGIN_MAX && counted > self.recent_stall(cx) {
             self.stall = (counted, cx.now.monotonic);
         }
@@ -184,6 +187,18 @@ impl FailureDetector {
 
     /// How long anything may be overdue before its sender is suspected.
     pub fn margin(&self, cx: &Context) -> Duration {
+        let (announced, until) = self.announced;
+        self.measured_margin(cx).max(announced * u32::from(cx.now.monotonic < until))
+    }
+
+    /// A leader lets votes be this late. Up to twice the least margin, that is only the usual lag.
+    pub fn on_announced_margin(&mut self, cx: &Context, margin: Duration) {
+        let beyond_usual = margin.saturating_sub(MARGIN_MIN).min(ANNOUNCED_MARGIN_MAX);
+        self.announced = (beyond_usual, cx.now.monotonic + ANNOUNCEMENT_LIFETIME);
+    }
+
+    /// The margin by what this replica has seen for itself.
+    pub fn measured_margin(&self, cx: &Context) -> Duration {
         (DELAYS_PER_MARGIN * self.ambient_delay)
             .max(STALLS_PER_MARGIN * self.recent_stall(cx))
             .clamp(MARGIN_MIN, MARGIN_MAX)

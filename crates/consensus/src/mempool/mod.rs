@@ -35,6 +35,9 @@ const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOC
 /// An entry's bytes count as work too, so that one with neither can't be had for nothing.
 const BYTES_PER_WORK: usize = 32;
 const WORK_PER_ENTRY: u64 = 16;
+/// A narrow link may take this long to order a replica's own entries, and to carry a complaint to one more validator.
+const ORDERING_TIME_PER_BYTE: Duration = Duration::from_nanos(500);
+const COMPLAINING_TIME_PER_BYTE: Duration = Duration::from_nanos(40);
 /// For how many timeouts a complaint needn't be repeated, at most.
 const RAISED_TIMEOUTS: u32 = 4;
 
@@ -160,6 +163,8 @@ pub(crate) struct Mempool {
     arrivals: u64,
     tracked_bytes: usize,
     complained_at: Duration,
+    /// The oldest own entry of the last block that had any, and when that was executed.
+    served: (u64, Duration),
     /// How long an author's entry had waited for the current leader when a new era made it stale.
     arrears: BTreeMap<Party, Duration>,
     rejections: u64,
@@ -297,12 +302,13 @@ impl Mempool {
         cx: &Context,
         ballot: &Ballot,
         vital_only: bool,
+        bytes_aim: usize,
         ancestors: impl Iterator<Item = &'a Node>,
     ) -> Picked {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
-        self.queue.pick(ballot, vital_only, cx.now.monotonic)
+        self.queue.pick(ballot, vital_only, bytes_aim, cx.now.monotonic)
     }
 
     /// A polka has formed, which shows a leader how well validators keep up.
@@ -312,6 +318,10 @@ impl Mempool {
 
     /// A block has been executed, with this much work for each author.
     pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[(Party, u64)]) {
+        // A backlog isn't censorship: own entries aren't repeated or complained of while older ones are being ordered.
+        let is_awaited = |arrival: &u64| self.tracked[arrival].is_own() && self.tracked[arrival].included_in.is_none();
+        let served = entries.iter().filter_map(|hash| self.by_hash.get(hash).copied()).filter(is_awaited).min();
+        self.served = served.map_or(self.served, |arrival| (arrival, cx.now.monotonic));
         self.mark_included(entries, block);
         self.queue.throttle.on_block(block, cx.now.monotonic);
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
@@ -353,7 +363,8 @@ impl Mempool {
         let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
         let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
         item.offered_at.get_or_insert(now.saturating_sub(arrears));
-        item.offer_at = now + route.timeout / 2 + item.repeat_delay(cx);
+        item.offer_at =
+            now + route.timeout / 2 + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
@@ -389,8 +400,8 @@ impl Mempool {
         let thrifty: Vec<_> = around.routes.iter().filter(|(_, route)| route.is_thrifty).map(|(&l, _)| l).collect();
         self.queue.sweep(now, &thrifty);
         let mut due = Vec::new();
-        for item in self.tracked.values_mut() {
-            let ledger = item.ledger(around.cx);
+        for (&arrival, item) in &mut self.tracked {
+            let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
             if item.admission.take_if(|a| !a.vital && a.owner.is_some_and(|owner| thrifty.contains(&owner))).is_some() {
                 (item.offered_at, item.included_in) = (None, None);
             }
@@ -398,7 +409,7 @@ impl Mempool {
             if item.offered_at.is_some() && !around.routes[&ledger].has_caught_up {
                 // The blocks that this replica lacks may well hold it, so its time hasn't begun to run.
                 item.offered_at = Some(now);
-            } else if item.included_in.is_none() && now >= item.offer_at {
+            } else if item.included_in.is_none() && now >= item.offer_at && !is_queued {
                 due.push(item.hash);
             }
         }
@@ -441,7 +452,9 @@ impl Mempool {
             return;
         }
         let mut oldest = BTreeMap::new();
-        for item in self.tracked.values_mut().filter(|item| item.is_own() && is_ignored(around, item)) {
+        let unserved =
+            self.tracked.iter_mut().filter(|(arrival, item)| !is_queued(self.served, **arrival, item, around));
+        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item)) {
             oldest.entry(item.owner()).or_insert(item);
         }
         for item in oldest.into_values().filter(|item| item.raised_until.is_none_or(|until| now >= until)) {
@@ -451,6 +464,16 @@ impl Mempool {
             around.outbox.send(members.filter(|member| *member != cx.me), Message::Complain(item.entry.clone()));
         }
     }
+}
+
+/// Whether an own entry waits behind an older one that the present leader has just ordered.
+fn is_queued((served, at): (u64, Duration), arrival: u64, item: &Tracked, around: &Surroundings) -> bool {
+    let stays = around.routes[&item.ledger(around.cx)].heir.is_none();
+    item.is_own()
+        && item.offered_at.is_some()
+        && stays
+        && arrival > served
+        && around.cx.now.monotonic < at + around.patience
 }
 
 fn is_ignored(around: &Surroundings, item: &Tracked) -> bool {
@@ -465,7 +488,8 @@ fn is_ignored(around: &Surroundings, item: &Tracked) -> bool {
     if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
         return waited >= 3 * around.patience + item.turn_delay(cx);
     }
-    waited >= around.patience || route.leader_is_down
+    waited >= around.patience + COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32
+        || route.leader_is_down
 }
 
 /// What the other modules ask.

@@ -190,14 +190,14 @@ impl Queue {
     }
 
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
-    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, now: Duration) -> Picked {
+    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, bytes_aim: usize, now: Duration) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
             let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
             queue.head_of(flow, ballot, vital_only).map(|head| (flow.served + head.cost(), id, head.hash))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
         let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
-        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < BLOCK_WORK_AIM) {
+        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < BLOCK_WORK_AIM && bytes < bytes_aim) {
             let next = &self.entries[&self.by_hash[&hash]];
             (bytes, work) = (bytes + next.bytes, work + next.admission.work);
             if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
@@ -243,7 +243,7 @@ mod tests {
 
     fn block(queue: &mut Queue) -> Vec<[u8; 2]> {
         let names = |entry: Entry| if let Entry::Application(bytes) = entry { [bytes[0], bytes[1]] } else { panic!() };
-        queue.pick(&joint_ballot(0), false, Duration::ZERO).entries.into_iter().map(names).collect()
+        queue.pick(&joint_ballot(0), false, usize::MAX, Duration::ZERO).entries.into_iter().map(names).collect()
     }
 
     #[test]
@@ -285,7 +285,10 @@ mod tests {
         let hashes = [40_000, 100, 40_000, 40_000, 300].map(|work| push(&mut queue, [1, 0], work));
         queue.expedite(&hashes[4], Identity([9; 32]));
         assert!(!queue.has_work_for(&solo_ballot(A, 1), false, Duration::ZERO));
-        assert_eq!(queue.pick(&joint_ballot(0), false, Duration::ZERO).hashes, [4, 0, 1, 2].map(|index| hashes[index]));
+        assert_eq!(
+            queue.pick(&joint_ballot(0), false, usize::MAX, Duration::ZERO).hashes,
+            [4, 0, 1, 2].map(|index| hashes[index])
+        );
         queue.sweep(LIFETIME, &[]);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
     }

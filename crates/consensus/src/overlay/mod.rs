@@ -63,7 +63,7 @@ impl Stream {
 pub(crate) struct Repairs {
     pub take_polka: bool,
     pub repeat_votes: bool,
-    /// Proposals were asked for just now, so fetching their blocks can wait.
+    /// Proposals are on their way or were just asked for, so fetching their blocks can wait.
     pub awaits_proposals: bool,
 }
 
@@ -212,7 +212,8 @@ impl Overlay {
         let stream = self.streams.entry(ballot.clone()).or_default();
         let newest = Progress { block: tip, polka: heartbeat.polka().map_or(0, |polka| polka.statement.height) };
         let (mut lack, take_polka) = stream.watch.on_heartbeat(newest, &holdings, &stream.resender, &patience, now);
-        let awaits_proposals = matches!(lack, Some(Lack::Proposals { resend: false, .. }));
+        let overdue = matches!(lack, Some(Lack::Proposals { resend: true, .. }));
+        let awaits_proposals = !overdue && stream.resender.first_gap(holdings.executed, tip).is_some();
 
         let placement = cx.members.placement(ballot);
         let near = route.aggregator_in(placement, &cx.config.region);
@@ -239,9 +240,9 @@ impl Overlay {
 
     /// Sends a replica the proposals of a current ballot from a height on.
     pub fn resend(&mut self, cx: &Context, outbox: &mut Outbox, ballot: &Ballot, to: Identity, from: Height) {
-        let budgeted = !self.route(ballot.sets[0].ledger).aggregators.contains(&to);
+        let urgent = self.route(ballot.sets[0].ledger).aggregators.contains(&to);
         if let Some(stream) = self.streams.get_mut(ballot) {
-            stream.resender.resend(outbox, to, from, budgeted, cx.now.monotonic);
+            stream.resender.resend(outbox, to, from, urgent, cx.now.monotonic);
         }
     }
 

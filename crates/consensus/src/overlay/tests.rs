@@ -136,8 +136,17 @@ fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_l
     outbox.take();
 
     let (ballot, quorums) = (chain[0].ballot.clone(), Vec::new());
-    let heartbeat =
-        Heartbeat { ballot, tip: Some(3), route, idle: false, margin_ms: 0, stalled: false, handoff: None, quorums };
+    let heartbeat = Heartbeat {
+        ballot,
+        tip: Some(3),
+        first: 1,
+        route,
+        idle: false,
+        margin_ms: 0,
+        stalled: false,
+        handoff: None,
+        quorums,
+    };
     let mut asked = Vec::new();
     for _ in 0..8 {
         overlay.on_heartbeat(
@@ -164,7 +173,7 @@ fn a_proposal_is_sent_again_once_and_the_next_ones_directly_for_a_while() {
     chain.iter().for_each(|proposal| assert!(resender.keep(proposal, now)));
     assert!(!resender.keep(&chain[0], now), "it is too old to be kept");
     for expected in [3, 0] {
-        resender.resend(&mut outbox, peer, WINDOW - 2, true, now);
+        resender.resend(&mut outbox, peer, WINDOW - 2, false, now);
         assert_eq!(outbox.take_messages().len(), expected);
     }
     assert_eq!(resender.fed(&chain[0], &[], now), [peer]);

@@ -16,6 +16,7 @@ pub(crate) struct Progress {
 
 /// What a replica has of the ballot that a heartbeat is for.
 pub(crate) struct Holdings {
+    /// The height up to which it needs no proposal.
     pub executed: Height,
     /// `None` unless it is asked to vote.
     pub voted: Option<Progress>,
@@ -57,7 +58,9 @@ impl Watch {
         self.polka_taken = if take_polka { Some(newest.polka) } else { self.polka_taken };
 
         let gap = received.first_gap(holdings.executed, announced.block);
-        self.lagging_since = gap.and(self.lagging_since.or(overdue.then_some(now)));
+        // While proposals keep coming in order, the rest are in the same queue, and a second copy would only lengthen it.
+        let is_queued = received.newest().is_some_and(|(height, at)| Some(height) < gap && now < at + patience.route);
+        self.lagging_since = gap.and(self.lagging_since.or((overdue && !is_queued).then_some(now)));
         if let Some((from, since)) = gap.zip(self.lagging_since) {
             let resend = now >= since + patience.aggregator;
             // What was lost for good is fetched, and then only the newest proposal is missing.

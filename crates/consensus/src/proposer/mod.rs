@@ -5,6 +5,7 @@ mod opening;
 mod tempo;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, Ledger
 
 pub(crate) use self::opening::{Opening, Tip, can_inherit};
 use self::tempo::Tempo;
+use self::window::Window;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::durations::{
@@ -64,11 +66,23 @@ pub(crate) struct Lead {
     standbys_beat_at: Duration,
     planner: Planner,
     tempo: Tempo,
+    window: Window,
+    /// The height of its first proposal.
+    first: Height,
 }
 
 impl Lead {
     pub fn last(&self) -> Option<Proposed> {
         self.last
+    }
+
+    pub fn first(&self) -> Height {
+        self.first
+    }
+
+    /// The size beyond which the next block takes no further entry.
+    pub fn block_bytes(&self) -> usize {
+        self.window.block_bytes()
     }
 
     pub fn is_new(&self) -> bool {
@@ -107,7 +121,7 @@ impl Lead {
         work: bool,
         expiry: Option<Duration>,
     ) -> Option<Duration> {
-        let last = self.last.filter(|_| self.handing_off(cx, detector).is_none())?;
+        let last = self.last.filter(|_| !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
         let paced = self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, detector.ambient_delay());
         let tail = last.more.then_some(self.built_at + TAIL_DELAY);
         if work || self.owes_block {
@@ -131,6 +145,8 @@ impl Lead {
 
     pub fn on_proposed(&mut self, cx: &Context, proposal: &Proposal, block: Hash, settles: bool) {
         let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), cx.now.monotonic);
+        self.first = if self.is_new { height } else { self.first };
+        self.window.on_proposal(height, bytes, now);
         (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
@@ -139,7 +155,8 @@ impl Lead {
 
     /// How late a vote may be.
     pub fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
-        (detector.margin(cx) + LAGS_PER_MARGIN * self.planner.usual_lag()).min(MARGIN_MAX)
+        (detector.measured_margin(cx) + (LAGS_PER_MARGIN * self.planner.usual_lag()).max(self.window.delay()))
+            .min(MARGIN_MAX)
     }
 
     /// The route for the proposals from `height` on.
@@ -148,6 +165,7 @@ impl Lead {
         let route = self.planner.plan(cx, detector, height, &outlook);
         if self.planner.absent_count() > absent {
             self.tempo.on_repair();
+            self.window.on_repair(cx.now.monotonic);
         }
         route
     }
@@ -234,7 +252,9 @@ impl Proposer {
             let planner = Planner::new(cx, cx.members.placement(&ballot).clone(), overlay.route(ballot.sets[0].ledger));
             let lead = match old.extract_if(.., |known, _| same(known)).next() {
                 Some((known, lead)) if known == ballot => lead,
-                Some((_, lead)) if lead.last.is_some() => Lead { is_new: true, owes_block: true, planner, ..lead },
+                Some((_, lead)) if lead.last.is_some() => {
+                    Lead { is_new: true, owes_block: true, planner, window: Window::default(), ..lead }
+                }
                 _ => Lead {
                     started_at: now,
                     reports: BTreeSet::from([cx.me]),
@@ -249,6 +269,8 @@ impl Proposer {
                     handoff: None,
                     standbys_beat_at: Duration::ZERO,
                     planner,
+                    window: Window::default(),
+                    first: 0,
                     tempo: Tempo::new(cx.members.placement(&ballot).on_one_host),
                 },
             };
@@ -285,10 +307,14 @@ impl Proposer {
         }
     }
 
-    pub fn on_polka(&mut self, cx: &Context, polka: &Statement) {
-        if let Some(lead) = self.leads.get_mut(&polka.ballot).filter(|_| polka.kind == Kind::OneB) {
-            lead.tempo.on_polka(polka.height, lead.planner.quorum_round_trip(cx), cx.now.monotonic);
+    /// A polka, or a decision, shows that a quorum has a block.
+    pub fn on_quorum(&mut self, cx: &Context, statement: &Statement) {
+        let Some(lead) = self.leads.get_mut(&statement.ballot) else { return };
+        let (round_trip, now) = (lead.planner.quorum_round_trip(cx), cx.now.monotonic);
+        if statement.kind == Kind::OneB {
+            lead.tempo.on_polka(statement.height, round_trip, now);
         }
+        lead.window.on_delivered(statement.height, round_trip, now);
     }
 
     /// Whether no led ballot has a block to make.

@@ -212,8 +212,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 to.retain(|member| statement.kind != Kind::OneB || !route.lets_rest(placement, member));
             }
         }
+        self.proposer.on_quorum(&self.cx, statement);
         if statement.kind == Kind::OneB {
-            self.proposer.on_polka(&self.cx, statement);
             self.mempool.on_polka(&self.cx, &statement.block);
             self.send_sealed(quorum, &mut to);
         } else {

@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use super::{Replica, decided_in};
 use crate::acceptor::Mark;
-use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, STANDBY_PROMISED};
+use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, STANDBY_PROMISED};
 use crate::overlay::{Holdings, Progress};
 use crate::{Heartbeat, Lack, Message, Route};
 
@@ -65,7 +65,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn heartbeat(&mut self, ballot: Ballot) -> Option<Heartbeat> {
         let (decided, lead) = (self.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
         let (last, stalled) = (lead.last(), lead.check_for_stall(&self.cx, &self.detector, decided));
-        let margin_ms = lead.margin(&self.cx, &self.detector).as_millis() as u16;
+        let (margin, first) = (lead.margin(&self.cx, &self.detector), lead.first());
+        self.detector.on_announced_margin(&self.cx, margin);
         let (tip, more) = (last.map(|last| last.height), last.is_some_and(|last| last.more));
         let route = self.plan_route(&ballot, tip.unwrap_or(0), more);
         let handoff = self.proposer.handoff(&self.cx, &self.detector, &self.pacemaker, &ballot);
@@ -82,7 +83,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let decision = side.decision.iter().filter(|decision| !more && Some(decision.statement.height) == tip);
             polka.into_iter().chain(decision).cloned().collect()
         };
-        Some(Heartbeat { ballot, tip, route, idle: false, margin_ms, stalled, handoff, quorums })
+        Some(Heartbeat {
+            ballot,
+            tip,
+            route,
+            first,
+            idle: false,
+            margin_ms: margin.as_millis() as u16,
+            stalled,
+            handoff,
+            quorums,
+        })
     }
 
     pub(super) fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
@@ -103,6 +114,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             true => (STANDBY_PROMISED, STANDBY_PROMISED),
             false => (HEARTBEAT, HEARTBEAT),
         };
+        self.detector.on_announced_margin(&self.cx, Duration::from_millis(heartbeat.margin_ms.into()));
         self.detector.on_heartbeat(&self.cx, from, interval, promised);
         ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, heartbeat.handoff));
         if heartbeat.handoff.is_some() {
@@ -114,13 +126,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let voting = ballot.ledgers().find(|ledger| self.cx.mine().contains(ledger));
         let executed = self.tree.get(&self.sides[&first].latest).map_or(0, |node| node.height());
-        let holdings = Holdings { executed, voted: voting.map(|ledger| self.votes_in(ballot, ledger)) };
+        let holdings = Holdings {
+            executed: executed.max(heartbeat.first.saturating_sub(1)),
+            voted: voting.map(|ledger| self.votes_in(ballot, ledger)),
+        };
         let margin =
             Duration::from_millis(heartbeat.margin_ms.into()).clamp(self.detector.margin(&self.cx), MARGIN_MAX);
         let moved = *self.overlay.route(first) != heartbeat.route;
         let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, holdings, margin);
         if repairs.awaits_proposals {
-            self.fetching.on_fed(executed, self.cx.now.monotonic);
+            self.fetching.on_fed(executed, self.cx.now.monotonic + self.detector.margin(&self.cx) - MARGIN_MIN);
         }
         let needed = |quorum: &&Quorum| match quorum.statement.kind {
             Kind::OneB => repairs.take_polka || (heartbeat.stalled && is_member),

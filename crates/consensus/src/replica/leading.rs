@@ -9,7 +9,7 @@ use chimera_types::{
 
 use super::Replica;
 use crate::durations::progress_deadline;
-use crate::proposer::{Opening, Tip, can_inherit};
+use crate::proposer::{Lead, Opening, Tip, can_inherit};
 use crate::tree::Node;
 use crate::{Note, Proposal};
 
@@ -163,9 +163,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
         let bare = content == Content::Nothing || draft.is_merge() || after_merge;
+        let bytes_aim = self.proposer.get(ballot).map_or(0, Lead::block_bytes);
         let mut picked = match bare || self.must_settle(ballot) {
             true => Default::default(),
-            false => self.mempool.pick(&self.cx, ballot, self.is_frugal(ballot), self.tree.chain(ledger, &parent.hash)),
+            false => self.mempool.pick(
+                &self.cx,
+                ballot,
+                self.is_frugal(ballot),
+                bytes_aim,
+                self.tree.chain(ledger, &parent.hash),
+            ),
         };
         if !bare && self.needs_snapshot(ballot) {
             picked.add_if_room(Entry::SnapshotRequest);

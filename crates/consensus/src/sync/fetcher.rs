@@ -8,6 +8,7 @@ use super::FETCH_BLOCKS_MAX;
 use super::sources::{Sources, recent_speaker};
 use crate::Message;
 use crate::context::Context;
+use crate::durations::MARGIN_MIN;
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 
@@ -15,7 +16,7 @@ use crate::peers::FailureDetector;
 const GRACE: Duration = Duration::from_millis(10);
 /// While proposals are coming, the next few are probably queued, and fetching them would only lengthen the queue.
 const FEED_PATIENCE: Duration = Duration::from_millis(150);
-const FEED_LAG_MAX: Height = 16;
+const FEED_LAG_MAX: Height = crate::WINDOW / 2;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
 /// The pause after an answer that didn't help.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -155,7 +156,7 @@ impl Fetcher {
         let above = self.cursor.max(executed.unwrap_or(question.root));
         self.was_silent = detector.is_silent(cx, &peer);
         (self.asked, self.target) = (Some(peer), Some(question.target));
-        self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * detector.ambient_delay());
+        self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * (detector.margin(cx) - MARGIN_MIN));
         // The answer may be large, so a probe shows sooner that none will come.
         detector.probe(cx, outbox, [peer]);
         outbox.send([peer], Message::Fetch { above, block: question.missing });

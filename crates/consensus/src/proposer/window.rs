@@ -1,0 +1,85 @@
+//! How many bytes a leader may have on their way. Every block is copied several times on each machine that relays it, so
+//! blocks that leave faster than the slowest link of a quorum can carry them only fill queues, and hold up the votes there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chimera_types::Height;
+
+use crate::durations::{CONGESTED_BY, QUEUE_LIFETIME};
+
+const BYTES_MIN: usize = 128 << 10;
+/// Enough for what piles up while a leader is replaced at peak load.
+const BYTES_AT_START: usize = 512 << 10;
+const BYTES_MAX: usize = 64 << 20;
+/// A relay takes in all of a block before it passes it on, so several small ones arrive sooner than one large one.
+const BLOCKS_PER_WINDOW: usize = 4;
+/// What the bytes in flight, beyond the usual, may add to a vote's time.
+const USUAL_BYTES: usize = 256 << 10;
+const TIME_PER_BYTE: Duration = Duration::from_nanos(1_000);
+
+pub(super) struct Window {
+    limit: usize,
+    /// The blocks without a polka: their size, and when they went out.
+    in_flight: VecDeque<(Height, usize, Duration)>,
+    /// Blocks that went out before then say nothing about the present limit.
+    judged_from: Duration,
+    used_at: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window {
+            limit: BYTES_AT_START,
+            in_flight: VecDeque::new(),
+            judged_from: Duration::ZERO,
+            used_at: Duration::ZERO,
+        }
+    }
+}
+
+impl Window {
+    fn bytes_in_flight(&self) -> usize {
+        self.in_flight.iter().map(|&(_, bytes, _)| bytes).sum()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes_in_flight() >= self.limit
+    }
+
+    /// The size beyond which a block takes no further entry.
+    pub fn block_bytes(&self) -> usize {
+        self.limit / BLOCKS_PER_WINDOW
+    }
+
+    /// How much longer than usual votes may take.
+    pub fn delay(&self) -> Duration {
+        TIME_PER_BYTE * self.bytes_in_flight().saturating_sub(USUAL_BYTES) as u32
+    }
+
+    pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
+        if now >= std::mem::replace(&mut self.used_at, now) + QUEUE_LIFETIME {
+            self.limit = BYTES_AT_START;
+        }
+        self.in_flight.push_back((height, bytes, now));
+    }
+
+    /// The way has failed and was mended, so the blocks so far say nothing about its capacity.
+    pub fn on_repair(&mut self, now: Duration) {
+        self.judged_from = now;
+    }
+
+    /// A quorum has the blocks up to `height`. A window that is in use doubles in each round trip until polkas are late,
+    /// and then shrinks by a third in each.
+    pub fn on_delivered(&mut self, height: Height, round_trip: Duration, now: Duration) {
+        let in_use = 2 * self.bytes_in_flight() >= self.limit;
+        while let Some((_, bytes, at)) = self.in_flight.pop_front_if(|(sent, ..)| *sent <= height) {
+            let late = now.saturating_sub(at + round_trip);
+            if at >= self.judged_from && late >= CONGESTED_BY {
+                (self.limit, self.judged_from) = (BYTES_MIN.max(self.limit * 2 / 3), now);
+            } else if in_use && late < CONGESTED_BY * 2 / 3 {
+                self.limit = BYTES_MAX.min(self.limit + if late < CONGESTED_BY / 3 { bytes } else { bytes / 4 });
+            }
+        }
+    }
+}
