@@ -65,3 +65,10 @@ fn a_gateway_that_loses_only_the_leader_goes_through_its_successor() {
 fn a_surge_on_noisy_machines_deposes_nobody() {
     holds(Scenario { noisy: true, rate: 60_000, ..brief() }, Fault::Surge, 0, 700, 400);
 }
+
+/// More is offered than the links can carry in the time, so the backlog stays. It must not cost a view or stop the blocks.
+#[test]
+fn an_import_over_narrow_links_deposes_nobody() {
+    let report = run(&Scenario { mbit: 200, ..brief() }, Fault::Bulk);
+    assert!(report.terms == 0 && report.solo_rounds == 0 && report.gap <= 1_000, "\n{}\n{report}", Report::HEADINGS);
+}

@@ -83,3 +83,41 @@ impl Window {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(70);
+
+    /// Fills the window, and has a quorum take all of it that much later than the round trip.
+    fn round(window: &mut Window, now: &mut Duration, late: Duration) {
+        while !window.is_full() {
+            window.on_proposal(1, window.block_bytes(), *now);
+        }
+        *now += ROUND_TRIP + late;
+        window.on_delivered(1, ROUND_TRIP, *now);
+    }
+
+    #[test]
+    fn it_doubles_while_polkas_are_prompt_and_shrinks_once_for_each_late_round() {
+        let (mut window, mut now) = (Window::default(), Duration::ZERO);
+        round(&mut window, &mut now, Duration::ZERO);
+        assert_eq!(window.limit, 2 * BYTES_AT_START);
+        round(&mut window, &mut now, CONGESTED_BY);
+        assert_eq!(window.limit, 2 * BYTES_AT_START * 2 / 3);
+        (0..10).for_each(|_| round(&mut window, &mut now, CONGESTED_BY));
+        assert_eq!(window.limit, BYTES_MIN);
+    }
+
+    #[test]
+    fn it_learns_nothing_from_small_blocks_or_a_broken_route() {
+        let mut window = Window::default();
+        window.on_proposal(1, 1_000, Duration::ZERO);
+        window.on_delivered(1, ROUND_TRIP, ROUND_TRIP);
+        window.on_proposal(2, 1_000, ROUND_TRIP);
+        window.on_repair(CONGESTED_BY);
+        window.on_delivered(2, ROUND_TRIP, 4 * CONGESTED_BY);
+        assert_eq!((window.limit, window.delay()), (BYTES_AT_START, Duration::ZERO));
+    }
+}
