@@ -14,8 +14,8 @@ const BYTES_AT_START: usize = 512 << 10;
 const BYTES_MAX: usize = 64 << 20;
 /// A relay takes in all of a block before it passes it on, so several small ones arrive sooner than one large one.
 const BLOCKS_PER_WINDOW: usize = 4;
-/// What the bytes in flight, beyond the usual, may add to a vote's time.
-const USUAL_BYTES: usize = 256 << 10;
+/// What each byte of a block, beyond the usual, may add to a vote's time.
+const USUAL_BLOCK_BYTES: usize = 160 << 10;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(1_000);
 
 pub(super) struct Window {
@@ -54,7 +54,8 @@ impl Window {
 
     /// How much longer than usual votes may take.
     pub fn delay(&self) -> Duration {
-        TIME_PER_BYTE * self.bytes_in_flight().saturating_sub(USUAL_BYTES) as u32
+        let unusual = self.in_flight.iter().map(|&(_, bytes, _)| bytes.saturating_sub(USUAL_BLOCK_BYTES));
+        TIME_PER_BYTE * unusual.sum::<usize>() as u32
     }
 
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {

@@ -134,7 +134,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Duration::from_millis(heartbeat.margin_ms.into()).clamp(self.detector.margin(&self.cx), MARGIN_MAX);
         let moved = *self.overlay.route(first) != heartbeat.route;
         let repairs = self.overlay.on_heartbeat(&self.cx, &mut self.outbox, heartbeat, holdings, margin);
-        if repairs.awaits_proposals {
+        if repairs.awaits_proposals && executed + 1 >= heartbeat.first {
             self.fetching.on_fed(executed, self.cx.now.monotonic + self.detector.margin(&self.cx) - MARGIN_MIN);
         }
         let needed = |quorum: &&Quorum| match quorum.statement.kind {
