@@ -178,6 +178,8 @@ pub struct Heartbeat {
     pub idle: bool,
     /// How late the leader lets votes be. Members are as patient with blocks.
     pub margin_ms: u16,
+    /// Large blocks are on their way, and whatever is queued behind them deserves that margin too.
+    pub bulky: bool,
     /// A decision is overdue, so members send their votes again.
     pub stalled: bool,
     /// The leader gives way to the leader of this many terms later.

@@ -187,14 +187,18 @@ impl FailureDetector {
 
     /// How long anything may be overdue before its sender is suspected.
     pub fn margin(&self, cx: &Context) -> Duration {
-        let (announced, until) = self.announced;
-        self.measured_margin(cx).max(announced * u32::from(cx.now.monotonic < until))
+        self.measured_margin(cx).max(self.announced.0 * u32::from(self.expects_queues(cx)))
     }
 
     /// A leader lets votes be this late. Up to twice the least margin, that is only the usual lag.
     pub fn on_announced_margin(&mut self, cx: &Context, margin: Duration) {
         let beyond_usual = margin.saturating_sub(MARGIN_MIN).min(ANNOUNCED_MARGIN_MAX);
         self.announced = (beyond_usual, cx.now.monotonic + ANNOUNCEMENT_LIFETIME);
+    }
+
+    /// Whether a leader has lately said that large blocks are on their way.
+    pub fn expects_queues(&self, cx: &Context) -> bool {
+        cx.now.monotonic < self.announced.1
     }
 
     /// The margin by what this replica has seen for itself.

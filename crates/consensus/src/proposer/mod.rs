@@ -85,6 +85,10 @@ impl Lead {
         self.window.block_bytes()
     }
 
+    pub fn is_bulky(&self, cx: &Context) -> bool {
+        self.window.is_bulky(cx.now.monotonic)
+    }
+
     pub fn is_new(&self) -> bool {
         self.is_new
     }

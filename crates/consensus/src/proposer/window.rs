@@ -25,6 +25,7 @@ pub(super) struct Window {
     /// Blocks that went out before then say nothing about the present limit.
     judged_from: Duration,
     used_at: Duration,
+    bulky_until: Duration,
 }
 
 impl Default for Window {
@@ -34,6 +35,7 @@ impl Default for Window {
             in_flight: VecDeque::new(),
             judged_from: Duration::ZERO,
             used_at: Duration::ZERO,
+            bulky_until: Duration::ZERO,
         }
     }
 }
@@ -52,6 +54,11 @@ impl Window {
         self.limit / BLOCKS_PER_WINDOW
     }
 
+    /// Whether unusually large blocks may still be queued somewhere.
+    pub fn is_bulky(&self, now: Duration) -> bool {
+        now < self.bulky_until
+    }
+
     /// How much longer than usual votes may take.
     pub fn delay(&self) -> Duration {
         let unusual = self.in_flight.iter().map(|&(_, bytes, _)| bytes.saturating_sub(USUAL_BLOCK_BYTES));
@@ -61,6 +68,9 @@ impl Window {
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
         if now >= std::mem::replace(&mut self.used_at, now) + QUEUE_LIFETIME {
             self.limit = BYTES_AT_START;
+        }
+        if bytes > USUAL_BLOCK_BYTES {
+            self.bulky_until = now + QUEUE_LIFETIME;
         }
         self.in_flight.push_back((height, bytes, now));
     }

@@ -65,8 +65,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn heartbeat(&mut self, ballot: Ballot) -> Option<Heartbeat> {
         let (decided, lead) = (self.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
         let (last, stalled) = (lead.last(), lead.check_for_stall(&self.cx, &self.detector, decided));
-        let (margin, first) = (lead.margin(&self.cx, &self.detector), lead.first());
-        self.detector.on_announced_margin(&self.cx, margin);
+        let (margin, first, bulky) = (lead.margin(&self.cx, &self.detector), lead.first(), lead.is_bulky(&self.cx));
+        if bulky {
+            self.detector.on_announced_margin(&self.cx, margin);
+        }
         let (tip, more) = (last.map(|last| last.height), last.is_some_and(|last| last.more));
         let route = self.plan_route(&ballot, tip.unwrap_or(0), more);
         let handoff = self.proposer.handoff(&self.cx, &self.detector, &self.pacemaker, &ballot);
@@ -90,6 +92,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             first,
             idle: false,
             margin_ms: margin.as_millis() as u16,
+            bulky,
             stalled,
             handoff,
             quorums,
@@ -114,7 +117,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             true => (STANDBY_PROMISED, STANDBY_PROMISED),
             false => (HEARTBEAT, HEARTBEAT),
         };
-        self.detector.on_announced_margin(&self.cx, Duration::from_millis(heartbeat.margin_ms.into()));
+        if heartbeat.bulky {
+            self.detector.on_announced_margin(&self.cx, Duration::from_millis(heartbeat.margin_ms.into()));
+        }
         self.detector.on_heartbeat(&self.cx, from, interval, promised);
         ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(&self.cx, ledger, heartbeat.handoff));
         if heartbeat.handoff.is_some() {

@@ -16,7 +16,7 @@ use crate::peers::FailureDetector;
 const GRACE: Duration = Duration::from_millis(10);
 /// While proposals are coming, the next few are probably queued, and fetching them would only lengthen the queue.
 const FEED_PATIENCE: Duration = Duration::from_millis(150);
-const FEED_LAG_MAX: Height = crate::WINDOW / 2;
+const FEED_LAG_MAX: Height = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
 /// The pause after an answer that didn't help.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -117,7 +117,8 @@ impl Fetcher {
         if let Some(peer) = self.asked.filter(|peer| !self.was_silent && detector.is_silent(cx, peer)) {
             self.give_up_on(&peer);
         }
-        let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + FEED_LAG_MAX).contains(height));
+        let lag = if detector.expects_queues(cx) { crate::WINDOW / 2 } else { FEED_LAG_MAX };
+        let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + lag).contains(height));
         now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay())
             && !self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
     }
