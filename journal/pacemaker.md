@@ -95,9 +95,9 @@ of 500 KB, on top of peak load. Large blocks queued at the relays, heartbeats ov
 gateways repeated their entries, and the leader was thrown out for the delay that all this caused.
 
 Now the leader has a window of bytes, copies have a budget near what a narrow link can spare, nobody asks for what is evidently in the
-queue, and large blocks come with a longer margin. At `--mbit 200`, 7 terms became 0 in three seeds, and 92,000 unfinished bookings 20,000
-to 28,000. It slows without collapsing, but uses only 60 to 70% of the link, and bookings still wait behind the import for many seconds.
-This has not been run on real machines.
+queue, and large blocks come with a longer margin. At `--mbit 200`, 7 terms became 0 in seven seeds of eight and 1 in the other, and 92,000
+unfinished bookings about 30,000. It slows without collapsing, but uses only 50 to 65% of the link,
+and bookings still wait behind the import for many seconds. This has not been run on real machines.
 
 My first version let any leader ask for the margin, by the bytes in flight. A new leader's backlog then delayed its own repairs (2.2 s
 with a third gone), and a leader with a racing clock outlasted a scenario's limit. So only blocks of over 160 KiB count.

@@ -451,10 +451,10 @@ impl Mempool {
         if now < self.complained_at + around.patience {
             return;
         }
-        let mut oldest = BTreeMap::new();
+        let (mut oldest, backlog) = (BTreeMap::new(), ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32);
         let unserved =
             self.tracked.iter_mut().filter(|(arrival, item)| !is_queued(self.served, **arrival, item, around));
-        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item)) {
+        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item, backlog)) {
             oldest.entry(item.owner()).or_insert(item);
         }
         for item in oldest.into_values().filter(|item| item.raised_until.is_none_or(|until| now >= until)) {
@@ -476,7 +476,8 @@ fn is_queued((served, at): (u64, Duration), arrival: u64, item: &Tracked, around
         && around.cx.now.monotonic < at + around.patience
 }
 
-fn is_ignored(around: &Surroundings, item: &Tracked) -> bool {
+/// `backlog` is how long the replica's entries may take for their size alone.
+fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration) -> bool {
     let (cx, route) = (around.cx, &around.routes[&item.ledger(around.cx)]);
     let Some(offered_at) = item.offered_at.filter(|_| item.included_in.is_none() && item.admission.is_some()) else {
         return false;
@@ -488,8 +489,8 @@ fn is_ignored(around: &Surroundings, item: &Tracked) -> bool {
     if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
         return waited >= 3 * around.patience + item.turn_delay(cx);
     }
-    waited >= around.patience + COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32
-        || route.leader_is_down
+    let complaining = COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32;
+    waited >= around.patience + backlog.max(complaining) || route.leader_is_down
 }
 
 /// What the other modules ask.
