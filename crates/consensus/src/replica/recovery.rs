@@ -127,7 +127,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if heights.is_empty() {
             return;
         }
-        self.archive = Archive::above(self.snapshots.certified_height());
+        self.archive = Archive::patchy_above(self.snapshots.certified_height());
         for &(position, _) in &survey.chain {
             match Record::read(&mut self.disk, position) {
                 Some(Record::Block(block)) if heights.contains(&block.header.draft.height) => {
@@ -141,6 +141,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 _ => {}
             }
         }
+        self.find_holes((self.tree.root().height(), self.tree.root().hash));
     }
 
     fn recall_votes(&mut self) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Damage, Disk, Identity, Kind, Position, Quorum};
+use chimera_types::{Application, Block, Damage, Disk, Hash, Height, Identity, Kind, Position, Quorum};
 
 use super::Replica;
 use super::leading::distinct;
@@ -101,6 +101,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
+    pub(super) fn find_holes(&mut self, top: (Height, Hash)) {
+        let bottom = self.snapshots.certified().map_or(Hash::ZERO, |own| own.manifest.header.hash());
+        self.archive.find_holes(top, bottom, &mut self.disk);
+    }
+
     fn ask_for_lost_blocks(&mut self, peer: Identity) {
         if let Some(question) = self.archive.ask(peer, self.cx.now.monotonic) {
             self.outbox.send([peer], question);
@@ -118,6 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let position = self.log(Record::Block(block.clone()));
             self.archive.add_block(block.header.draft.height, *hash, position);
         }
+        found.iter().for_each(|whole| self.find_holes((whole.block.header.draft.height, whole.hash)));
         let decides = |Quorum { statement, enclosed, .. }: &&Quorum| {
             let is_it =
                 |whole: &Whole| (whole.hash, whole.block.header.draft.height) == (statement.block, statement.height);

@@ -123,6 +123,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, mut quorum: Quorum) {
         let height = manifest.header.draft.height;
+        // Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
+        if self.archive.take_answer(&from)
+            && height > self.snapshots.certified_height()
+            && self.archive.knows(&manifest.header.hash())
+            && manifest.statement() == quorum.statement
+            && quorum.enclosed.is_empty()
+            && self.is_of_every_ledger(&quorum)
+            && self.cx.sets().verify(&quorum).is_ok()
+        {
+            self.archive.drop_up_to(height);
+            return self.certify(Certified { manifest, quorum });
+        }
         let for_blocks = !self.snapshots.holds_up_blocks() && self.fetching.was_asked(&from);
         let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
         let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;

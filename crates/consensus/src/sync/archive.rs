@@ -1,6 +1,6 @@
 //! Where the log holds the blocks and decisions up to the root, for peers that are behind.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,11 +34,37 @@ pub(crate) struct Archive {
     /// Who was last asked for those, and when to ask again.
     asked: Option<Identity>,
     ask_at: Duration,
+    patchy: bool,
 }
 
 impl Archive {
     pub fn above(floor: Height) -> Archive {
         Archive { floor, ..Archive::default() }
+    }
+
+    /// For blocks that were taken from the log unexecuted, so that nobody has noticed their holes.
+    pub fn patchy_above(floor: Height) -> Archive {
+        Archive { patchy: true, ..Archive::above(floor) }
+    }
+
+    /// Follows a patchy archive down from `top` to the snapshot's block, `bottom`, and notes the first blocks that it lacks.
+    pub fn find_holes(&mut self, top: (Height, Hash), bottom: Hash, disk: &mut impl Disk) {
+        let held = self.records.iter().filter(|_| self.patchy);
+        let held: BTreeMap<_, _> = held.filter_map(|record| Some((record.block?, record.position))).collect();
+        let mut frontier = BTreeSet::from_iter(self.patchy.then_some(top));
+        while let Some((height, hash)) = frontier.pop_last().filter(|&(height, _)| height > self.floor) {
+            match held.get(&hash).and_then(|&position| Record::read(disk, position)) {
+                Some(Record::Block(block)) => {
+                    let draft = &block.header.draft;
+                    frontier.extend(draft.links.iter().map(|link| (draft.height - 1, link.parent)));
+                }
+                _ => self.lost.extend((hash != bottom).then_some((hash, height))),
+            }
+        }
+    }
+
+    pub fn knows(&self, block: &Hash) -> bool {
+        self.has_lost(block) || self.records.iter().any(|record| record.block == Some(*block))
     }
 
     pub fn floor(&self) -> Height {
