@@ -64,7 +64,7 @@ fn check_segment(
     };
     // What lies beyond the end may be being written.
     let mut gaps = Scan::of(number, segment.salt, &bytes[..segment.end.min(bytes.len())], Some(segment.end)).gaps;
-    if Header::decode(number, &bytes).is_err() {
+    if !Header::decode(number, &bytes).is_ok_and(|header| header.salt == segment.salt) {
         // The next start won't know the salt, unless it can correct the header.
         if Header::correct(number, &bytes).is_none() {
             gaps.clear();

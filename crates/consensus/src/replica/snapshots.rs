@@ -79,6 +79,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Once a snapshot has its quorum, the log is needed only from the certified one before it.
     fn certify(&mut self, snapshot: Certified) {
+        self.archive.on_certified(snapshot.height());
         self.snapshots.set_certified(snapshot);
         self.review_pieces();
         let restated = self.restate();
@@ -132,7 +133,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.is_of_every_ledger(&quorum)
             && self.cx.sets().verify(&quorum).is_ok()
         {
-            self.archive.drop_up_to(height);
             return self.certify(Certified { manifest, quorum });
         }
         let for_blocks = !self.snapshots.holds_up_blocks() && self.fetching.was_asked(&from);

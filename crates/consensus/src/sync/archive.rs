@@ -148,6 +148,10 @@ impl Archive {
         let taken = self.records.iter().filter(|record| gap.contains(&record.position));
         self.lost.extend(taken.filter_map(|record| Some((record.block?, record.height))));
         self.records.retain(|record| !gap.contains(&record.position));
+        self.on_certified(certified);
+    }
+
+    pub fn on_certified(&mut self, certified: Height) {
         if self.lost.values().any(|&height| height <= certified) {
             self.drop_up_to(certified);
         }
