@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Now, Output};
+use chimera_consensus::{Message, Now, Output, Standing};
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
@@ -141,7 +141,7 @@ fn a_partner_cannot_keep_a_validator_from_snapshots_by_naming_it_in_a_false_hand
 }
 
 #[test]
-fn a_validator_answers_for_no_ledger_whose_handover_its_chain_does_not_lead_to() {
+fn a_validator_trusts_its_log_for_no_ledger_whose_handover_its_chain_does_not_lead_to() {
     let mut cluster = disjoint();
     cluster.load(300, |_, _| {});
     cluster.kill(1);
@@ -151,7 +151,8 @@ fn a_validator_answers_for_no_ledger_whose_handover_its_chain_does_not_lead_to()
     cluster.replica(1).receive(secret(4).identity(), Message::Handovers(vec![handover]), now);
     cluster.cut.extend(4..8);
     cluster.run(10_000);
-    assert!(cluster.replica(1).has_started(A) && !cluster.replica(1).has_started(B));
+    let standings: Vec<_> = cluster.replica(1).status().ledgers.iter().map(|side| side.standing).collect();
+    assert_eq!(standings, [Some(Standing::Ready), Some(Standing::Starting)]);
 }
 
 /// B wishes for a term and goes dark. Its ticket reaches A `solo_ms` after A has gone solo. Returns whether A then decides
