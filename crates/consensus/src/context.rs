@@ -13,12 +13,20 @@ pub(crate) struct Context {
     /// The time of the input in hand.
     pub now: Now,
     pub members: Membership,
+    /// Whether this is a follower that is shown extracts, and not blocks.
+    pub mirrors: bool,
 }
 
 impl Context {
     pub fn new(config: Config, now: Now) -> Context {
         let me = config.secret.identity();
-        Context { members: Membership::new(config.network.clone(), config.partition, me), me, now, config }
+        Context {
+            members: Membership::new(config.network.clone(), config.partition, me),
+            me,
+            now,
+            config,
+            mirrors: false,
+        }
     }
 
     pub fn sets(&self) -> &Sets {

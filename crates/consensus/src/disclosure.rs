@@ -23,6 +23,8 @@ pub(crate) fn tells_of_blocks(message: &Message) -> bool {
             | Blocks { .. }
             | Snapshot { .. }
             | Piece(_)
+            | Export { .. }
+            | ExportedPiece(_)
             | Submit(_)
             | Complain(_)
             | Quorum(_)

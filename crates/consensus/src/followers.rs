@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::mempool::Payer;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
+const KEYS_PER_FOLLOWER_MAX: usize = 32;
 /// Validators don't count, since their number is bounded.
 const SUBSCRIBERS_MAX: usize = 1_024;
 const LEASE: Duration = Duration::from_secs(3);
@@ -25,8 +26,8 @@ struct Subscription {
 
 #[derive(Default)]
 pub(crate) struct Followers {
-    /// The key that vouched for each, and whose that was.
-    sponsors: BTreeMap<Identity, (Identity, Party)>,
+    /// The keys that have vouched for each, and whose the first was.
+    sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
     subscriptions: BTreeMap<Identity, Subscription>,
 }
 
@@ -36,9 +37,14 @@ pub(crate) fn credential(network: &Network, follower: &Identity) -> Hash {
 }
 
 impl Followers {
-    /// The party by whose right `peer` follows, for as long as the key that vouched for it is that party's.
+    /// The party by whose right `peer` follows, for as long as a key that vouched for it is that party's.
     pub fn party_of(&self, app: &dyn Application, peer: &Identity) -> Option<Party> {
-        app.party_of(self.sponsors.get(peer).map_or(peer, |(key, _)| key))
+        self.keys_of(peer).iter().find_map(|key| app.party_of(key))
+    }
+
+    /// Some may not be accepted, or no longer.
+    pub fn keys_of(&self, peer: &Identity) -> Vec<Identity> {
+        self.sponsors.get(peer).map_or_else(|| vec![*peer], |(keys, _)| keys.clone())
     }
 
     /// `None` for an unknown peer.
@@ -57,13 +63,18 @@ impl Followers {
         (from, key, signature): (Identity, Identity, &Signature),
         heard_at: impl Fn(&Identity) -> Option<Duration>,
     ) -> Option<Identity> {
-        if self.sponsors.get(&from).is_some_and(|(known, _)| *known == key) {
+        let network = &cx.config.network;
+        let is_signed = || network.scheme().signed(&key, &credential(network, &from), signature);
+        // A further key needn't be accepted now. The follower is still owed the blocks from when it was.
+        if let Some((keys, _)) = self.sponsors.get_mut(&from) {
+            if !keys.contains(&key) && is_signed() {
+                keys.drain(..keys.len().saturating_sub(KEYS_PER_FOLLOWER_MAX - 1));
+                keys.push(key);
+            }
             return None;
         }
-        let network = &cx.config.network;
-        let party =
-            app.party_of(&key).filter(|_| network.scheme().signed(&key, &credential(network, &from), signature))?;
-        self.sponsors.insert(from, (key, party));
+        let party = app.party_of(&key).filter(|_| is_signed())?;
+        self.sponsors.insert(from, (vec![key], party));
         let fellows =
             self.sponsors.iter().filter(|&(peer, (_, of))| *of == party && *peer != from).map(|(peer, _)| *peer);
         let is_crowded = fellows.clone().count() >= FOLLOWERS_PER_PARTY_MAX;

@@ -17,6 +17,7 @@ mod context;
 mod disclosure;
 mod durability;
 mod durations;
+mod extracts;
 mod followers;
 mod membership;
 mod mempool;

@@ -108,6 +108,13 @@ pub enum Message {
         ledger: LedgerId,
         above: Height,
     },
+    /// A snapshot as a follower is offered it, with the way to the pieces of its own share.
+    Export {
+        manifest: Arc<Manifest>,
+        quorum: Quorum,
+        guide: Bytes,
+    },
+    ExportedPiece(Bytes),
 }
 
 impl Message {
@@ -115,7 +122,9 @@ impl Message {
         match self {
             Message::Proposal(proposal) => Arc::make_mut(proposal).quorums.iter_mut().for_each(change),
             Message::Heartbeat(heartbeat) => Arc::make_mut(heartbeat).quorums.iter_mut().for_each(change),
-            Message::Quorum(quorum) | Message::Snapshot { quorum, .. } => change(quorum),
+            Message::Quorum(quorum) | Message::Snapshot { quorum, .. } | Message::Export { quorum, .. } => {
+                change(quorum)
+            }
             Message::Status(status) => status.quorums.iter_mut().for_each(change),
             Message::Blocks { quorums, .. } => quorums.iter_mut().for_each(change),
             Message::Handovers(handovers) => {

@@ -3,34 +3,39 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, Entry, Hash, Height, Rules};
+use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Rules};
 
 use crate::WINDOW;
+use crate::context::Context;
 use crate::tree::Tree;
 
 /// A whole window of the largest blocks, since only its last may have a quorum, and room to spare.
 const BYTES_MAX: usize = (WINDOW as usize + 16) * BLOCK_BYTES_MAX;
 const COUNT_MAX: usize = 4_096;
 
-/// A block whose entries match its header and the size limit.
+/// A block whose entries match its header and the size limit, or an extract, which is checked only when it is applied.
 #[derive(Clone)]
 pub(crate) struct Whole {
     pub hash: Hash,
     pub block: Arc<Block>,
     pub entry_hashes: Vec<Hash>,
     pub bytes: usize,
+    pub sender: Option<Identity>,
 }
 
 impl Whole {
-    pub fn check(block: Arc<Block>) -> Option<Whole> {
+    pub fn check(cx: &Context, block: Arc<Block>, sender: Option<Identity>) -> Option<Whole> {
         // Only entries count toward the limit on memory, so a header must be small.
         if !block.header.is_small() {
             return None;
         }
-        let bytes = block.size();
-        let entry_hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
-        let whole = bytes <= BLOCK_BYTES_MAX && Rules::of(&block.header.draft, &entry_hashes).is_some();
-        whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes })
+        let (bytes, entries) = (block.size(), &block.entries[..]);
+        let entry_hashes: Vec<Hash> = entries.iter().filter(|_| !cx.mirrors).map(Entry::hash).collect();
+        let whole = match cx.mirrors {
+            true => matches!(entries, [Entry::Extract(extract)] if extract.len() <= EXTRACT_BYTES_MAX),
+            false => bytes <= BLOCK_BYTES_MAX && Rules::of(&block.header.draft, &entry_hashes).is_some(),
+        };
+        whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes, sender })
     }
 }
 

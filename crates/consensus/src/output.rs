@@ -79,6 +79,8 @@ pub enum Note {
     Overdrawn,
     /// The partition's ledgers have agreed on the rules with this number, and this program is too old for them.
     UnknownRules(u32),
+    /// A validator sent this follower an extract that was false or incomplete.
+    BadExtract(Identity, String),
     /// A snapshot could not be restored.
     BadSnapshot(String),
     /// The disk has lost so many stretches of the log, and pieces of snapshots.

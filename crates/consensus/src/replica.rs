@@ -9,6 +9,7 @@ mod gossip;
 mod guests;
 mod heartbeats;
 mod leading;
+mod mirroring;
 mod proposals;
 mod reads;
 mod recovery;
@@ -38,6 +39,7 @@ use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;
 use crate::disclosure;
 use crate::durability::Durability;
+use crate::extracts::Extracts;
 use crate::followers::Followers;
 use crate::mempool::{Mempool, Refusal, Route, Surroundings};
 use crate::orphans::Orphans;
@@ -163,6 +165,7 @@ pub struct Replica<A, D> {
     orphans: Orphans,
     archive: Archive,
     ancestry: Ancestry,
+    extracts: Extracts,
     tallies: Tallies,
     peers: BTreeMap<Identity, Peer>,
     followers: Followers,
@@ -215,9 +218,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Follow { proposals } => self.on_follow(from, proposals),
             Message::Fetch { above, block } => self.on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
-            Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum),
+            Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum, None),
+            Message::Export { manifest, quorum, guide } => self.on_snapshot(from, manifest, quorum, Some(guide)),
             Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
-            Message::Piece(piece) => self.on_piece(from, piece),
+            Message::Piece(piece) | Message::ExportedPiece(piece) => self.on_piece(from, piece),
             Message::FetchHeaders { ledger, block, height } => {
                 let headers = self.archive.headers_below(&self.tree, &mut self.disk, ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
@@ -344,12 +348,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     let part = disclosure::up_to(message, disclosure::last_height_of(&peer, self.cx.sets()));
                     outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));
                 }
+                outputs.extend(self.outputs_for_followers(to, message));
                 if to.is_empty() {
                     continue;
                 }
             }
             outputs.push(output);
         }
+        outputs.extend(self.executed_for_followers());
         outputs
     }
 

@@ -86,6 +86,11 @@ impl Wal {
 
     pub fn drop_before(&mut self, position: Position, disk: &mut impl Disk) {
         self.repaired.retain(|gap| gap.end > position);
+        // Once the files before it have gone, a disk reports a gap as beginning at 0.
+        if let Some(first) = self.repaired.first_mut().filter(|gap| (1..=position).contains(&gap.start)) {
+            first.start = 0;
+            self.repairs().into_iter().for_each(|record| _ = self.append(&record, disk));
+        }
         disk.drop_before(position);
     }
 }

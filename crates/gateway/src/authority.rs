@@ -24,10 +24,10 @@ impl Authority {
 
     /// An account's key is for every partition, and an operator's only for its ledger's. Each is shown to validators, so
     /// that an operator who has admitted a wrong key for the account can still undo that.
-    pub fn keys_to_follow(&self, network: &Network) -> BTreeMap<PartitionId, Vec<Secret>> {
+    pub fn keys_to_follow(&self, network: &Network) -> BTreeMap<PartitionId, Vec<(Author, Secret)>> {
         let keys = |partition| {
             let roles = network.ledgers_of(partition).iter().copied().map(Some).chain([None]);
-            (partition, roles.filter_map(|role| Some(self.signers.get(&role)?.1.clone())).collect())
+            (partition, roles.filter_map(|role| self.signers.get(&role).cloned()).collect())
         };
         network.partitions().map(keys).collect()
     }

@@ -1,5 +1,6 @@
 //! The book: a partition's bookings and its accounts' keys. Only joint blocks change it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use crate::Config;
 use crate::caps::Recount;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Revocation, Role, head_of};
 use crate::revoking::Progress;
-use crate::storage::{BlobReader, Probe};
+use crate::storage::{BlobReader, Digester, Probe};
 use crate::sweep::{Pruned, Sweep};
 use crate::track::Rewind;
 use crate::usage::Usage;
+use crate::views::MirroredBook;
 
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -36,6 +38,8 @@ pub struct BookSummary {
     pub rules: Rules,
     #[borsh(skip)]
     pub v2: BookV2,
+    #[borsh(skip)]
+    pub mirrored: MirroredBook,
     /// The height of the last merge that took effect.
     pub era: Height,
     pub time_ms: u64,
@@ -109,10 +113,20 @@ impl Book {
         self.holds.first().filter(|(deadline, _)| *deadline <= self.summary.time_ms).map(|&(_, ordinal)| ordinal)
     }
 
-    pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
+    pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
         self.summary = reader.value()?;
         (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
-        self.records.restore(reader, |ordinal, head| follow_holds(&mut self.holds, ordinal, head, true))
+        self.restore_records(reader, digests)
+    }
+
+    pub fn restore_records(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
+        self.records.restore(reader, digests, |ordinal, head| follow_holds(&mut self.holds, ordinal, head, true))
+    }
+
+    /// See [`Records::mirror`].
+    pub fn mirror_records(&mut self, records: &[(Ordinal, Cow<[u8]>)], end: Ordinal) -> Option<()> {
+        let follow = |ordinal, head: &Head| follow_holds(&mut self.holds, ordinal, head, true);
+        self.records.mirror(records, end, self.summary.time_ms, follow)
     }
 }
 

@@ -9,6 +9,7 @@ use chimera_types::{Hash, LedgerId};
 
 use crate::Inventory;
 use crate::records::{Name, Ordinal, head_of};
+use crate::views::Standing;
 
 /// One page of a list of bookings.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -118,20 +119,17 @@ impl Inventory {
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, now_ms: u64) -> Booking {
         let (mut booking, name) = (self.read_booking_at(account, key, now_ms), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
-        booking
+        Booking { cancel_until_ms: None, ..booking }
     }
 
     /// Nothing if the ledger has never admitted the account.
     pub fn read_account(&self, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
         let (slot, book) = (self.slot(ledger)?, &self.book.decided().summary);
-        let account = self.sides[slot].decided().summary.authority.accounts.get(name)?;
-        let at = book.accounts.get(name).map(|&number| number as usize * self.sides.len() + slot);
-        Some(AccountStanding {
-            name: name.into(),
-            admitted: !account.identities.is_empty(),
-            suspended: account.suspended,
-            max_units: account.max_units,
-            units: at.and_then(|at| book.units_held.get(at)).copied().unwrap_or(0),
-        })
+        let authority = &self.sides[slot].decided().summary.authority;
+        let mirrored = book.mirrored.standings.get(&(ledger, name.into())).copied();
+        let Standing { suspended, max_units, units } =
+            mirrored.or_else(|| Standing::of(name, authority, book, (slot, self.sides.len())))?;
+        let admitted = authority.accounts.get(name).is_some_and(|account| !account.identities.is_empty());
+        Some(AccountStanding { name: name.into(), admitted, suspended, max_units, units })
     }
 }

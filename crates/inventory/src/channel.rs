@@ -13,7 +13,7 @@ use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME, POOLS, REASON};
 use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
 use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Units};
-use chimera_types::{Hash, Header, Identity, LedgerId, Network, PartitionId, Rules, Sets};
+use chimera_types::{Epoch, Hash, Identity, LedgerId, Network, PartitionId, Rules, Sets};
 
 use crate::side::Account;
 
@@ -120,18 +120,34 @@ pub struct ChannelHead {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
 
+/// What [`chimera_types::Results::channels`] commits to.
+#[derive(Debug, Clone)]
+pub struct Commitment {
+    pub heads: Heads,
+    /// The root of the block's extracts, unless it is older than those.
+    pub extracts: Option<Hash>,
+}
+
+impl Commitment {
+    /// Later rules keep the second domain, so that a partition which hasn't taken them up can still import.
+    pub fn digest(&self) -> Hash {
+        match self.extracts {
+            None => Rules::V1.digest("channels", &self.heads),
+            Some(root) => Rules::V2.digest("channels", &(&self.heads, root)),
+        }
+    }
+}
+
+/// What a follower is told of one end of a channel.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelStatus {
+    pub head: ChannelHead,
+    pub unacknowledged: u64,
+    unacknowledged_bytes: u64,
+    pub peer_epoch: Epoch,
+}
+
 impl Heads {
-    /// What goes in [`chimera_types::Results::channels`].
-    pub fn digest(&self, rules: Rules) -> Hash {
-        // Later rules keep this domain, so that a partition which hasn't taken them up can still import.
-        rules.min(Rules::V2).digest("channels", self)
-    }
-
-    /// The rules of a block, if these are its heads.
-    pub fn rules_of(&self, header: &Header) -> Option<Rules> {
-        Rules::ALL.into_iter().find(|&rules| self.digest(rules) == header.results.channels)
-    }
-
     pub fn get(&self, ledger: LedgerId, peer: PartitionId) -> Option<ChannelHead> {
         self.0.iter().find(|head| (head.0, head.1) == (ledger, peer)).map(|head| head.2)
     }
@@ -149,12 +165,30 @@ pub struct Channel {
     pub outbox: Arc<VecDeque<Transfer>>,
     /// The peer's validator sets: all of this ledger's, and its partners' as far as proofs have needed them.
     pub peer_sets: Arc<Sets>,
+    /// A mirror has this in place of the outbox and the sets.
+    mirrored: Option<ChannelStatus>,
 }
 
 impl Channel {
     pub fn new(network: &Arc<Network>, peer: PartitionId) -> Channel {
         let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0, unproven: 0 };
-        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(Sets::new(network.clone(), peer)) }
+        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(Sets::new(network.clone(), peer)), mirrored: None }
+    }
+
+    pub fn status(&self, ledger: LedgerId) -> ChannelStatus {
+        let (head, (unacknowledged, unacknowledged_bytes)) = (self.head, self.backlog());
+        let peer_epoch = self.peer_sets.latest(ledger).id.epoch;
+        self.mirrored.unwrap_or(ChannelStatus { head, unacknowledged, unacknowledged_bytes, peer_epoch })
+    }
+
+    pub fn mirror(&mut self, status: ChannelStatus) {
+        (self.head, self.mirrored) = (status.head, Some(status));
+    }
+
+    /// The transfers and bytes that are unacknowledged.
+    fn backlog(&self) -> (u64, u64) {
+        let own = || (self.outbox.len() as u64, self.outbox_bytes() as u64);
+        self.mirrored.map_or_else(own, |status| (status.unacknowledged, status.unacknowledged_bytes))
     }
 
     pub fn acknowledged(&self) -> u64 {
@@ -163,7 +197,8 @@ impl Channel {
 
     /// Whether the outbox holds more than `times` its limit.
     pub fn is_beyond(&self, times: usize) -> bool {
-        self.outbox.len() > times * OUTBOX_TRANSFERS_MAX || self.outbox_bytes() > times * OUTBOX_BYTES_MAX
+        let (transfers, bytes) = self.backlog();
+        transfers > (times * OUTBOX_TRANSFERS_MAX) as u64 || bytes > (times * OUTBOX_BYTES_MAX) as u64
     }
 
     /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.

@@ -7,8 +7,7 @@ use chimera_ops::limits::{ACCOUNT_BATCH_WORK_MAX, PAIRING_WORK};
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, BATCH_TAG, Batch, SIGNATURE_WORK};
 use chimera_types::{
-    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Party, Rejection,
-    Rules,
+    Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
 };
 
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
@@ -69,12 +68,8 @@ impl<'a> Opened<'a> {
         }
     }
 
-    pub fn author(&self) -> Option<Party> {
-        let Opened::Batch(batch) = self else { return None };
-        Some(match &batch.head.author {
-            Author::Account(name) => Party::account(name),
-            Author::Operator(ledger) => Party::Operator(*ledger),
-        })
+    pub fn author(&self) -> Option<&Author> {
+        if let Opened::Batch(batch) = self { Some(&batch.head.author) } else { None }
     }
 
     /// Whether it can make a side larger.
@@ -147,7 +142,7 @@ impl<'a> Opened<'a> {
 impl Inventory {
     pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
-        let (owner, author) = (opened.owner(), opened.author());
+        let (owner, author) = (opened.owner(), opened.author().map(Author::party));
         let work = match &opened {
             Opened::Batch(batch) => self.screen_batch(batch)?,
             _ => self.screen_carried(&opened, entry)?,

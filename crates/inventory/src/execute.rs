@@ -4,15 +4,19 @@ use std::sync::Arc;
 
 use chimera_ops::{Author, Batch, Reason};
 use chimera_types::merkle::Tree;
-use chimera_types::{BLOCK_WORK_MAX, Draft, Entry, Execution, Footprint, Hash, Header, Results, Rules, ValidatorSet};
+use chimera_types::{
+    BLOCK_WORK_MAX, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Results, Rules, ValidatorSet,
+};
 
 use crate::business::Office;
-use crate::channel::Heads;
+use crate::channel::{Commitment, Heads};
 use crate::entries::Opened;
 use crate::lapses::LAPSE_BYTES;
 use crate::market::{Market, Standing};
-use crate::receipts::{Leaves, Receipts};
-use crate::side::{Side, Unsettled};
+use crate::place::{Part, Place};
+use crate::receipts::{Leaves, Placed, Receipts};
+use crate::side::Side;
+use crate::views::Making;
 use crate::{Executed, Inventory, validators};
 
 /// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
@@ -31,22 +35,12 @@ pub enum Checks {
 struct Run<'a> {
     draft: &'a Draft,
     rules: Rules,
-    /// Whether it is joint and no merge, and so belongs to the book.
-    trades: bool,
-    parts: Vec<Part>,
+    place: Place,
     lacks_overlap: bool,
     leaves: Leaves,
     work: u64,
     bytes: u64,
     footprint: Footprint,
-}
-
-/// One side that the block is on.
-struct Part {
-    slot: usize,
-    /// Where the block's own effects start in the side's journal.
-    journal: u64,
-    next_set: Option<ValidatorSet>,
 }
 
 impl Run<'_> {
@@ -73,58 +67,29 @@ impl Inventory {
         let result = self.signatures.check_block(self.network.scheme(), rules, checked, hashes).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
-            let mut work = Vec::new();
-            for entry in opened {
-                let (author, before) = (entry.author(), run.work);
+            let mut batches = Vec::new();
+            for (entry, &hash) in opened.into_iter().zip(hashes) {
+                let (author, before) = (entry.author().cloned(), run.work);
                 self.run_entry(&mut run, entry, checks)?;
-                work.extend(author.map(|author| (author, run.work - before)));
-                run.leaves.end_entry();
+                let placed = run.leaves.end_entry(hash, run.work - before);
+                batches.extend(author.map(|author| (author, placed)));
             }
-            if run.trades {
+            if run.place.trades {
                 self.market(draft).carry_out_orders();
             }
-            Ok(Execution { work, ..self.finish(run, entries.contains(&Entry::SnapshotRequest)) })
+            Ok(self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest)))
         });
-        if result.is_err() {
-            self.sides.iter_mut().for_each(|side| side.abandon());
-            self.book.abandon();
-        }
-        self.sides.iter_mut().for_each(|side| side.rest());
-        self.book.rest();
+        self.end_block(result.is_ok());
         result
     }
 
-    /// Moves the tracks to the block's parents, and does what comes before its entries.
+    /// Does what comes before a block's entries.
     fn begin<'a>(&mut self, draft: &'a Draft, rules: Rules, entries: &[Entry]) -> Result<Run<'a>, String> {
-        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.sides.iter().map(|side| side.state.ledger));
-        if draft.partition != self.partition
-            || !(joint || draft.links.len() == 1)
-            || (draft.is_merge() && !entries.is_empty())
-        {
-            return Err("the block is neither joint nor solo in this partition, or is a merge with entries".into());
+        if draft.is_merge() && !entries.is_empty() {
+            return Err("the block is a merge with entries".into());
         }
-        let mut parts = Vec::new();
-        for link in &draft.links {
-            let slot = self.slot(link.set.ledger).ok_or("the block is on another partition's ledger")?;
-            let side = &mut self.sides[slot];
-            if !(side.height(&link.parent).is_some_and(|height| height < draft.height) && side.seek(link.parent)) {
-                return Err("a parent of the block is unknown, or not below it".into());
-            }
-            side.state.pools.time_ms = draft.time_ms;
-            side.state.upgrade(rules)?;
-            side.state.summary.v2.policies.begin_block();
-            parts.push(Part { slot, journal: 0, next_set: None });
-        }
-        let trades = joint && !draft.is_merge();
-        let follows_merge = trades && self.open_book(draft, rules)?;
-        if joint && !trades {
-            self.shared_prefix()?;
-        }
-        for part in &mut parts {
-            let side = &mut self.sides[part.slot].state;
-            side.settle(draft.settled);
-            part.journal = side.pools.mark().journal;
-        }
+        let place = self.enter(draft, rules)?;
+        let Place { ref parts, trades, follows_merge } = place;
         if trades {
             self.sides.iter_mut().for_each(|side| side.state.sweep(draft.time_ms));
             let mut market = self.market(draft);
@@ -136,7 +101,7 @@ impl Inventory {
             market.expire();
         }
         let mut footprint = Footprint::default();
-        if !joint && rules.lets_holds_lapse() {
+        if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
             let side = &mut self.sides[parts[0].slot].state;
             let extent = |side: &Side| side.extent() + side.summary.lapses.count() * LAPSE_BYTES;
             let before = extent(side);
@@ -147,35 +112,7 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
-        Ok(Run { draft, rules, trades, parts, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
-    }
-
-    /// The last joint block that every side has and none has voided.
-    fn shared_prefix(&self) -> Result<Hash, String> {
-        let mut tips = self.sides.iter().map(|side| side.state.summary.book);
-        let shared =
-            tips.next().and_then(|first| tips.try_fold(first, |one, other| self.book.common_ancestor(one, other)));
-        let keeps_settled = |block: &Hash| {
-            self.sides
-                .iter()
-                .all(|side| self.book.height(block).is_some_and(|height| height >= side.state.summary.settled))
-        };
-        shared.filter(keeps_settled).ok_or_else(|| "a side of the merge lacks a block that another has settled".into())
-    }
-
-    /// Moves the book to a joint block's start. After a merge that voids what the sides don't share, and it says so.
-    fn open_book(&mut self, draft: &Draft, rules: Rules) -> Result<bool, String> {
-        let (shared, parent) = (self.shared_prefix()?, draft.links[0].parent);
-        self.book.seek(shared);
-        self.book.state.upgrade(rules);
-        if shared != parent {
-            let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
-            self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
-            let height = self.book.height(&shared).unwrap_or_default();
-            self.sides.iter_mut().for_each(|side| side.state.merge(height));
-        }
-        self.book.state.summary.time_ms = draft.time_ms;
-        Ok(shared != parent)
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
     }
 
     fn market(&mut self, draft: &Draft) -> Market<'_> {
@@ -188,14 +125,14 @@ impl Inventory {
         self.disputes.believe(&entry);
         let Some(owner) = entry.owner() else {
             return match entry {
-                Opened::Batch(batch) if run.trades => self.run_batch(run, &batch, 0),
+                Opened::Batch(batch) if run.place.trades => self.run_batch(run, &batch, 0),
                 Opened::Batch(_) => Err("a solo block has an account's batch".into()),
                 _ => Ok(()),
             };
         };
         let link = run.draft.links.iter().position(|link| link.set.ledger == owner);
         let link = link.ok_or("a solo block has another ledger's business")?;
-        let slot = run.parts[link].slot;
+        let slot = run.place.parts[link].slot;
         let releases = matches!(entry, Opened::Batch(_));
         if self.sides.len() == 1 {
             return self.run_own_business(run, entry, link, checks);
@@ -212,7 +149,7 @@ impl Inventory {
 
     /// `link` is the position of the entry's ledger among the block's.
     fn run_own_business(&mut self, run: &mut Run, entry: Opened, link: usize, checks: Checks) -> Result<(), String> {
-        let Part { slot, next_set, .. } = &mut run.parts[link];
+        let Part { slot, next_set, .. } = &mut run.place.parts[link];
         let side = &mut self.sides[*slot].state;
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
@@ -260,11 +197,11 @@ impl Inventory {
             return Ok(());
         }
         let can_be_voided = self.sides.len() > 1;
-        let Part { slot, journal, next_set } = &mut run.parts[link];
+        let Part { slot, journal, next_set } = &mut run.place.parts[link];
         let side = &mut self.sides[*slot].state;
         let unsettled = if can_be_voided { side.summary.unsettled_above(0).unwrap_or(*journal) } else { u64::MAX };
         // No verdict comes while a partner is dark, so a solo block waits for none.
-        let (is_joint, last_awaited) = (run.trades, if run.trades { batch.head.era.0 } else { 0 });
+        let (is_joint, last_awaited) = (run.place.trades, if run.place.trades { batch.head.era.0 } else { 0 });
         let later = side.summary.unsettled_above(last_awaited).unwrap_or(*journal);
         let awaited = unsettled..if last_awaited >= height { u64::MAX } else { later };
         let (network, partition) = (&self.network, self.partition);
@@ -289,10 +226,16 @@ impl Inventory {
         standing
     }
 
-    fn finish(&mut self, run: Run, requests_snapshot: bool) -> Execution {
-        let Run { draft, rules, trades, mut parts, mut leaves, work, bytes, mut footprint, .. } = run;
+    fn finish(
+        &mut self,
+        run: Run,
+        entries: &[Hash],
+        batches: Vec<(Author, Placed)>,
+        requests_snapshot: bool,
+    ) -> Execution {
+        let Run { draft, rules, mut place, mut leaves, work, bytes, mut footprint, .. } = run;
         let mut next_sets = Vec::new();
-        for part in &mut parts {
+        for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
             side.flush();
             if let Some(set) = part.next_set.take() {
@@ -300,23 +243,7 @@ impl Inventory {
                 next_sets.push(side.summary.set.clone());
             }
         }
-        let heads = self.heads(parts.iter().map(|part| part.slot));
-        leaves.hash();
-        let outcome_count = leaves.hashes.len() as u32;
-        let tree = Tree::new(std::mem::take(&mut leaves.hashes));
-        let handovers = next_sets.iter().map(|set| set.hash()).collect();
-        let results = Results { outcomes: tree.root(), outcome_count, channels: heads.digest(rules), handovers };
-        let block = Header { draft: draft.clone(), results: results.clone() }.hash();
-
-        let can_be_voided = self.sides.len() > 1;
-        for part in parts.iter().filter(|_| trades) {
-            let side = &mut self.sides[part.slot].state;
-            side.summary.book = block;
-            if can_be_voided {
-                let effects = part.journal..side.pools.mark().journal;
-                side.summary.unsettled.push(Unsettled { height: draft.height, effects });
-            }
-        }
+        let Place { ref parts, trades, .. } = place;
         footprint.other += work;
         let extra = if rules.meters_work() { self.scratch.meter.extra() } else { 0 };
         let mut log_work = BLOCK_WORK + (work + extra).max(bytes / BYTES_PER_WORK);
@@ -328,17 +255,30 @@ impl Inventory {
                 false => side.state.summary.solo_work += log_work,
             }
         }
-        let mut frozen = None;
-        if trades {
-            let due = self.count_toward_snapshot(log_work, requests_snapshot);
-            frozen = (due && next_sets.is_empty() && rules.takes_snapshots()).then(|| self.freeze());
-            self.book.commit(block, draft.height);
-        }
-        parts.iter().for_each(|part| self.sides[part.slot].commit(block, draft.height));
+        let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
+        let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
+        // A follower gets past a block whose extract may be too large for it by way of a snapshot.
+        let size = making.as_ref().map_or(0, Making::size);
+        log_work = if size > EXTRACT_BYTES_MAX / 2 { u64::MAX / 2 } else { log_work };
+        footprint.other += size as u64;
+        let due = trades && self.count_toward_snapshot(log_work, requests_snapshot);
+        let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
+        making.iter_mut().filter(|_| freezes).for_each(Making::mark_snapshot);
+
+        let heads = self.heads(parts.iter().map(|part| part.slot));
+        let commitment = Commitment { heads, extracts: making.as_ref().map(Making::root) };
+        leaves.hash();
+        let tree = Tree::new(std::mem::take(&mut leaves.hashes));
+        let (outcome_count, handovers) = (tree.leaf_count(), next_sets.iter().map(|set| set.hash()).collect());
+        let results = Results { outcomes: tree.root(), outcome_count, channels: commitment.digest(), handovers };
+        let block = Header { draft: draft.clone(), results: results.clone() }.hash();
+
+        self.note_block(&place, draft, block);
+        let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(extracts));
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
-        self.blocks.entry(block).or_insert(Executed { heads, deciders: 0, receipts });
-        self.after_merge = draft.is_merge();
-        Execution { results, next_sets, frozen, footprint, work: Vec::new() }
+        making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
+        self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
+        Execution { results, next_sets, frozen, footprint, work }
     }
 
     /// The channel heads of the sides at `slots`, as they are now.

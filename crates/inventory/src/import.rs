@@ -14,7 +14,7 @@ use chimera_types::{
 
 use crate::Inventory;
 use crate::business::ACCOUNTS_MAX;
-use crate::channel::{Channel, ChannelHead, Heads, Item, Transfer, extend_chain};
+use crate::channel::{Channel, ChannelHead, Commitment, Heads, Item, Transfer, extend_chain};
 use crate::execute::Checks;
 use crate::policies::Policy;
 use crate::pools::Change;
@@ -33,7 +33,7 @@ pub struct Export {
     pub from: PartitionId,
     pub to: PartitionId,
     proof: Proof,
-    heads: Heads,
+    commitment: Commitment,
     outbox: Arc<VecDeque<Transfer>>,
     sets: Arc<Sets>,
 }
@@ -45,6 +45,7 @@ pub struct PeerHandover {
     pub handover: Arc<Handover>,
 }
 
+/// The root of the proven block's extracts follows, unless that is older than those.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ImportBytes {
     ledger: LedgerId,
@@ -67,9 +68,13 @@ pub struct Import {
 }
 
 impl Import {
-    pub fn open(bytes: &[u8], partition: PartitionId) -> Option<Import> {
-        let ImportBytes { ledger, proof, heads, prior, transfers, later } = borsh::from_slice(bytes).ok()?;
-        let head = heads.get(ledger, partition).filter(|_| heads.rules_of(&proof.header).is_some())?;
+    pub fn open(mut bytes: &[u8], partition: PartitionId) -> Option<Import> {
+        let ImportBytes { ledger, proof, heads, prior, transfers, later } =
+            ImportBytes::deserialize(&mut bytes).ok()?;
+        let extracts = (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose().ok()?;
+        let commitment = Commitment { heads, extracts };
+        let head =
+            commitment.heads.get(ledger, partition).filter(|_| commitment.digest() == proof.header.results.channels)?;
         let first = head.sent.checked_sub((transfers.len() + later.len()) as u64)?;
         let digests = transfers.iter().map(|bytes| Hash::of_bulk(bytes)).chain(later);
         if digests.fold(prior, extend_chain) != head.chain {
@@ -259,7 +264,7 @@ impl Inventory {
             from: self.partition,
             to,
             proof: proof.clone(),
-            heads: executed.heads.clone(),
+            commitment: executed.commitment.clone(),
             outbox: channel.outbox.clone(),
             sets: sets.clone(),
         };
@@ -285,7 +290,7 @@ impl Inventory {
     }
 
     fn entries_for(&self, export: &Export) -> Vec<Entry> {
-        let Export { ledger, proof, heads, outbox, sets, .. } = export;
+        let Export { ledger, proof, commitment: Commitment { heads, extracts }, outbox, sets, .. } = export;
         let channel = self.channel_for(export);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
         let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
@@ -322,7 +327,8 @@ impl Inventory {
                 transfers: outbox.range(start..end).map(|transfer| transfer.bytes.clone()).collect(),
                 later: outbox.range(end..).map(|transfer| transfer.digest).collect(),
             };
-            entries.push(entry(IMPORT_TAG, &import));
+            entries
+                .push(extracts.map_or_else(|| entry(IMPORT_TAG, &import), |root| entry(IMPORT_TAG, &(&import, root))));
             if end == outbox.len() {
                 return entries;
             }

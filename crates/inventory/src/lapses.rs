@@ -47,6 +47,22 @@ impl Lapses {
         self.holds.contains(&hold)
     }
 
+    /// Those that an earlier state of the same side lacks.
+    pub fn beyond<'a>(&'a self, earlier: &'a Lapses) -> impl Iterator<Item = Ordinal> {
+        let any = self.count() != earlier.count() || earlier.ended_at.is_some();
+        self.holds.iter().take_while(move |_| any).copied().filter(|&hold| !earlier.contains(hold))
+    }
+
+    pub fn insert(&mut self, hold: Ordinal) {
+        self.holds.insert_mut(hold);
+        self.ended_at = None;
+    }
+
+    /// The merge's child at this height ends them all.
+    pub fn end_at(&mut self, height: Height) {
+        (self.ended_at, self.due_ms) = (Some(height), None);
+    }
+
     pub fn count(&self) -> u64 {
         self.holds.size() as u64
     }
@@ -108,8 +124,7 @@ impl Side {
             return None;
         }
         let partner = hold.partner(records, Ordinal::MAX).filter(|partner| !lapses.contains(partner.ordinal));
-        lapses.holds.insert_mut(ordinal);
-        lapses.ended_at = None;
+        lapses.insert(ordinal);
         let freed = only_in([hold.holds()], partner.as_ref().map(Live::holds));
         for held in freed.iter().filter(|held| held.ledger == self.ledger) {
             self.pools.change(held.pool.0 as u32, Change::Lapse, &held.units);
@@ -122,9 +137,7 @@ impl Market<'_> {
     /// In a merge's child, once it has voided: ends every hold that has lapsed on any side.
     pub fn end_lapsed_holds(&mut self) {
         for slot in 0..self.sides.len() {
-            let lapses = &mut self.sides[slot].state.summary.lapses;
-            (lapses.ended_at, lapses.due_ms) = (Some(self.height), None);
-            for &ordinal in &lapses.holds.clone() {
+            for &ordinal in &self.sides[slot].state.summary.lapses.holds.clone() {
                 if let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX) {
                     self.end(&hold, BookingState::Expired);
                 }

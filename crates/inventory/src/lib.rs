@@ -20,6 +20,7 @@ mod live;
 mod market;
 mod overdue;
 mod packed;
+mod place;
 mod policies;
 mod pools;
 mod prepare;
@@ -43,6 +44,7 @@ mod unit_set;
 mod upgrade;
 mod usage;
 mod validators;
+mod views;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,13 +54,13 @@ use bytes::Bytes;
 use chimera_ops::{Author, Commands};
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, Network, PartitionId,
-    Party, Rejection, Workers,
+    Party, Rejection, Views, Workers,
 };
 
 use crate::book::Book;
 pub use crate::bookings::BookingsPage;
 use crate::catalog::Catalog;
-use crate::channel::Heads;
+use crate::channel::Commitment;
 use crate::disputes::Disputes;
 use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
@@ -76,6 +78,7 @@ pub use crate::size::SIDE_BYTES_DEFAULT;
 pub use crate::storage::ColdStorage;
 pub use crate::sweep::{PREEMPTION_MS, RETENTION_MS};
 use crate::track::Track;
+use crate::views::{Exports, History, Mirror};
 
 /// About 300,000 ordinary bookings, which a restart replays in about a second.
 pub const SNAPSHOT_WORK_DEFAULT: u64 = 4_000_000;
@@ -103,10 +106,12 @@ impl Config {
 }
 
 struct Executed {
-    heads: Heads,
+    commitment: Commitment,
     /// The sides, as bits, whose ledgers have decided the block.
     deciders: u8,
     receipts: Option<Arc<Receipts>>,
+    /// In a mirror: those of its parties whose parts it wasn't shown.
+    lacking: Vec<Author>,
 }
 
 pub struct Inventory {
@@ -129,6 +134,10 @@ pub struct Inventory {
     commands: Commands,
     scratch: Scratch,
     overdue: Overdue,
+    /// A gateway has this, and a validator the two that follow.
+    mirror: Option<Mirror>,
+    history: History,
+    exports: Exports,
 }
 
 impl Inventory {
@@ -136,7 +145,17 @@ impl Inventory {
     pub fn new(network: Arc<Network>, partition: PartitionId, config: Config) -> Inventory {
         let (book, sides) = Inventory::empty_state(&network, partition, &config);
         let origin = (network.origin(partition), 0);
-        Inventory::rooted(network, partition, config, origin, book, sides)
+        Inventory::rooted(network, partition, config, origin, (book, sides), None)
+    }
+
+    /// The same for a gateway, which is shown only what concerns the parties that it acts for with these keys.
+    pub fn mirror(
+        network: Arc<Network>,
+        partition: PartitionId,
+        config: Config,
+        roles: Vec<(Author, Identity)>,
+    ) -> Inventory {
+        Inventory { mirror: Some(Mirror::new(roles)), ..Inventory::new(network, partition, config) }
     }
 
     fn empty_state(network: &Arc<Network>, partition: PartitionId, config: &Config) -> (Book, Vec<Side>) {
@@ -149,8 +168,8 @@ impl Inventory {
         partition: PartitionId,
         config: Config,
         (root, height): (Hash, Height),
-        book: Book,
-        sides: Vec<Side>,
+        (book, sides): (Book, Vec<Side>),
+        extracts: Option<Hash>,
     ) -> Inventory {
         let mut inventory = Inventory {
             network,
@@ -167,9 +186,12 @@ impl Inventory {
             commands: Commands::default(),
             scratch: Scratch::default(),
             overdue: Overdue::default(),
+            mirror: None,
+            history: History::default(),
+            exports: Exports::default(),
         };
-        let heads = inventory.heads(0..inventory.sides.len());
-        inventory.blocks.insert(root, Executed { heads, deciders: 0, receipts: None });
+        let commitment = Commitment { heads: inventory.heads(0..inventory.sides.len()), extracts };
+        inventory.blocks.insert(root, Executed { commitment, deciders: 0, receipts: None, lacking: Vec::new() });
         inventory
     }
 
@@ -213,12 +235,15 @@ impl Application for Inventory {
         self.sides.iter_mut().for_each(|side| side.discard(block));
         self.book.discard(block);
         self.blocks.remove(block);
+        self.history.discard(block);
     }
 
     fn decide(&mut self, ledger: LedgerId, block: &Hash) {
         let Some((slot, executed)) = self.slot(ledger).zip(self.blocks.get_mut(block)) else { return };
         executed.deciders |= 1 << slot;
-        if executed.deciders.count_ones() as usize == self.sides.len() {
+        let committed = executed.deciders.count_ones() as usize == self.sides.len();
+        self.mirror.iter_mut().for_each(|mirror| mirror.note_decided(&executed.lacking, ledger, committed));
+        if committed {
             self.book.decide(*block);
         }
         let side = &mut self.sides[slot];
@@ -231,26 +256,31 @@ impl Application for Inventory {
     }
 
     fn prune(&mut self, root: &Hash) {
+        let hot_chunks = self.config.cold.as_ref().map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks);
+        let on_book = self.book.ancestors(*root);
         self.book.prune(*root);
         self.sides.iter_mut().for_each(|side| side.prune(*root));
-        self.blocks.retain(|block, _| self.sides.iter().any(|side| side.mark(block).is_some()));
+        for (block, _) in
+            self.blocks.extract_if(.., |block, _| self.sides.iter().all(|side| side.mark(block).is_none()))
+        {
+            self.history.retire(block, on_book.contains(&block), hot_chunks);
+        }
     }
 
     fn due_ms(&self) -> Option<u64> {
         let book = &self.book.state;
-        let expiry = book.first_deadline_ms();
+        if self.mirror.is_some() {
+            return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
+        }
         let keys = self.sides.iter().map(|side| side.state.summary.sweep.due_ms(&side.state.keys));
         let sweeps = keys.chain([book.summary.sweep.due_ms(&book.records)]);
         let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
-        sweeps
-            .chain([
-                self.after_merge.then_some(0),
-                self.has_orders_to_carry_out().then_some(book.summary.time_ms),
-                expiry,
-                book.summary.v2.recount.due_ms(retired_ms, book.summary.time_ms),
-            ])
-            .flatten()
-            .min()
+        let recount = book.summary.v2.recount.due_ms(retired_ms, book.summary.time_ms);
+        // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
+        let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
+        let now = (self.after_merge || awaits_upgrade).then_some(0);
+        let revoking = self.has_orders_to_carry_out().then_some(book.summary.time_ms);
+        sweeps.chain([now, revoking, book.first_deadline_ms(), recount]).flatten().min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {
@@ -265,6 +295,10 @@ impl Application for Inventory {
         let mut ledgers = self.sides.iter().map(|side| side.state.ledger);
         let operated = ledgers.find(|&ledger| self.may_sign(&Author::Operator(ledger), key));
         operated.map(Party::Operator).or_else(|| self.account_of(key).map(Party::account))
+    }
+
+    fn views(&mut self) -> Option<&mut dyn Views> {
+        Some(self)
     }
 
     fn snapshot_stored(&mut self, pieces: &[Hash]) {

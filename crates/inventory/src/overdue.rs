@@ -16,7 +16,7 @@ use crate::track::Track;
 
 /// The longest that a hold's units read as booked after its deadline. An expiry commits in well under half of it.
 pub const OVERDUE_GRACE_MS: u64 = 1_000;
-const STEP_MS: u64 = OVERDUE_GRACE_MS / 2;
+pub const STEP_MS: u64 = OVERDUE_GRACE_MS / 2;
 
 /// Holds have no index by pool, so the first read that needs one builds it, and later ones extend it.
 #[derive(Default)]
@@ -30,9 +30,14 @@ struct Index {
     pools: BTreeMap<(LedgerId, u64), Units>,
 }
 
+/// The holds with deadlines up to this time are overdue by a reader's clock.
+pub fn until_ms(now_ms: u64) -> u64 {
+    now_ms.saturating_sub(STEP_MS) / STEP_MS * STEP_MS
+}
+
 impl Overdue {
     pub fn units(&self, book: &Track<Book>, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
-        let until_ms = now_ms.saturating_sub(STEP_MS) / STEP_MS * STEP_MS;
+        let until_ms = until_ms(now_ms);
         book.decided().first_deadline_ms.filter(|&deadline_ms| deadline_ms <= until_ms)?;
         let mut index = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if index.committed != Some(book.decided_block()) {

@@ -91,6 +91,12 @@ impl Policies {
         }
     }
 
+    /// What this block has set, in order of pool.
+    pub fn changes(&self) -> Vec<(u32, Policy)> {
+        let pools = std::collections::BTreeSet::from_iter(self.changed.iter().copied());
+        pools.into_iter().map(|pool| (pool, self.get_or_default(pool))).collect()
+    }
+
     pub fn begin_block(&mut self) {
         if !self.changed.is_empty() {
             self.changed = Arc::default();

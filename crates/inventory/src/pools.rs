@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use chimera_ops::codec::append;
+use chimera_ops::limits::POOL_NAME_BYTES_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{PoolRules, Run, Units};
 use chimera_types::Piece;
@@ -223,6 +224,35 @@ impl Pools {
             self.names.push(name.as_bytes());
             self.numbers.insert(self.numbers.probe(&digest.0), number.into());
             number
+        })
+    }
+
+    /// Adds a pool, unless its name is too long or taken.
+    pub fn create(&mut self, name: &str) -> bool {
+        let count = self.mark().count;
+        name.len() <= POOL_NAME_BYTES_MAX && self.find_or_create(name) == count
+    }
+
+    /// Makes changes on another's word, as far as each is one that its inverse undoes. Returns whether all were.
+    pub fn try_changes(&mut self, changes: &[(u32, Change, Run)]) -> bool {
+        const AHEAD: usize = 8;
+        let count = self.mark().count;
+        changes.iter().enumerate().all(|(index, &(pool, change, run))| {
+            changes.get(index + AHEAD).filter(|next| next.0 < count).inspect(|next| self.prefetch(next.0));
+            let among = |set: Cow<UnitSet>| set.intersection(&run.into()).len();
+            let is_possible = pool < count
+                && match change {
+                    Change::Take => among(self.free(pool)) == run.size(),
+                    Change::Leave => among(self.free(pool)).min(among(self.present(pool))) == run.size(),
+                    Change::Free | Change::Lapse => among(self.free(pool)) == 0,
+                    Change::Arrive => among(self.free(pool)) + among(self.present(pool)) == 0,
+                    Change::Retire => !self.get(pool).is_retired(),
+                    _ => false,
+                };
+            if is_possible {
+                self.change_run(pool, change, run);
+            }
+            is_possible
         })
     }
 

@@ -128,11 +128,11 @@ impl Inventory {
     /// Reads of two partitions show no unit twice as long as neither has received more than the other has sent.
     pub fn channel_in(&self, view: View, ledger: LedgerId, peer: PartitionId) -> Counts {
         let channel = self.side(ledger).and_then(|side| self.mark(view, side).summary.channels.get(&peer));
-        channel.map_or_else(Counts::default, |channel| Counts {
+        channel.map(|channel| channel.status(ledger)).map_or_else(Counts::default, |channel| Counts {
             sent: channel.head.sent,
             received: channel.head.received,
-            unacknowledged: channel.outbox.len() as u64,
-            peer_epoch: channel.peer_sets.latest(ledger).id.epoch,
+            unacknowledged: channel.unacknowledged,
+            peer_epoch: channel.peer_epoch,
         })
     }
 
@@ -151,7 +151,11 @@ impl Inventory {
 
     fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, now_ms: u64) -> PoolView {
         let mut view = side.pools.view(pool, self.pending(mark));
-        if let Some(overdue) = self.overdue.units(&self.book, side.ledger, pool, now_ms) {
+        let overdue = match self.mirror {
+            Some(_) => self.book.decided().summary.mirrored.overdue(side.ledger, pool, now_ms),
+            None => self.overdue.units(&self.book, side.ledger, pool, now_ms),
+        };
+        if let Some(overdue) = overdue {
             view.booked.intersection(&overdue).runs().iter().for_each(|&run| view.pending.insert(run));
             view.booked = view.booked.without(&overdue);
         }

@@ -1,52 +1,146 @@
 //! The leaves of one block.
 
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Author, Leaf, Notes, OpKind, Reason, Receipt, Scope, Verdict};
 use chimera_types::merkle::{self, Tree};
-use chimera_types::{Hash, Height, LedgerId, PartitionId, Rules};
+use chimera_types::{Hash, Header, Height, LedgerId, PartitionId, Results, Rules};
 
 use crate::records::{Answer, Found, Records};
 
 const UNHASHED_MAX: usize = chimera_types::SIDE_BY_SIDE;
 
+/// Where an entry's leaves are among its block's.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Placed {
+    pub entry: Hash,
+    pub work: Var,
+    first: Var,
+    count: Var,
+    /// The commands whose leaves are no outcomes.
+    put_off: Vec<(Var, Reason)>,
+}
+
+/// Some of a block's leaves, in order, and what leads from them to its root.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proven {
+    bytes: Vec<u8>,
+    lengths: Vec<Var>,
+    siblings: Vec<Hash>,
+}
+
 /// The outcomes of an executed block. They can be read on any thread.
+///
+/// A validator has those of every entry, in the block's order. A mirror has those of its own parties' batches.
 pub struct Receipts {
     partition: PartitionId,
     block: Hash,
     tree: Tree,
-    leaves: Leaves,
+    /// Each with the place of its first leaf among those here.
+    entries: Vec<(Placed, usize)>,
+    bytes: Vec<u8>,
+    leaf_ends: Vec<usize>,
+}
+
+impl Placed {
+    fn positions(&self) -> Range<u64> {
+        self.first.0..self.first.0.saturating_add(self.count.0)
+    }
 }
 
 impl Receipts {
     pub(crate) fn new(partition: PartitionId, block: Hash, tree: Tree, leaves: Leaves) -> Receipts {
-        Receipts { partition, block, tree, leaves }
+        let Leaves { bytes, leaf_ends, entries, .. } = leaves;
+        let entries =
+            entries.into_iter().map(|placed| (placed.first.0 as usize, placed)).map(|(at, placed)| (placed, at));
+        Receipts { partition, block, tree, entries: entries.collect(), bytes, leaf_ends }
     }
 
-    /// Whether the batch at this position in the block was executed. If not, it was unauthorized or for another era,
-    /// or named a pool by a number that this chain doesn't have.
+    /// The leaves of these batches, for a follower.
+    pub(crate) fn prove<'a>(&self, batches: impl Iterator<Item = &'a Placed>) -> Proven {
+        let mut positions: Vec<u32> = batches.flat_map(Placed::positions).map(|position| position as u32).collect();
+        positions.sort();
+        let leaves = positions.iter().filter_map(|&position| self.leaf(position as usize));
+        let lengths: Vec<_> = leaves.clone().map(|leaf| Var(leaf.len() as u64)).collect();
+        let mut bytes = Vec::with_capacity(lengths.iter().map(|length| length.0 as usize).sum());
+        leaves.for_each(|leaf| bytes.extend_from_slice(leaf));
+        Proven { bytes, lengths, siblings: self.tree.siblings(&positions) }
+    }
+
+    /// Fails unless the leaves, if they have come, are exactly the batches' in this block.
+    pub(crate) fn mirrored(
+        partition: PartitionId,
+        header: &Header,
+        mut batches: Vec<Placed>,
+        proven: Option<Proven>,
+    ) -> Option<Receipts> {
+        batches.sort_by_key(|placed| placed.first);
+        let (mut tree, mut bytes, mut leaf_ends) = (Tree::new(Vec::new()), Vec::new(), Vec::new());
+        if let Some(proven) = proven {
+            let (mut lengths, mut rest, mut hashes) = (proven.lengths.iter(), &proven.bytes[..], Vec::new());
+            for position in batches.iter().flat_map(Placed::positions) {
+                hashes.push((
+                    position.try_into().ok()?,
+                    merkle::leaf(rest.split_off(..lengths.next()?.0.try_into().ok()?)?),
+                ));
+                leaf_ends.push(proven.bytes.len() - rest.len());
+            }
+            if !hashes.is_empty() {
+                let Results { outcomes, outcome_count, .. } = header.results;
+                tree =
+                    Tree::partial(outcome_count, &hashes, &proven.siblings).filter(|tree| tree.root() == outcomes)?;
+            }
+            bytes = proven.bytes;
+        }
+        let place = |next: &mut usize, placed: Placed| {
+            let first = std::mem::replace(next, next.saturating_add(placed.count.0 as usize));
+            Some((placed, first))
+        };
+        let entries = batches.into_iter().scan(0, place).collect();
+        Some(Receipts { partition, block: header.hash(), tree, entries, bytes, leaf_ends })
+    }
+
+    /// About what it takes in memory.
+    pub(crate) fn size(&self) -> usize {
+        let per_leaf = size_of::<usize>() + 2 * size_of::<Hash>();
+        self.bytes.capacity() + self.leaf_ends.len() * per_leaf + self.entries.len() * size_of::<Placed>()
+    }
+
+    /// The hashes of the entries. The other methods take a position among these.
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = Hash> {
+        self.entries.iter().map(|(placed, _)| placed.entry)
+    }
+
+    /// Whether a batch was executed. If not, it was unauthorized or for another era, or named a pool by a number that
+    /// this chain doesn't have.
     pub fn had_effect(&self, entry: usize) -> bool {
-        self.position(entry, 0).is_some()
+        self.entries.get(entry).is_some_and(|(placed, _)| placed.count.0 > 0)
+    }
+
+    /// Whether there are receipts for it. A mirror that was far behind is told only that it was executed.
+    pub fn has_outcomes(&self, entry: usize) -> bool {
+        self.had_effect(entry) && !self.leaf_ends.is_empty()
     }
 
     /// Why the command changed nothing and must be sent again, if so.
     pub fn put_off(&self, entry: usize, command: usize) -> Option<Reason> {
-        let (position, put_off) = (self.position(entry, command)?, &self.leaves.put_off);
-        put_off.binary_search_by_key(&position, |&(position, _)| position).ok().map(|at| put_off[at].1)
+        let put_off = &self.entries.get(entry)?.0.put_off;
+        put_off.binary_search_by_key(&Var(command as u64), |&(command, _)| command).ok().map(|at| put_off[at].1)
     }
 
-    fn position(&self, entry: usize, command: usize) -> Option<usize> {
-        let ends = &self.leaves.entry_ends;
-        let start = entry.checked_sub(1).map_or(Some(&0), |before| ends.get(before))?;
-        Some(start + command).filter(|position| ends.get(entry).is_some_and(|end| position < end))
+    fn leaf(&self, index: usize) -> Option<&[u8]> {
+        let end = *self.leaf_ends.get(index)?;
+        Some(&self.bytes[index.checked_sub(1).map_or(0, |before| self.leaf_ends[before])..end])
     }
 
-    /// The receipt for one command of the batch at position `entry` in the block.
+    /// The receipt for one command of a batch.
     pub fn receipt(&self, entry: usize, command: usize) -> Option<Receipt> {
-        let (position, Leaves { bytes, leaf_ends, .. }) = (self.position(entry, command)?, &self.leaves);
-        let start = position.checked_sub(1).map_or(0, |before| leaf_ends[before]);
-        let leaf = Leaf::read(&bytes[start..leaf_ends[position]])?;
-        let position = position as u32;
+        let (placed, first) = self.entries.get(entry)?;
+        let position = placed.positions().nth(command)? as u32;
+        let leaf = Leaf::read(self.leaf(first.checked_add(command)?)?)?;
         Some(Receipt { partition: self.partition, block: self.block, leaf, position, path: self.tree.path(position) })
     }
 }
@@ -67,9 +161,10 @@ pub(crate) struct Leaves {
     bytes: Vec<u8>,
     hashed_bytes: usize,
     leaf_ends: Vec<usize>,
-    entry_ends: Vec<usize>,
-    /// The positions of the leaves that are no outcomes.
-    put_off: Vec<(usize, Reason)>,
+    entries: Vec<Placed>,
+    /// The position of the first leaf of the entry in hand, and those of its commands that were put off.
+    first: u64,
+    put_off: Vec<(Var, Reason)>,
 }
 
 impl Leaves {
@@ -85,7 +180,8 @@ impl Leaves {
             bytes: Vec::with_capacity(LEAF_BYTES * if keep { leaves } else { leaves.min(UNHASHED_MAX) }),
             hashed_bytes: 0,
             leaf_ends: Vec::with_capacity(leaves),
-            entry_ends: Vec::with_capacity(entries),
+            entries: Vec::with_capacity(entries),
+            first: 0,
             put_off: Vec::new(),
         }
     }
@@ -94,8 +190,12 @@ impl Leaves {
         Var(self.leaf_ends.len() as u64)
     }
 
-    pub fn end_entry(&mut self) {
-        self.entry_ends.push(self.leaf_ends.len());
+    pub fn end_entry(&mut self, entry: Hash, work: u64) -> Placed {
+        let first = std::mem::replace(&mut self.first, self.leaf_ends.len() as u64);
+        let (count, put_off) = (Var(self.first - first), std::mem::take(&mut self.put_off));
+        let placed = Placed { entry, work: Var(work), first: Var(first), count, put_off };
+        self.entries.push(placed.clone());
+        placed
     }
 
     /// Adds the leaf of a command that was first answered at `height`.
@@ -112,7 +212,7 @@ impl Leaves {
 
     /// Adds the leaf of a command that changed nothing, and left its key unused.
     pub fn put_off(&mut self, subject: &Subject, height: Height, reason: Reason) {
-        self.put_off.push((self.leaf_ends.len(), reason));
+        self.put_off.push((Var(self.leaf_ends.len() as u64 - self.first), reason));
         let answer = Answer { index: self.next_index(), verdict: Verdict::refused(reason), ..Answer::default() };
         self.write(subject, Var(height), &answer, |_, _| PoolDigest([0; 16]), true);
     }

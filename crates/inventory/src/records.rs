@@ -3,6 +3,7 @@
 //! Records are only appended. A booking changes state through a later record under the same key, so an older state
 //! is read by ignoring later records, and a block is undone by dropping them.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +14,9 @@ use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Effect, Held, Remarks, Verdict};
 use chimera_types::{Hash, LedgerId, PartitionId, Piece};
 
-use crate::storage::{BlobReader, CHUNK_ITEMS, Chunk, Chunks, Entries, Full, GROUP_ITEMS, Index, POSITION_BITS, Probe};
+use crate::storage::{
+    BlobReader, CHUNK_ITEMS, Chunk, Chunks, Digester, Entries, Full, GROUP_ITEMS, Index, POSITION_BITS, Probe,
+};
 use crate::sweep::Pruned;
 use crate::{Config, HOT_CHUNKS_DEFAULT};
 
@@ -129,7 +132,7 @@ impl Answer {
     }
 
     #[inline]
-    fn write(&self, bytes: &mut Vec<u8>) {
+    pub fn write(&self, bytes: &mut Vec<u8>) {
         append(bytes, self);
         if self.time_ms.0 > 0 {
             append(bytes, &self.time_ms);
@@ -139,15 +142,20 @@ impl Answer {
         }
     }
 
-    fn read(mut bytes: &[u8]) -> borsh::io::Result<Answer> {
-        let mut answer = Answer::deserialize(&mut bytes)?;
-        if !bytes.is_empty() {
-            answer.time_ms = Var::deserialize(&mut bytes)?;
-        }
-        if !bytes.is_empty() {
-            answer.trailer = borsh::from_slice(bytes)?;
-        }
-        Ok(answer)
+    pub fn read(bytes: &[u8]) -> borsh::io::Result<Answer> {
+        let mut answer = Answer::default();
+        answer.read_over(bytes).map(|()| answer)
+    }
+
+    /// Decodes in place, since an answer is dear to move.
+    #[inline]
+    pub fn read_over(&mut self, mut bytes: &[u8]) -> borsh::io::Result<()> {
+        (self.operation, self.index, self.verdict) = BorshDeserialize::deserialize(&mut bytes)?;
+        self.holds.read_over(&mut bytes)?;
+        self.others.read_over(&mut bytes)?;
+        self.time_ms = if bytes.is_empty() { Var(0) } else { Var::deserialize(&mut bytes)? };
+        self.trailer = if bytes.is_empty() { Trailer::default() } else { borsh::from_slice(bytes)? };
+        Ok(())
     }
 }
 
@@ -251,6 +259,12 @@ impl Records {
 
     pub fn prefetch(&self, probes: &[Probe]) {
         probes.iter().for_each(|&probe| self.index.prefetch(probe));
+    }
+
+    /// The bytes of a record. One that was pruned has none.
+    #[inline]
+    pub fn raw(&self, ordinal: Ordinal) -> Cow<'_, [u8]> {
+        self.chunks.get(ordinal)
     }
 
     /// Nothing for a record that was pruned.
@@ -382,6 +396,56 @@ impl Records {
         });
     }
 
+    /// Takes over records from a validator's, in order of ordinal, and shows each new one to `visit`. All others up to
+    /// `end` stay empty, and an empty one prunes. If it fails they were malformed, and it must be rewound.
+    pub fn mirror(
+        &mut self,
+        records: &[(Ordinal, Cow<[u8]>)],
+        end: Ordinal,
+        time_ms: u64,
+        mut visit: impl FnMut(Ordinal, &Head),
+    ) -> Option<()> {
+        let (old, new) = records.split_at(records.partition_point(|(ordinal, _)| *ordinal < self.len()));
+        for pruned in old.chunk_by(|one, other| one.0 / CHUNK_ITEMS == other.0 / CHUNK_ITEMS) {
+            let number =
+                Some((pruned[0].0 / CHUNK_ITEMS) as usize).filter(|&number| number < self.chunks.full().len())?;
+            let chunk = self.chunks.load(number);
+            let mut kept: Vec<_> = (0..CHUNK_ITEMS as usize).map(|slot| !chunk.get(slot).is_empty()).collect();
+            pruned.iter().for_each(|(ordinal, _)| kept[(ordinal % CHUNK_ITEMS) as usize] = false);
+            self.replace_chunk(number, chunk.retaining(&kept));
+        }
+        for (ordinal, record) in new {
+            let mut rest = &record[..];
+            let head = Head::deserialize(&mut rest).ok().filter(|_| *ordinal < end)?;
+            if head.role.has_answer() {
+                Answer::read(rest).ok()?;
+            }
+            (self.len()..*ordinal).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
+            visit(*ordinal, &head);
+            self.index.insert(self.probe_of(&head), *ordinal);
+            self.chunks.push(time_ms, |bytes| bytes.extend_from_slice(record));
+        }
+        (self.len()..end).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
+        Some(())
+    }
+
+    /// The chunks that were pruned since `mark`, by number and as they were before.
+    pub fn chunks_replaced_since(&self, mark: RecordsMark) -> impl Iterator<Item = (u64, &Chunk)> {
+        self.swaps[(mark.swaps - self.swaps_forgotten) as usize..].iter().map(|(number, old)| (*number as u64, old))
+    }
+
+    /// The records that those have lost, with their accounts.
+    pub fn pruned_since(&self, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
+        let lost = self.chunks_replaced_since(mark).flat_map(|(number, old)| {
+            let new = self.chunks.load(number as usize);
+            let slots = (0..old.count()).filter(move |&slot| new.get(slot).is_empty());
+            slots.filter_map(move |slot| {
+                Some((number * CHUNK_ITEMS + slot as u64, head_of(old.get(slot))?.name.account))
+            })
+        });
+        lost.collect()
+    }
+
     /// Fills the open chunk up with empty records if it has become large.
     pub fn close_large_chunk(&mut self, time_ms: u64) {
         while self.chunks.open_bytes() >= CHUNK_BYTES_FULL {
@@ -461,8 +525,18 @@ impl Records {
         self.chunks.freeze()
     }
 
+    /// Like [`Records::freeze`], and also returns the chunks, which have their digests once the pieces have been taken.
+    pub fn freeze_with(&self, digests: Digester) -> (impl Iterator<Item = Piece> + Send + use<>, Vec<Full>) {
+        self.chunks.freeze_with(Some(digests))
+    }
+
     /// Fills records that are still empty, and shows `visit` those that start or end a hold.
-    pub fn restore(&mut self, reader: &mut BlobReader, mut visit: impl FnMut(Ordinal, &Head)) -> Result<(), String> {
+    pub fn restore(
+        &mut self,
+        reader: &mut BlobReader,
+        digests: Option<&Digester>,
+        mut visit: impl FnMut(Ordinal, &Head),
+    ) -> Result<(), String> {
         let study = |chunk: &Chunk, first| {
             let (mut probes, mut holds) = (Vec::with_capacity(chunk.count()), Vec::new());
             for (slot, ordinal) in (0..chunk.count()).zip(first..) {
@@ -476,7 +550,7 @@ impl Records {
             Ok((probes, holds))
         };
         let mut entries = Entries::default();
-        self.chunks.restore(reader, study, |(probes, holds)| {
+        self.chunks.restore(reader, digests, study, |(probes, holds)| {
             probes.into_iter().for_each(|(probe, ordinal)| entries.push(probe, ordinal));
             holds.iter().for_each(|(ordinal, head)| visit(*ordinal, head));
         })?;

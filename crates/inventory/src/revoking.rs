@@ -56,6 +56,11 @@ pub struct Progress {
 }
 
 impl Orders {
+    /// A gateway is told only how many there have been.
+    pub fn counted(count: u64) -> Orders {
+        Orders { first: count, ..Orders::default() }
+    }
+
     /// How many the side has ever had.
     pub fn count(&self) -> u64 {
         self.first + self.queue.size() as u64
@@ -76,6 +81,12 @@ impl Orders {
             self.queue.remove_mut(&self.first);
             self.first += 1;
         }
+    }
+}
+
+impl Progress {
+    pub fn counted(done: u64) -> Progress {
+        Progress { done, next: 0 }
     }
 }
 

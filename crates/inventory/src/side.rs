@@ -51,6 +51,8 @@ pub struct SideV2 {
     pub pruned: Pruned,
     /// The pools that a recovery has taken off sale.
     pub withheld: Arc<std::collections::BTreeSet<u32>>,
+    /// A digest of every entry so far, from which extracts get their salts. Only validators know it.
+    pub secret: Hash,
 }
 
 /// The small part of a side, which every block copies.
@@ -94,6 +96,10 @@ pub struct Side {
 }
 
 impl Authority {
+    pub fn admits(&self, account: &str, signer: &Identity) -> bool {
+        self.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
+    }
+
     pub fn drop_weak_keys(&mut self) {
         let lists = self.accounts.values_mut().map(|account| &mut account.identities).chain([&mut self.operators]);
         lists.for_each(|keys| keys.retain(|key| !key.is_weak()));
@@ -102,7 +108,7 @@ impl Authority {
 
 impl SideSummary {
     pub fn admits(&self, account: &str, signer: &Identity) -> bool {
-        self.authority.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
+        self.authority.admits(account, signer)
     }
 
     pub fn is_congested(&self) -> bool {

@@ -14,31 +14,44 @@ use crate::book::Book;
 use crate::channel::{ChannelHead, Transfer};
 use crate::pools::Change;
 use crate::side::{Authority, Side, Unsettled};
-use crate::storage::{Blob, BlobReader, Pieces};
+use crate::storage::{Blob, BlobReader, Digester, Pieces};
 use crate::sweep::Sweep;
+use crate::views::{MIRROR_FORMAT, PublicState, Section, digests_of};
 
 /// Fewer full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
 const REQUESTS_PER_SNAPSHOT: u64 = 80;
 
 /// What the snapshot's thread calls to get some of the pieces.
-type Part = Box<dyn FnOnce() -> Pieces + Send>;
+pub type Part = Box<dyn FnOnce() -> Pieces + Send>;
+type Assembly = Box<dyn FnOnce(Vec<(Section, Pieces)>) -> Pieces + Send>;
 
-struct FrozenState(Vec<Part>);
+pub struct FrozenState {
+    parts: Vec<(Section, Part)>,
+    assemble: Assembly,
+}
+
+impl FrozenState {
+    /// Nobody else is sent a mirror's snapshot, so it needs no indexes.
+    pub fn of_mirror(parts: Vec<Part>) -> FrozenState {
+        let assemble =
+            Box::new(|parts: Vec<(_, Pieces)>| Box::new(parts.into_iter().flat_map(|(_, pieces)| pieces)) as Pieces);
+        FrozenState { parts: parts.into_iter().map(|part| (Section::Validators, part)).collect(), assemble }
+    }
+}
 
 impl Frozen for FrozenState {
     /// Starts every part at once, which lets go of the pools long before the pieces are written.
     fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
-        let started: Vec<Pieces> = self.0.into_iter().map(|part| part()).collect();
-        Box::new(started.into_iter().flatten())
+        (self.assemble)(self.parts.into_iter().map(|(section, part)| (section, part())).collect())
     }
 }
 
-fn part(pieces: impl Iterator<Item = Piece> + Send + 'static) -> Part {
+pub fn part(pieces: impl Iterator<Item = Piece> + Send + 'static) -> Part {
     Box::new(|| Box::new(pieces))
 }
 
 /// A blob that the snapshot's thread will encode.
-fn later(value: impl BorshSerialize + Send + 'static) -> Part {
+pub fn later(value: impl BorshSerialize + Send + 'static) -> Part {
     Box::new(move || Box::new(Blob::of(&value).pieces().map(Piece::from)))
 }
 
@@ -73,39 +86,60 @@ impl Inventory {
         *done >= between
     }
 
-    pub(crate) fn freeze(&mut self) -> Box<dyn Frozen> {
-        let book = &mut self.book.state;
-        book.summary.work_since_snapshot = 0;
+    fn digester(&self) -> Digester {
+        let ledgers = self.network.ledgers_of(self.partition).to_vec();
+        Arc::new(move |chunk, first| digests_of(chunk, first, &ledgers))
+    }
+
+    /// `extracts` is the root of the block's.
+    pub(crate) fn freeze(&mut self, extracts: Hash) -> Box<dyn Frozen> {
+        self.book.state.summary.work_since_snapshot = 0;
+        let (book, private) = (&self.book.state, |part| (Section::Validators, part));
+        let (records, chunks) = book.records.freeze_with(self.digester());
         let mut parts =
-            vec![later(book.summary.rules.number()), later(book.summary.clone()), later(book.summary.v2.clone())];
-        parts.push(part(book.records.freeze()));
+            vec![private(later(book.summary.rules.number())), (Section::Public, later(self.public_state(extracts)))];
+        parts.extend([later(book.summary.clone()), later(book.summary.v2.clone()), part(records)].map(private));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
-        Box::new(FrozenState(parts))
+        Box::new(FrozenState { parts, assemble: Box::new(self.indexer(chunks)) })
     }
 
     pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
         let mut reader = BlobReader { pieces, workers: self.config.workers(), rules: Rules::LATEST };
         let format: u32 = reader.value()?;
+        if format == MIRROR_FORMAT || self.mirror.is_some() {
+            let fits = format == MIRROR_FORMAT;
+            return if fits {
+                self.thaw_mirror(root, &mut reader)
+            } else {
+                Err("the snapshot is a validator's".into())
+            };
+        }
         reader.rules = Rules::numbered(format).ok_or_else(|| {
             format!("the snapshot has format {format}, and this program reads up to {}", Rules::LATEST.number())
         })?;
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
-        Book::restore(&mut book, &mut reader)?;
+        let public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
+        Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
         sides.iter_mut().try_for_each(|side| side.restore(root.hash(), &mut reader))?;
-        let (network, config) = (self.network.clone(), self.config.clone());
-        let restored =
-            Inventory::rooted(network, self.partition, config, (root.hash(), root.draft.height), book, sides);
-        if reader.pieces.next().is_some()
-            || restored.heads(0..self.sides.len()).digest(reader.rules) != root.results.channels
-        {
+        // The indexes and the directory are read only when a follower asks.
+        (0..2).take_while(|_| public.is_some()).try_for_each(|_| reader.blob().map(drop))?;
+        let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
+        let extracts = public.map(|public| public.extracts);
+        let restored = Inventory::rooted(network, self.partition, config, place, (book, sides), extracts);
+        if reader.pieces.next().is_some() || !restored.is_rooted_at(root) {
             return Err("the snapshot is not that of this block".into());
         }
         Ok(restored)
     }
+
+    /// Whether a state that was just restored has the channels that this header commits to.
+    pub(crate) fn is_rooted_at(&self, root: &Header) -> bool {
+        self.blocks.values().all(|block| block.commitment.digest() == root.results.channels)
+    }
 }
 
 impl Side {
-    fn freeze(&mut self, parts: &mut Vec<Part>) {
+    fn freeze(&mut self, parts: &mut Vec<(Section, Part)>) {
         let summary = &self.summary;
         let freed = |block: &Unsettled| {
             let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
@@ -119,16 +153,17 @@ impl Side {
             channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
             sweep: summary.sweep.clone(),
         };
-        parts.push(Box::new(self.pools.freeze()));
-        parts.push(part(self.keys.freeze()));
-        parts.extend([later(saved), later(summary.v2.clone())]);
-        parts.extend(summary.channels.values().map(|channel| later(channel.peer_sets.history())));
+        parts.push((Section::Public, Box::new(self.pools.freeze())));
+        parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
+        let sets = summary.channels.values().map(|channel| later(channel.peer_sets.history()));
+        let rest = [later(saved), later(summary.v2.clone())].into_iter().chain(sets);
+        parts.extend(rest.map(|part| (Section::Validators, part)));
     }
 
     /// Fills a side that is still as the genesis made it.
     fn restore(&mut self, root: Hash, reader: &mut BlobReader) -> Result<(), String> {
         self.pools.restore(reader)?;
-        self.keys.restore(reader, |_, _| {})?;
+        self.keys.restore(reader, None, |_, _| {})?;
         let SavedSide { settled, unsettled, authority, set, channels, sweep } = reader.value()?;
         let summary = &mut self.summary;
         (summary.rules, summary.v2, summary.sweep) = (reader.rules, reader.since(Rules::V2)?, sweep);

@@ -1,6 +1,6 @@
 //! One copy of some state, which can be moved to any block in a tree of executed blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_types::{Hash, Height};
 
@@ -44,6 +44,11 @@ impl<S: Rewind> Track<S> {
         self.nodes.get(block).map(|node| &node.mark)
     }
 
+    /// The mark of the last seek.
+    pub fn start(&self) -> &S::Mark {
+        &self.nodes[&self.at].mark
+    }
+
     pub fn height(&self, block: &Hash) -> Option<Height> {
         self.nodes.get(block).map(|node| node.height)
     }
@@ -69,6 +74,11 @@ impl<S: Rewind> Track<S> {
             stashes.push(stash);
             block = node.parent;
         }
+    }
+
+    /// A block and those that it descends from.
+    pub fn ancestors(&self, block: Hash) -> BTreeSet<Hash> {
+        std::iter::successors(Some(block), |block| self.nodes.get(block).map(|node| node.parent)).collect()
     }
 
     pub fn common_ancestor(&self, mut one: Hash, mut other: Hash) -> Option<Hash> {

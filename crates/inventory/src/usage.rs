@@ -5,6 +5,8 @@ use chimera_ops::codec::Var;
 
 use crate::Inventory;
 use crate::book::BookSummary;
+use crate::side::{Side, SideSummary};
+use crate::track::Track;
 
 /// What a key takes besides its own record: its place in the index, and the records of a booking's later states.
 const KEY_OVERHEAD_BYTES: u64 = 64;
@@ -75,10 +77,19 @@ impl BookSummary {
 impl Inventory {
     /// Whether the ledgers would store no new booking of this account, not even its refusal.
     pub fn is_account_full(&self, name: &str) -> bool {
-        let book = &self.book.decided().summary;
-        let mut accounts = self.sides.iter().filter_map(|side| side.decided().summary.authority.accounts.get(name));
+        self.is_full_in(&self.book.decided().summary, |side| &side.decided().summary, name)
+    }
+
+    /// The same, after the block executed last.
+    pub(crate) fn is_full_now(&self, name: &str) -> bool {
+        self.is_full_in(&self.book.state.summary, |side| &side.state.summary, name)
+    }
+
+    fn is_full_in(&self, book: &BookSummary, state: fn(&Track<Side>) -> &SideSummary, name: &str) -> bool {
+        let mut accounts = self.sides.iter().filter_map(|side| state(side).authority.accounts.get(name));
         let suspended = accounts.any(|account| account.suspended);
         let usage = book.accounts.get(name).and_then(|&number| book.v2.usage.get(number as usize));
         usage.is_some_and(|usage| usage.room(self.config.side_bytes_max, suspended) != Room::Anything)
+            || book.mirrored.full.contains(name)
     }
 }

@@ -5,6 +5,7 @@
 //! unused              `init` has begun here, and no process has started since
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
+//!   parties           in a gateway's, a digest of the accounts and operators whose records it has
 //! ```
 
 use std::fs::{File, TryLockError};
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use chimera_ops::Author;
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,7 @@ use crate::owner;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "node.toml";
+const PARTIES: &str = "parties";
 const UNUSED: &str = "unused";
 /// What [`UNUSED`] holds once `init` has done all its work.
 const PREPARED: &[u8] = b"prepared\n";
@@ -127,6 +130,24 @@ impl DataDir {
 
     pub fn has_store(&self, partition: PartitionId) -> bool {
         self.store_path(partition).is_dir()
+    }
+
+    /// The same for a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
+    /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held.
+    pub fn mirror_store(&self, partition: PartitionId, parties: &[(Author, Identity)]) -> Result<PathBuf> {
+        let (path, parties) = (self.store(partition)?, format!("{}\n", Hash::of("chimera/2/parties", &parties)));
+        if std::fs::read(path.join(PARTIES)).is_ok_and(|found| found == parties.as_bytes()) {
+            return Ok(path);
+        }
+        std::fs::remove_dir_all(&path).with_context(|| format!("cannot empty {}", path.display()))?;
+        files::sync_name(&path)?;
+        files::write_file(&self.store(partition)?.join(PARTIES), parties.as_bytes(), PRIVATE, Existing::Replace)?;
+        Ok(path)
+    }
+
+    /// Has a gateway's folder emptied when it is next opened.
+    pub fn disown_mirror(&self, partition: PartitionId) -> Result<()> {
+        files::write_file(&self.store(partition)?.join(PARTIES), b"", PRIVATE, Existing::Replace)
     }
 
     pub fn has_joined(&self, ledger: LedgerId) -> bool {

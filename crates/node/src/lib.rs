@@ -39,3 +39,4 @@ pub use files::{
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize, is_initialized};
+pub use partition::must_start_afresh;

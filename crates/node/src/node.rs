@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use chimera_consensus::Record;
 use chimera_net::{Acceptor, Settings, Transport};
+use chimera_ops::Author;
 use chimera_store::{Durability, Store};
 use chimera_types::{Card, Identity, Network, PartitionId, Secret};
 
@@ -20,12 +21,12 @@ pub enum Role {
     Validator,
     /// Follows these partitions without voting, each with keys of accounts or operators, of which it must admit one.
     Follower {
-        accounts: BTreeMap<PartitionId, Vec<Secret>>,
+        accounts: BTreeMap<PartitionId, Vec<(Author, Secret)>>,
     },
 }
 
 impl Role {
-    pub(crate) fn accounts_in(&self, partition: PartitionId) -> &[Secret] {
+    pub(crate) fn accounts_in(&self, partition: PartitionId) -> &[(Author, Secret)] {
         match self {
             Role::Validator => &[],
             Role::Follower { accounts } => accounts.get(&partition).map_or(&[], Vec::as_slice),

@@ -48,26 +48,40 @@ pub(crate) fn read_clocks(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall_ms: wall.as_millis() as u64 }
 }
 
+/// Whether a gateway lacks records that it may have again. Until it has caught up, it can't tell which keys are accepted.
+pub fn must_start_afresh(replica: &Replica) -> bool {
+    let has_started = || replica.sets().ledgers().iter().all(|&ledger| replica.has_started(ledger));
+    replica.has_lost_its_share() || (replica.app().has_gap_to_fill() && has_started())
+}
+
 fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
-    let path = launcher.data.store(partition)?;
+    let keys = launcher.role.accounts_in(partition);
+    let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
+    let path = match launcher.validates() {
+        true => launcher.data.store(partition)?,
+        false => launcher.data.mirror_store(partition, &roles)?,
+    };
     let store = Store::open(&path, durability)?;
     let seed = random()?;
     let inventory = chimera_inventory::Config {
         seed: std::array::from_fn(|i| seed[i]),
-        keep_receipts: !launcher.validates(),
+        keep_receipts: true,
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: SIDE_BYTES_DEFAULT,
         cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
-    let app = Inventory::new(network.clone(), partition, inventory);
+    let app = match launcher.validates() {
+        true => Inventory::new(network.clone(), partition, inventory),
+        false => Inventory::mirror(network.clone(), partition, inventory, roles),
+    };
     let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let config = chimera_consensus::Config {
         network,
         partition,
         secret: launcher.secret.clone(),
-        accounts: launcher.role.accounts_in(partition).to_vec(),
+        accounts: keys.iter().map(|(_, key)| key.clone()).collect(),
         region: config.region.clone().unwrap_or_default(),
         nonce: Hash(random()?),
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),
@@ -106,7 +120,7 @@ impl<H: Hook> Partition<H> {
         })
     }
 
-    /// Runs until the node ends, or until it turns out that this validator has no business here.
+    /// Runs until the node ends, this validator turns out to have no business here, or a gateway must start afresh.
     pub fn run(mut self) -> Result<()> {
         self.hook.share(ArcMutexGuard::mutex(&self.replica));
         let outcome = self.repeat_turns();
@@ -126,6 +140,10 @@ impl<H: Hook> Partition<H> {
             if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
                 tracing::info!("stopping: this validator is in none of the partition's ledgers");
                 break;
+            }
+            if must_start_afresh(&self.replica) {
+                tracing::info!("starting afresh: a key is accepted again, or the snapshot on the disk is damaged");
+                return self.launcher.data.disown_mirror(self.id);
             }
             let timeout = if unfinished { Duration::ZERO } else { self.deadline().saturating_sub(now) };
             ArcMutexGuard::unlocked(&mut self.replica, || self.endpoint.poll(Some(timeout), &mut events))?;

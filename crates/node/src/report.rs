@@ -80,6 +80,9 @@ impl Report {
                 "the state differs from the certified one; not voting or answering until a certified snapshot or a \
                  restart has replaced it. Check the memory"
             ),
+            Output::Noted(Note::BadExtract(validator, problem)) => {
+                warn!(%validator, problem, "turning to another validator, since this one's extract is bad")
+            }
             Output::Noted(Note::BadSnapshot(problem)) => warn!(problem, "cannot restore a snapshot"),
             Output::Noted(Note::LedgerForked(ledger)) => {
                 error!(ledger = name(*ledger), "a ledger decided two conflicting blocks: it is beyond its fault bound");

@@ -50,8 +50,11 @@ fn keys_are_private_and_never_replaced() {
     assert_eq!(std::fs::metadata(&config.key).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(write_key(&config.key, &secret(9)).is_err());
     assert_eq!(read_key(&config.key).unwrap().identity(), secret(0).identity());
-    let as_gateway =
-        Node::start(&config, Role::Follower { accounts: [(HOTEL, vec![secret(9)])].into() }, |_, _| Runner);
+    let as_gateway = Node::start(
+        &config,
+        Role::Follower { accounts: [(HOTEL, vec![(chimera_ops::Author::Operator(0), secret(9))])].into() },
+        |_, _| Runner,
+    );
     assert!(as_gateway.err().unwrap().to_string().contains("a gateway needs its own"));
 
     std::fs::write(&config.key, "not a key").unwrap();

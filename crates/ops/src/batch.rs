@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Signature, encode};
+use chimera_types::{Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Party, Secret, Signature, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
@@ -27,6 +27,13 @@ pub enum Author {
 }
 
 impl Author {
+    pub fn party(&self) -> Party {
+        match self {
+            Author::Account(name) => Party::account(name),
+            Author::Operator(ledger) => Party::Operator(*ledger),
+        }
+    }
+
     pub fn operator(&self) -> Option<LedgerId> {
         match self {
             Author::Account(_) => None,

@@ -102,6 +102,11 @@ impl World {
             _ => None,
         };
         let false_version = match (adversary, own_proposal.clone()) {
+            (Adversary::Liar | Adversary::Forger | Adversary::Saboteur, _)
+                if let Some(falsified) = self.falsify_extracts(seat, &message) =>
+            {
+                Some(falsified)
+            }
             (Adversary::Equivocator, Some(proposal)) if self.dice.percent(40) => self.rival(seat, &proposal),
             (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
                 Some(self.with_wrong_outcomes(seat, &proposal))
@@ -223,12 +228,30 @@ impl World {
 
     /// The true header of a block that the adversary's own replica knows nothing of.
     pub fn rehearse(&mut self, seat: Seat, draft: Draft, entries: &[Entry]) -> Option<Header> {
+        self.rehearse_line(seat, draft, entries, 1)?.pop()
+    }
+
+    /// The same for a line of such blocks, each on the last and with the same entries. It may stand on made-up blocks.
+    pub fn rehearse_line(&mut self, seat: Seat, first: Draft, entries: &[Entry], count: usize) -> Option<Vec<Header>> {
+        let below: Vec<_> = first.links.iter().flat_map(|link| self.fork_line(link.parent).into_iter().rev()).collect();
         let replica = &mut self.host(seat).replica;
-        let header = Header { results: replica.app_mut().execute(&draft, entries).ok()?.results, draft };
-        if replica.block(&header.hash()).is_none() {
-            replica.app_mut().discard(&header.hash());
+        let mut executed = Vec::new();
+        let mut execute = |draft: Draft, entries: &[Entry]| {
+            let header = Header { results: replica.app_mut().execute(&draft, entries).ok()?.results, draft };
+            executed.push(header.hash());
+            Some(header)
+        };
+        below.iter().for_each(|block| drop(execute(block.header.draft.clone(), &block.entries)));
+        let mut line = Vec::from_iter(execute(first, entries));
+        while let Some(parent) = line.last().filter(|_| line.len() < count) {
+            let mut child = Draft { height: parent.draft.height + 1, ..parent.draft.clone() };
+            child.links.iter_mut().for_each(|link| link.parent = parent.hash());
+            let Some(child) = execute(child, entries) else { break };
+            line.push(child);
         }
-        Some(header)
+        executed.retain(|block| replica.block(block).is_none());
+        executed.iter().rev().for_each(|block| replica.app_mut().discard(block));
+        (!line.is_empty()).then_some(line)
     }
 
     fn with_all_resting(&mut self, seat: Seat, original: &Proposal) -> Message {

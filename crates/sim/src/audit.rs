@@ -23,7 +23,11 @@ impl World {
         let (order, height) = (&self.clients.orders[&key], self.books.latest(seat.partition));
         let inventory = self.processes[seat.process].hosts[&seat.partition].replica.app();
         let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) else { return Ok(()) };
-        if order.partition != seat.partition || inventory.height(None) != height || self.may_seem_pruned(&key, seat) {
+        if !inventory.covers(&order.author)
+            || order.partition != seat.partition
+            || inventory.height(None) != height
+            || self.may_seem_pruned(&key, seat)
+        {
             return Ok(());
         }
         let now_ms = self.processes[seat.process].now(self.now).wall_ms;
@@ -77,6 +81,10 @@ impl World {
                 }
             }
         }
+        if self.dice.percent(20) {
+            self.check_feeds(seat)?;
+        }
+        self.check_overdue_units(seat)?;
         (0..3).try_for_each(|_| self.check_a_booking(seat))
     }
 

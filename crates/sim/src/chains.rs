@@ -136,7 +136,7 @@ impl World {
     }
 
     pub fn record_block(&mut self, seat: Seat, hash: Hash, block: &Arc<Block>) {
-        if self.chains.blocks.contains_key(&hash) {
+        if self.chains.blocks.contains_key(&hash) || self.processes[seat.process].validator.is_none() {
             return;
         }
         self.note_block_seen(hash);

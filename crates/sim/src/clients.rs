@@ -102,9 +102,16 @@ impl World {
         let mut batches: Vec<(Seat, Author, Vec<_>)> = Vec::new();
         let gateways: Vec<_> = self.seats().filter(|seat| self.processes[seat.process].validator.is_none()).collect();
         let turn = self.dice.below(gateways.len().max(1));
+        let house = Author::Account(HOUSE.into());
+        let acts_for_all: Vec<_> =
+            gateways.iter().filter(|seat| self.acts_for(seat.process, &Author::Operator(0))).collect();
         for order in self.clients.orders.values_mut().filter(|order| !order.answered && order.send_at <= self.now) {
             let mut seats = gateways.iter().cycle().skip(turn).take(gateways.len());
-            let Some(&seat) = seats.find(|seat| seat.partition == order.partition) else { continue };
+            let Some(&seat) = seats.find(|seat| {
+                seat.partition == order.partition && (order.author == house || acts_for_all.contains(seat))
+            }) else {
+                continue;
+            };
             // Like a real gateway, it turns bundles away while the partition is solo.
             if order.author.operator().is_some()
                 || self.processes[seat.process].hosts[&seat.partition].replica.is_joint()
@@ -159,15 +166,15 @@ impl World {
         if !known.block.header.results.handovers.is_empty() {
             self.record_sets(seat);
         }
-        let (process, block) = (&self.processes[seat.process], &self.chains.blocks[&hash].block);
+        let process = &self.processes[seat.process];
         let promised = operator.map_or(self.is_sound(seat.partition), |ledger| self.cast.is_sound(ledger));
         let replica = &process.hosts[&seat.partition].replica;
         let Some(receipts) = replica.app().receipts(&hash).filter(|_| process.validator.is_none() && promised) else {
             return Ok(());
         };
-        let (draft, ledgers) = (&block.header.draft, self.network.ledgers_of(seat.partition));
+        let (draft, ledgers) = (&self.chains.blocks[&hash].block.header.draft, self.network.ledgers_of(seat.partition));
         let every = |entry| (0..).map_while(|command| receipts.receipt(entry, command)).collect::<Vec<_>>();
-        let leaves = (0..block.entries.len()).filter(|_| draft.links.len() < ledgers.len()).flat_map(every);
+        let leaves = (0..receipts.entries().len()).filter(|_| draft.links.len() < ledgers.len()).flat_map(every);
         for leaf in leaves.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled)) {
             // Revoking one booking waits for a joint block, whether or not any is unsettled. It must still be answered.
             let sent = self.clients.orders.get(&leaf.key.to_string()).map(|order| &order.operation);
@@ -182,7 +189,7 @@ impl World {
             ensure!(awaits_verdict, "P6: {} met unsettled units, and every block is settled", leaf.key);
             self.clients.orders.entry(leaf.key.to_string()).and_modify(|order| order.is_unsettled |= leaf.is_put_off());
         }
-        let all = (0..block.entries.len()).flat_map(|entry| receipts_of(&receipts, entry));
+        let all = (0..receipts.entries().len()).flat_map(|entry| receipts_of(&receipts, entry));
         for receipt in all.filter(|receipt| receipt.leaf.author.operator() == operator) {
             let key = receipt.leaf.key.to_string();
             let order = self.clients.orders.get_mut(&key).ok_or_else(|| format!("nobody sent {key}"))?;

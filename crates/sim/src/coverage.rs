@@ -79,6 +79,16 @@ paths! {
     RetiredPast,
     /// A leader overwrote the signature of a batch that a later one vouched for.
     SignatureOverwritten,
+    /// A gateway's feed was found the same as a validator's.
+    FeedMirrored,
+    /// A gateway caught a validator at altering an extract.
+    ForgedExtractCaught,
+    /// It caught one at leaving out its part or its outcomes.
+    OmissionCaught,
+    /// A gateway restored its share of a validator's snapshot.
+    ShareRestored,
+    /// It emptied its disk, since a key was accepted again.
+    StartedAfresh,
     SnapshotRestored,
     TornWrite,
     DamagedLog,

@@ -159,14 +159,7 @@ impl World {
             body: body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>()),
             ..below.clone()
         };
-        let first = self.rehearse(seat, draft, &entries)?;
-        let child = |header: &Header| {
-            let (mut child, parent) = (header.clone(), header.hash());
-            child.draft.height += 1;
-            child.draft.links.iter_mut().for_each(|link| link.parent = parent);
-            Some(child)
-        };
-        let headers = std::iter::successors(Some(first), child).take(COURSE_BLOCKS);
+        let headers = self.rehearse_line(seat, draft, &entries, COURSE_BLOCKS)?.into_iter();
         let blocks: Vec<_> = headers.map(|header| Arc::new(Block { header, entries: entries.clone() })).collect();
         self.feast.as_mut()?.served += (COURSE_BLOCKS * entries[1].size()) as u64;
         self.plot.forks.extend(blocks.iter().map(|block| (block.header.hash(), block.clone())));

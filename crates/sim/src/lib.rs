@@ -18,6 +18,7 @@ mod flood;
 mod forgery;
 mod gluttony;
 mod meddling;
+mod privacy;
 mod process;
 mod reads;
 mod restarts;

@@ -114,11 +114,13 @@ impl World {
         };
         let mut headers = vec![self.rehearse(seat, child.clone(), &[])?];
         if !below.is_merge() {
-            // Empty blocks change no results, so the merge has those of a joint block in its place.
             let solo = self.rehearse(seat, Draft { links: child.links[..1].to_vec(), ..child }, &[])?;
-            let mut merge = headers.pop()?;
-            (merge.draft.height, merge.draft.links[0].parent) = (solo.draft.height + 1, solo.hash());
-            headers = vec![solo, merge];
+            let mut merge = headers.pop()?.draft;
+            (merge.height, merge.links[0].parent) = (solo.draft.height + 1, solo.hash());
+            self.plot.forks.insert(solo.hash(), Arc::new(Block { header: solo.clone(), entries: Vec::new() }));
+            let merge = self.rehearse(seat, merge, &[]);
+            self.plot.forks.remove(&solo.hash());
+            headers = vec![solo, merge?];
             self.coverage.reach(Path::NeedlessMerge);
         }
         for header in headers {

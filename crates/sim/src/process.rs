@@ -7,13 +7,12 @@ use std::time::Duration;
 use chimera_consensus::{Config, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
-use chimera_ops::Author;
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
 use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedShelf;
-use crate::cast::{Cast, HOUSE, KEYS, ValidatorId};
+use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::decay::Contents;
 use crate::dice::Dice;
 use crate::reads::{Read, TokenRead};
@@ -237,15 +236,18 @@ impl World {
         let reads_cold = seed[0] % 3 > 0;
         let cold = reads_cold.then_some(ColdStorage { shelf, hot_chunks: 0 });
         let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
-        let config = chimera_inventory::Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, cold };
-        let inventory = Inventory::new(self.network.clone(), partition, config);
+        let (keep_receipts, keys) = (process.adversary != Some(Adversary::Withholder), self.keys_of(id, partition));
+        let config = chimera_inventory::Config { seed, keep_receipts, snapshot_work, side_bytes_max, cold };
+        let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
+        let inventory = match process.validator {
+            Some(_) => Inventory::new(self.network.clone(), partition, config),
+            None => Inventory::mirror(self.network.clone(), partition, config, roles),
+        };
         let config = Config {
             network: self.network.clone(),
             partition,
             secret: process.secret.clone(),
-            accounts: Vec::from_iter(
-                process.validator.is_none().then(|| KEYS.ring(&Author::Account(HOUSE.into()))[0].clone()),
-            ),
+            accounts: keys.iter().map(|(_, key)| Secret::clone(key)).collect(),
             region: process.region.clone(),
             nonce,
             seeds: Vec::new(),

@@ -47,7 +47,10 @@ impl World {
             if let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) {
                 let known = replica.app().read_booking(account, &key).state != BookingState::Unknown;
                 let pruned = self.may_seem_pruned(&key, seat);
-                ensure!(known || pruned, "P4: {seat:?} took {key}'s token, and doesn't know that booking");
+                ensure!(
+                    known || pruned || !replica.app().covers(&order.author),
+                    "P4: {seat:?} took {key}'s token, and doesn't know that booking"
+                );
             }
             self.check_reads(seat)?;
         }

@@ -11,8 +11,8 @@ use crate::workload::POOLS;
 use crate::world::{Input, MS, Seat, World};
 use crate::{Path, Verdict, ensure};
 
-/// Of the decisions that a gateway sees.
-const ONE_IN: u8 = 8;
+/// Of the decisions that a validator sees.
+const ONE_IN: u8 = 32;
 const IMPORT_TAG: u8 = 2;
 
 impl World {
@@ -38,10 +38,10 @@ impl World {
     /// P3: offers a made-up transfer of a unit and an operator's key, signed by a set whose handover is on record here.
     pub fn forge_an_import(&mut self, seat: Seat, ledger: LedgerId, decided: Hash) -> Verdict {
         let process = &self.processes[seat.process];
-        if process.validator.is_some() || !self.cast.is_sound(ledger) || !decided.0[1].is_multiple_of(ONE_IN) {
+        if process.validator.is_none() || !self.cast.is_sound(ledger) || !decided.0[1].is_multiple_of(ONE_IN) {
             return Ok(());
         }
-        let (me, sources) = (process.secret.identity(), self.partitions_of(ledger));
+        let (me, sources) = (KEYS.gateways[0].identity(), self.partitions_of(ledger));
         let source = sources[usize::from(decided.0[2]) % sources.len()];
         let replica = &process.hosts[&seat.partition].replica;
         let channel = replica.app().channel(ledger, source);
@@ -83,6 +83,7 @@ impl World {
             Some((set, Draft { height: height + 1, links, time_ms: below.time_ms + 7, body, ..below }))
         };
         let forged = ledgers.iter().filter(|&&ledger| self.cast.is_sound(ledger)).find_map(next_block);
+        let forged = forged.filter(|_| process.validator.is_some());
         let Some((set, draft)) = forged.filter(|_| self.dice.percent(25)) else { return };
         // A quorum on the true block would be passed on, and rightly stop the signers that still use their keys.
         let later = Draft { time_ms: draft.time_ms + 1, ..draft.clone() };

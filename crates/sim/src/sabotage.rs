@@ -233,13 +233,10 @@ impl World {
             settled: self.dice.pick(&[below.settled, below.settled, below.height]),
             ..below
         };
-        let mut header = self.rehearse(seat, draft, &[])?;
-        for _ in 0..self.dice.pick(&[0, 0, 1, 3, 20]) {
-            // One empty block after another has the same results.
-            let parent = self.keep_fork(&header)?;
-            (header.draft.height, header.draft.links[0].parent) = (header.draft.height + 1, parent);
-        }
-        self.keep_fork(&header).map(|_| header)
+        let count = self.dice.pick(&[1, 1, 2, 4, 21]);
+        let mut line = self.rehearse_line(seat, draft, &[], count)?;
+        line.iter().try_for_each(|header| self.keep_fork(header).map(drop))?;
+        line.pop()
     }
 
     fn keep_fork(&mut self, header: &Header) -> Option<Hash> {
@@ -250,7 +247,7 @@ impl World {
     }
 
     /// A made-up block and its made-up ancestors, highest first.
-    fn fork_line(&self, tip: Hash) -> Vec<Arc<Block>> {
+    pub fn fork_line(&self, tip: Hash) -> Vec<Arc<Block>> {
         let below = |block: &&Arc<Block>| block.header.draft.links.iter().find_map(|l| self.plot.forks.get(&l.parent));
         std::iter::successors(self.plot.forks.get(&tip), below).cloned().collect()
     }
@@ -271,7 +268,7 @@ impl World {
         let foot = self.fork_line(fork.hash()).pop()?.header.draft.links[0];
         for set in self.replica(seat)?.sets().latest_ids() {
             let (parent, draft) =
-                if set == foot.set { (foot.parent, fork.draft.clone()) } else { self.recent(seat, set.ledger)? };
+                if set == foot.set { (fork.hash(), fork.draft.clone()) } else { self.recent(seat, set.ledger)? };
             links.push(Link { set, parent });
             parents.push(draft);
         }
@@ -283,9 +280,7 @@ impl World {
             body: body_digest(&[]),
             ..fork.draft
         };
-        // The saboteur's own replica doesn't have the fork, whose empty blocks change no results.
-        let mut header = self.rehearse(seat, draft, &[])?;
-        header.draft.links.iter_mut().find(|link| link.set == foot.set)?.parent = fork.hash();
+        let header = self.rehearse(seat, draft, &[])?;
         self.keep_fork(&header).map(|_| header)
     }
 

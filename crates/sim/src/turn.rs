@@ -44,10 +44,13 @@ impl World {
                 let manifest = written.and_then(|manifest| pieces.sync().map(|()| manifest));
                 let manifest = manifest.map_err(|error| error.to_string())?;
                 replica.snapshot_written(manifest.clone(), now);
-                self.chains.snapshot_made(&manifest)?;
+                if self.processes[seat.process].validator.is_some() {
+                    self.chains.snapshot_made(&manifest)?;
+                }
             }
         }
-        self.turn(seat)
+        self.turn(seat)?;
+        self.start_afresh_if_need_be(seat)
     }
 
     pub fn turn(&mut self, seat: Seat) -> Verdict {
@@ -124,7 +127,8 @@ impl World {
                 self.schedule_input(done_at, seat, Input::SnapshotDone(Box::new(job)));
             }
             Output::Restored => {
-                self.coverage.reach(Path::SnapshotRestored);
+                let follows = self.processes[seat.process].validator.is_none();
+                self.coverage.reach(if follows { Path::ShareRestored } else { Path::SnapshotRestored });
                 self.check_reads(seat)?;
             }
             Output::Evidence(evidence) => {
@@ -133,6 +137,7 @@ impl World {
                 ensure!(offender.is_some_and(faulty), "evidence against correct v{offender:?}");
                 self.coverage.reach(Path::Evidence);
             }
+            Output::Noted(Note::BadExtract(validator, problem)) => self.judge_bad_extract(&validator, &problem)?,
             Output::Noted(note) => self.take_note(seat, note)?,
             Output::Changed => self.notice_membership(seat)?,
             Output::Dropped(_) | Output::ReadsFresh | Output::RollCall { .. } => {}
@@ -208,6 +213,7 @@ impl World {
             (None, _) => {}
         }
         self.check_disclosure(seat, to, &message)?;
+        self.check_extracts_only(to, &message)?;
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));
         if let Message::Proposal(proposal) = &message
             && proposal.route.aggregators[0] == self.processes[seat.process].secret.identity()

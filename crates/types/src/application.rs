@@ -160,6 +160,11 @@ pub trait Application {
     /// The admitted account or the operator that has this key, and so may follow the partition.
     fn party_of(&self, key: &Identity) -> Option<Party>;
 
+    /// What followers are sent. Without views, an application has no secrets and they get whole blocks.
+    fn views(&mut self) -> Option<&mut dyn crate::Views> {
+        None
+    }
+
     /// A snapshot of a committed block is on disk. Its pieces stay there until a later one is stored or restored.
     fn snapshot_stored(&mut self, _pieces: &[Hash]) {}
 

@@ -105,6 +105,8 @@ pub enum Entry {
     },
     /// Brings the next snapshot nearer. Only a leader adds it, when abandoned blocks have made its log long.
     SnapshotRequest,
+    /// Stands for all of a block's entries on the way to a follower; see [`crate::Views`]. It is never ordered.
+    Extract(Bytes),
 }
 
 impl Entry {

@@ -59,6 +59,12 @@ byte_string!(
 /// The most messages that [`Hash::of_each`] hashes at once.
 pub const SIDE_BY_SIDE: usize = 32;
 
+impl Default for Hash {
+    fn default() -> Hash {
+        Hash::ZERO
+    }
+}
+
 struct Hasher(Sha256);
 
 impl std::io::Write for Hasher {

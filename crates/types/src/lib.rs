@@ -16,6 +16,7 @@ mod rules;
 mod seal;
 mod sets;
 mod validators;
+mod views;
 mod vote;
 mod workers;
 
@@ -32,6 +33,7 @@ pub use rules::*;
 pub use seal::*;
 pub use sets::*;
 pub use validators::*;
+pub use views::*;
 pub use vote::*;
 pub use workers::*;
 

@@ -21,6 +21,21 @@ fn node(left: &Hash, right: &Hash) -> Hash {
     Hash(Sha256::digest(bytes).into())
 }
 
+/// More than a block has outcomes, or a partition accounts.
+const PARTIAL_LEAVES_MAX: usize = 1 << 17;
+
+/// The siblings of the known nodes of a level that aren't known themselves.
+fn lacking(known: &[u32], width: usize) -> impl Iterator<Item = usize> {
+    let alone = known.chunk_by(|one, other| one / 2 == other / 2).filter(|pair| pair.len() == 1);
+    alone.map(|pair| pair[0] as usize ^ 1).filter(move |&sibling| sibling < width)
+}
+
+/// Replaces nodes by their parents.
+fn rise(known: &mut Vec<u32>) {
+    known.iter_mut().for_each(|at| *at /= 2);
+    known.dedup();
+}
+
 /// Every level of a tree, from the leaves up.
 #[derive(Debug, Clone)]
 pub struct Tree(Vec<Vec<Hash>>);
@@ -39,6 +54,45 @@ impl Tree {
             levels.push(above);
         }
         Tree(levels)
+    }
+
+    /// The part of a tree of `count` leaves that leads from some of them to the root. The leaves come with their
+    /// positions, ascending, and `siblings` are those of [`Tree::siblings`]. Only their paths can be asked for.
+    pub fn partial(count: u32, leaves: &[(u32, Hash)], siblings: &[Hash]) -> Option<Tree> {
+        let (&(last, _), count) = (leaves.last()?, count as usize);
+        if count > PARTIAL_LEAVES_MAX || last as usize >= count || !leaves.is_sorted_by(|a, b| a.0 < b.0) {
+            return None;
+        }
+        let (mut levels, mut level, mut siblings) = (Vec::new(), vec![Hash::ZERO; count], siblings.iter());
+        leaves.iter().for_each(|&(position, hash)| level[position as usize] = hash);
+        let mut known: Vec<u32> = leaves.iter().map(|&(position, _)| position).collect();
+        while level.len() > 1 {
+            for lacking in lacking(&known, level.len()) {
+                level[lacking] = *siblings.next()?;
+            }
+            rise(&mut known);
+            let mut above = vec![Hash::ZERO; level.len().div_ceil(2)];
+            for at in known.iter().map(|&at| at as usize) {
+                above[at] = level.get(2 * at + 1).map_or(level[2 * at], |right| node(&level[2 * at], right));
+            }
+            levels.push(std::mem::replace(&mut level, above));
+        }
+        levels.push(level);
+        siblings.next().is_none().then_some(Tree(levels))
+    }
+
+    /// The fewest hashes that lead from the leaves at these ascending positions to the root.
+    pub fn siblings(&self, positions: &[u32]) -> Vec<Hash> {
+        let (mut known, mut siblings) = (positions.to_vec(), Vec::new());
+        for level in &self.0 {
+            siblings.extend(lacking(&known, level.len()).map(|at| level[at]));
+            rise(&mut known);
+        }
+        siblings
+    }
+
+    pub fn leaf_count(&self) -> u32 {
+        self.0.first().map_or(0, |leaves| leaves.len() as u32)
     }
 
     /// The root, which is [`Hash::ZERO`] for no leaves.
@@ -123,6 +177,24 @@ impl Climber {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_leaves_and_their_siblings_give_the_root_and_the_same_paths() {
+        for count in 1..9u32 {
+            let leaves: Vec<_> = (0..count).map(|index| leaf(&index.to_le_bytes())).collect();
+            let whole = Tree::new(leaves.clone());
+            for bits in 1..1u32 << count {
+                let positions: Vec<_> = (0..count).filter(|position| bits >> position & 1 == 1).collect();
+                let known: Vec<_> = positions.iter().map(|&position| (position, leaves[position as usize])).collect();
+                let siblings = whole.siblings(&positions);
+                let partial = Tree::partial(count, &known, &siblings).unwrap();
+                assert!(
+                    partial.root() == whole.root() && positions.iter().all(|&at| partial.path(at) == whole.path(at))
+                );
+                assert!(Tree::partial(count, &known, &[&siblings[..], &[Hash::ZERO]].concat()).is_none());
+            }
+        }
+    }
 
     #[test]
     fn a_climber_judges_every_path_as_a_fresh_climb_does() {

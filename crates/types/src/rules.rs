@@ -56,6 +56,11 @@ impl Rules {
 impl Rules {
     // Blocks and their order.
 
+    /// Whether a header commits to what each party's gateway is shown of its block. Under `V1` they got whole blocks.
+    pub fn has_extracts(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Channels, keys and validator sets.
 
     /// Whether a batch vouches for the one before together with its signature. Under `V1` it named only the digest, so a

@@ -108,7 +108,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let before = progress(self);
         let highest = blocks.iter().map(|block| &block.header).max_by_key(|header| header.draft.height);
         let (height, tip) = highest.map_or((0, self.tree.root().hash), |header| (header.draft.height, header.hash()));
-        for whole in blocks.into_iter().filter_map(Whole::check).filter(|whole| !self.tree.contains(&whole.hash)) {
+        let wholes = blocks.into_iter().filter_map(|block| Whole::check(&self.cx, block, Some(from)));
+        for whole in wholes.filter(|whole| !self.tree.contains(&whole.hash)) {
             self.orphans.insert(whole);
         }
         let grounded = matches!(self.orphans.lineage(tip, &self.tree, &mut BTreeMap::new()), Lineage::Complete(_));

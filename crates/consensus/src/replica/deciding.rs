@@ -122,7 +122,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let raises = |&ledger: &LedgerId| Mark::of(statement, ledger) > self.best(ledger);
         match statement.kind {
             Kind::Wish => self.pacemaker.is_news(&self.cx, &statement.ballot),
-            Kind::Snapshot => self.snapshots.is_news(statement),
+            Kind::Snapshot => !self.cx.mirrors && self.snapshots.is_news(statement),
             Kind::OneB | Kind::TwoA => unknown && (open || ledgers.iter().any(raises)),
         }
     }

@@ -48,7 +48,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             |hash| self.orphans.draft(hash).is_some_and(|draft| draft.links.len() == self.cx.ledgers().len());
         let last_joint = line.iter().rposition(is_joint);
         let (vouchers, checked) = (self.vouchers(wanted), self.is_decided_by_all(wanted));
-        line.iter().enumerate().all(|(index, &hash)| {
+        // A bad extract says nothing of its block, which is then fetched from another validator.
+        let mut has_bad_extract = false;
+        let executed = line.iter().enumerate().all(|(index, &hash)| {
             let Some(whole) = self.orphans.take(&hash) else { return false };
             if vouchers.is_empty() && !self.app.is_affordable(&whole.block.entries) {
                 self.outbox.note(Note::RefusedVote(whole.block.header.draft.height, VoteRefusal::TooCostly));
@@ -59,11 +61,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let valid = self.execute(whole, checked);
             if valid {
                 self.change_payer(hash, payer);
+            } else if self.cx.mirrors {
+                has_bad_extract = true;
             } else if checked {
                 self.diverge(height, 0);
             }
             valid
-        })
+        });
+        executed || has_bad_extract
     }
 
     /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
@@ -78,6 +83,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// before, its signatures aren't verified again.
     pub(super) fn execute(&mut self, whole: Whole, checked: bool) -> bool {
         let Block { header, entries } = &*whole.block;
+        if let ([Entry::Extract(extract)], true) = (&entries[..], self.cx.mirrors) {
+            return self.apply_extract(whole.clone(), extract);
+        }
         let executed = self.check_shape(&header.draft, entries).and_then(|()| match checked {
             true => self.app.replay(header, entries, &whole.entry_hashes),
             false => self.app.execute_hashed(&header.draft, entries, &whole.entry_hashes),
@@ -100,7 +108,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// The checks that depend only on the block and its parents.
-    fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
+    pub(super) fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
         let ensure = |holds: bool, problem: &str| if holds { Ok(()) } else { Err(problem.to_string()) };
         let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.cx.ledgers().iter().copied());
         ensure(

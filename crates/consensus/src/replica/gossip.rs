@@ -233,7 +233,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let [feeder, aggregator] = self.overlay.sources(&self.cx, &self.detector, &ballot);
             sources.entry(aggregator).or_default();
             if !ballot.ledgers().any(|ledger| self.cx.mine().contains(&ledger)) {
-                sources.insert(feeder, true);
+                let others = self.cx.members.placement(&ballot).members();
+                let trusted = |peer: &Identity| {
+                    !self.extracts.distrusts(peer, self.cx.now.monotonic) && !self.detector.is_down(&self.cx, peer)
+                };
+                let spare = || [aggregator].into_iter().chain(others).find(trusted);
+                let distrusted = self.extracts.distrusts(&feeder, self.cx.now.monotonic);
+                sources.insert(distrusted.then(spare).flatten().unwrap_or(feeder), true);
                 // The leader after next is in another region, in case this one's is lost.
                 let leader =
                     |step| self.cx.members.placement(&ballot).leader(ballot.term.saturating_add(step), ballot.round);

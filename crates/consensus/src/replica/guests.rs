@@ -32,7 +32,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let message = Message::Introduce { account: account.identity(), signature };
             Output::Send { to: to.clone(), message, durable: false }
         };
-        self.cx.config.accounts.iter().filter(|_| !to.is_empty()).map(introduce).collect()
+        // A validator keeps a key that it doesn't accept only once another has been, so the first ones go twice.
+        let keys = &self.cx.config.accounts;
+        keys.iter().chain(&keys[..keys.len() - 1]).filter(|_| !to.is_empty()).map(introduce).collect()
     }
 
     pub(super) fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {

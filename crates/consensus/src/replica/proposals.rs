@@ -17,7 +17,7 @@ pub(super) type Unfinished = (Identity, Arc<Proposal>, Whole);
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) {
         let ballot = &proposal.ballot;
-        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX {
+        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || self.extracts.distrusts(&from, self.cx.now.monotonic) {
             return;
         }
         if !self.is_current(ballot) {
@@ -43,7 +43,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return;
         }
-        let Some(whole) = Whole::check(proposal.block.clone()) else { return };
+        let Some(whole) = Whole::check(&self.cx, proposal.block.clone(), Some(from)) else { return };
         if self.relay(&proposal) || !stale {
             self.accept_proposal(&proposal, statement);
         }

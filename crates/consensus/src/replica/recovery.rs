@@ -27,11 +27,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Opens a replica on a new application and a log, which it replays.
     ///
     /// An empty log is taken for a lost one. One with just [`Record::Born`] is intact, and may be an old copy like any other.
-    pub fn open(config: Config, app: A, mut disk: D, now: Now) -> Result<Replica<A, D>, OpenError> {
+    pub fn open(config: Config, mut app: A, mut disk: D, now: Now) -> Result<Replica<A, D>, OpenError> {
         let survey = Survey::of(&mut disk)?;
         let (network, partition) = (config.network.clone(), config.partition);
         let ledgers = network.ledgers_of(partition).to_vec();
-        let cx = Context::new(config.clone(), now);
+        let mirrors = !config.accounts.is_empty() && app.views().is_some();
+        let cx = Context { mirrors, ..Context::new(config.clone(), now) };
         let mut replica = Replica {
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
@@ -55,6 +56,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             orphans: Default::default(),
             archive: Default::default(),
             ancestry: Default::default(),
+            extracts: Default::default(),
             tallies: Default::default(),
             peers: BTreeMap::new(),
             followers: Default::default(),
@@ -177,7 +179,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     return Ok(());
                 }
                 // A leader whose state had diverged has logged blocks that nobody voted for.
-                if !Whole::check(block).is_some_and(|whole| self.execute(whole, true)) {
+                if !Whole::check(&self.cx, block, None).is_some_and(|whole| self.execute(whole, true)) {
                     self.stranded.abandon(&hash);
                     refused.insert(hash, height);
                 }

@@ -118,7 +118,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         let lost = blocks.iter().filter(|block| self.archive.has_lost(&block.header.hash()));
-        let found: Vec<_> = lost.cloned().filter_map(Whole::check).collect();
+        let found: Vec<_> = lost.cloned().filter_map(|block| Whole::check(&self.cx, block, Some(from))).collect();
+        let found: Vec<_> = found.into_iter().filter_map(|whole| self.rechecked(whole)).collect();
         for Whole { hash, block, .. } in &found {
             let position = self.log(Record::Block(block.clone()));
             self.archive.add_block(block.header.draft.height, *hash, position);

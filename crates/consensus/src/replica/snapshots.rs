@@ -7,6 +7,7 @@ use bytes::Bytes;
 use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum};
 
 use super::Replica;
+use super::mirroring::self_certified;
 use crate::sync::{Archive, Certified};
 use crate::tree::{Node, Tree};
 use crate::{Manifest, Message, Note, Now, Output, Record, SnapshotJob, Standing};
@@ -35,7 +36,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.snapshots.finish_job(&manifest) {
             let statement = manifest.statement();
             self.app.snapshot_stored(&manifest.pieces);
-            self.log(Record::Snapshot(manifest));
+            self.log(Record::Snapshot(manifest.clone()));
+            if self.cx.mirrors {
+                self.certify(self_certified(manifest));
+            }
             if self.cx.sets().voters(&statement.ballot).is_ok_and(|voters| voters.index_of(&self.cx.me).is_some()) {
                 self.send_vote(statement);
             }
@@ -47,7 +51,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_snapshot_quorum(&mut self, quorum: Quorum) {
-        if !quorum.statement.ballot.is_joint() || !self.snapshots.is_news(&quorum.statement) {
+        if self.cx.mirrors || !quorum.statement.ballot.is_joint() || !self.snapshots.is_news(&quorum.statement) {
             return;
         }
         let mut to = self.overlay.route(self.cx.ledgers()[0]).audience(self.cx.members.everyone(), &self.cx.me);
@@ -86,6 +90,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // The log may be all that can still replace a piece.
         if self.wanted_pieces.own() == 0 {
             self.archive.drop_up_to(self.snapshots.previous_height());
+            self.app.views().into_iter().for_each(|views| views.forget_extracts(self.archive.floor()));
             let root = self.tree.root().hash;
             let unsettled = self.tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
             let needed = unsettled.chain(self.archive.positions_above(0)).chain(self.stranded.first_position());
@@ -116,13 +121,22 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_fetch_piece(&mut self, from: Identity, hash: Hash) {
+        if self.export_piece(from, &hash) {
+            return;
+        }
         // The asker's snapshot may be too old.
         if let Some(message) = self.disk.piece(&hash).map(Message::Piece).or_else(|| self.snapshots.offer()) {
             self.outbox.send([from], message);
         }
     }
 
-    pub(super) fn on_snapshot(&mut self, from: Identity, manifest: Arc<Manifest>, mut quorum: Quorum) {
+    pub(super) fn on_snapshot(
+        &mut self,
+        from: Identity,
+        manifest: Arc<Manifest>,
+        mut quorum: Quorum,
+        guide: Option<Bytes>,
+    ) {
         let height = manifest.header.draft.height;
         // Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
         if self.archive.take_answer(&from)
@@ -140,7 +154,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
         let newer = self.snapshots.downloading().is_none_or(|old| old.height() < height);
         self.wanted_pieces.on_refusal(&from, self.cx.now.monotonic);
-        if !asked || !newer || manifest.statement() != quorum.statement {
+        if !asked || !newer || guide.is_some() != self.cx.mirrors || manifest.statement() != quorum.statement {
             return;
         }
         if !self.would_install(&manifest) {
@@ -153,7 +167,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.cx.members.can_afford(&quorum)
             && self.cx.sets().verify(&quorum).is_ok()
         {
-            self.download(Certified { manifest, quorum });
+            let share = guide.map(|guide| self.share_of(from, &manifest, &guide));
+            share
+                .unwrap_or(Some(Certified { manifest, quorum }))
+                .into_iter()
+                .for_each(|snapshot| self.download(snapshot));
             self.fetch_pieces();
         }
     }

@@ -98,6 +98,11 @@ impl Snapshots {
         height_of(&self.written)
     }
 
+    /// The snapshots that peers may be fetching.
+    pub fn on_offer(&self) -> impl Iterator<Item = &Arc<Manifest>> {
+        self.certified.iter().map(|own| &own.manifest).chain(&self.previous)
+    }
+
     pub fn offer(&self) -> Option<Message> {
         self.certified.clone().map(|Certified { manifest, quorum }| Message::Snapshot { manifest, quorum })
     }

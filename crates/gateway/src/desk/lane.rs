@@ -5,12 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Body;
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError, Reason};
-use chimera_types::{Block, Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 use super::{Arrival, Context};
 use crate::admission::{Gate, Throttle};
@@ -35,8 +34,8 @@ pub(super) struct Lane {
     gate: Arc<Gate>,
     throttle: Throttle,
     queued: Writes,
-    /// By the bytes of their entries. No valid block has an altered copy of one; see [`chimera_ops::BatchHead::previous`].
-    batches: BTreeMap<Bytes, Batch>,
+    /// By the hashes of their entries. No valid block has an altered copy of one; see [`chimera_ops::BatchHead::previous`].
+    batches: BTreeMap<Hash, Batch>,
     /// The executed blocks that hold some of the batches.
     placements: BTreeMap<Hash, Placement>,
     sealed: u64,
@@ -50,7 +49,6 @@ pub(super) struct Lane {
 
 struct Batch {
     number: u64,
-    hash: Hash,
     writes: Writes,
     era: Height,
     sealed_ms: u64,
@@ -64,8 +62,8 @@ struct Batch {
 
 struct Placement {
     receipts: Arc<Receipts>,
-    /// The batches, with their positions among the block's entries.
-    entries: Vec<(usize, Bytes)>,
+    /// The batches, with their positions among those of the receipts.
+    entries: Vec<(usize, Hash)>,
 }
 
 impl Lane {
@@ -179,10 +177,8 @@ impl Lane {
                     self.next_review_ms = self.next_review_ms.min(expires_ms);
                     self.sealed += 1;
                     let (number, on_chains, abandoned) = (self.sealed, Vec::new(), false);
-                    self.batches.insert(
-                        bytes,
-                        Batch { number, hash, writes, era, sealed_ms, expires_ms, on_chains, abandoned },
-                    );
+                    self.batches
+                        .insert(hash, Batch { number, writes, era, sealed_ms, expires_ms, on_chains, abandoned });
                 }
                 Err(Refusal::Overloaded) => fail(writes, &job::overloaded(), context),
                 Err(Refusal::Rejected(_)) => fail(writes, &key_not_accepted(), context),
@@ -203,7 +199,7 @@ impl Lane {
             !batch.abandoned
         });
         let batches = &self.batches;
-        self.placements.retain(|_, placement| placement.entries.iter().any(|(_, bytes)| batches.contains_key(bytes)));
+        self.placements.retain(|_, placement| placement.entries.iter().any(|(_, id)| batches.contains_key(id)));
         // An operator's writes cross two partitions, and can take longer than the target with no queue at all.
         if self.operator().is_none() {
             let oldest_wait_ms = self.oldest_sealed_ms().map_or(0, |sealed_ms| now_ms.saturating_sub(sealed_ms));
@@ -220,28 +216,30 @@ impl Lane {
             return self.placements.clear();
         }
         match (output, self.operator()) {
-            (Output::Executed { hash, block }, _) => self.place(hash, block, context),
+            (Output::Executed { hash, .. }, _) => self.place(hash, context),
             (Output::Decided { ledger, hash, .. }, Some(own)) if *ledger == own => self.finish(hash, context),
             (Output::Decided { ledger, hash, block }, None) => self.follow(*ledger, hash, &block.header.draft, context),
             (Output::Committed { hash, .. }, None) => self.finish(hash, context),
             (Output::Overlap { hash, .. }, None) => self.assure(hash, context),
-            (Output::Dropped(hash), _) => self.batches.values_mut().for_each(|b| b.abandoned |= b.hash == *hash),
+            (Output::Dropped(hash), _) => {
+                self.batches.get_mut(hash).into_iter().for_each(|batch| batch.abandoned = true)
+            }
             (Output::Restored, _) => self.lose_track(context),
             _ => {}
         }
     }
 
-    fn place(&mut self, hash: &Hash, block: &Block, context: &Context) {
-        let ours = |(position, entry): (usize, &Entry)| match entry {
-            Entry::Application(bytes) => Some((position, self.batches.get_key_value(bytes)?.0.clone())),
-            _ => None,
-        };
-        let entries: Vec<_> = block.entries.iter().enumerate().filter_map(ours).collect();
-        match context.replica.app().receipts(hash) {
-            _ if entries.is_empty() => {}
-            Some(receipts) => drop(self.placements.insert(*hash, Placement { receipts, entries })),
-            None => self.lose_track(context),
+    fn place(&mut self, hash: &Hash, context: &Context) {
+        let Some(receipts) = context.replica.app().receipts(hash) else { return self.lose_track(context) };
+        let entries: Vec<_> = receipts.entries().enumerate().filter(|(_, id)| self.batches.contains_key(id)).collect();
+        if !entries.is_empty() {
+            self.placements.insert(*hash, Placement { receipts, entries });
         }
+    }
+
+    /// The writes that still wait for their answers, once the partition has stopped.
+    pub fn into_writes(self) -> impl Iterator<Item = Box<Write>> {
+        self.queued.into_iter().chain(self.batches.into_values().flat_map(|batch| batch.writes))
     }
 
     /// Blocks went by unseen, so any batch may be on any chain.
@@ -252,8 +250,8 @@ impl Lane {
     /// Notes which of the account's batches `ledger` has, and fails those that it never will.
     fn follow(&mut self, ledger: LedgerId, hash: &Hash, draft: &Draft, context: &mut Context) {
         if let Some(Placement { receipts, entries }) = self.placements.get(hash) {
-            for (_, bytes) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
-                self.batches.get_mut(bytes).into_iter().for_each(|batch| batch.on_chains.push(ledger));
+            for (_, id) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
+                self.batches.get_mut(id).into_iter().for_each(|batch| batch.on_chains.push(ledger));
             }
         }
         // After a solo block only a merge, and so another era, brings this ledger's chain back to joint blocks.
@@ -288,12 +286,12 @@ impl Lane {
     fn finish(&mut self, hash: &Hash, context: &mut Context) {
         let Some(Placement { receipts, entries }) = self.placements.remove(hash) else { return };
         let proof = context.replica.proof(hash).map(SharedProof::new);
-        for (entry, bytes) in entries {
-            let Some(proof) = proof.as_ref().filter(|_| receipts.had_effect(entry)) else {
-                self.batches.get_mut(&bytes).into_iter().for_each(|batch| batch.abandoned = true);
+        for (entry, id) in entries {
+            let Some(proof) = proof.as_ref().filter(|_| receipts.has_outcomes(entry)) else {
+                self.batches.get_mut(&id).into_iter().for_each(|batch| batch.abandoned = true);
                 continue;
             };
-            let writes = self.batches.remove(&bytes).map(|batch| batch.writes).unwrap_or_default();
+            let writes = self.batches.remove(&id).map(|batch| batch.writes).unwrap_or_default();
             for (command, mut write) in writes.into_iter().enumerate() {
                 if let Some(reason) = receipts.put_off(entry, command)
                     && write.is_worth_resending(reason, context)
@@ -320,8 +318,8 @@ impl Lane {
     fn assure(&mut self, hash: &Hash, context: &mut Context) {
         let Some(Placement { receipts, entries }) = self.placements.get(hash) else { return };
         let mut proof = None;
-        for (entry, bytes) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
-            let writes = self.batches.get_mut(bytes).into_iter().flat_map(|batch| &mut batch.writes);
+        for (entry, id) in entries.iter().filter(|(entry, _)| receipts.has_outcomes(*entry)) {
+            let writes = self.batches.get_mut(id).into_iter().flat_map(|batch| &mut batch.writes);
             for (command, write) in writes.enumerate().filter(|(_, write)| write.assurance == Assurance::Overlap) {
                 let proof = proof.get_or_insert_with(|| context.replica.proof(hash).map(SharedProof::new));
                 if let Some(proof) = proof

@@ -29,7 +29,7 @@ use self::roll::Roster;
 pub use self::survey::Survey;
 pub use self::vantage::{Step, Vantage};
 use crate::drain::Phase;
-use crate::job::{Job, Query};
+use crate::job::{self, Job, Query};
 use crate::office::Office;
 use crate::reply::{Answer, Outbox, Reply};
 
@@ -156,6 +156,17 @@ impl Drop for Desk {
         let door = self.office.door(self.partition);
         door.inbox.watch(false);
         *door.replica.write() = None;
+        door.counters.values().for_each(|counter| counter.ready.store(false, Relaxed));
+        // A gateway goes on running while it starts a partition afresh.
+        let (network, outbox) = (&self.office.network, &mut self.common.outbox);
+        for write in self.lanes.drain(..).flat_map(Lane::into_writes) {
+            let answer = job::pending(network, self.partition, &write.command.key);
+            write.reply.into_iter().zip([answer]).for_each(|(reply, answer)| outbox.post(reply, answer));
+        }
+        for query in std::mem::take(&mut self.queries).into_queries() {
+            outbox.post(query.reply, query.task.give_up(network, job::behind()));
+        }
+        outbox.flush();
         self.office.health.update(self.partition, None);
     }
 }

@@ -47,6 +47,12 @@ impl Queries {
         }
     }
 
+    /// Those that still wait, once the partition has stopped.
+    pub fn into_queries(self) -> impl Iterator<Item = Query> {
+        let at_barriers = self.barriers.into_values().flatten().flat_map(|(_, group)| group);
+        at_barriers.chain(self.express).chain(self.runnable).chain(self.blocked).map(|waiting| waiting.query)
+    }
+
     /// The partition's state has changed.
     pub fn unblock(&mut self) {
         self.runnable.extend(self.blocked.drain(..));

@@ -6,8 +6,8 @@ use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules, Status, Tally, Token,
-    Units,
+    Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules, Status, Tally,
+    Token, Units,
 };
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
@@ -98,6 +98,10 @@ impl Read {
         if !vantage.is_ready(self.side) || (self.consistency == Consistency::Local && vantage.is_lagging()) {
             return Step::Answer(Answer::error(None, job::behind()));
         }
+        if self.owner(vantage).is_some_and(|owner| !app.covers(&owner)) {
+            let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
+            return Step::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
+        }
         let committed = app.height(None);
         let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.committed == committed);
         if unchanged || !self.after.iter().all(|place| app.has_reached(place)) {
@@ -144,6 +148,18 @@ impl Read {
         };
         (self.is_fresh, self.undecided) = (true, None);
         Some(step)
+    }
+
+    /// Whose records it reads, if anybody's.
+    fn owner(&self, vantage: Vantage) -> Option<Author> {
+        let Subject::Other(op) = &self.subject else { return None };
+        match (op.operator_role(), &**op) {
+            (Some(name), _) => vantage.office.network.ledger_named(name).map(Author::Operator),
+            (None, Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_)) => {
+                vantage.office.authority.account.clone().map(Author::Account)
+            }
+            _ => None,
+        }
     }
 
     /// The answer, and whether some of it awaits a verdict.

@@ -3,6 +3,7 @@
 //! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK] [FLAG]...`
 //!
 //! With `--leader` each batch is admitted first. With `--warm` or `--brief` it stops after the bookings on warm or on cold caches.
+//! With `--gateways` two follow: that of the account which books, and one that has no part in the bookings.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
 mod replica;
@@ -15,7 +16,7 @@ use chimera_inventory::View;
 use chimera_ops::{Author, BatchSigner, Operation, Stock};
 use chimera_types::{Application, Entry, LedgerId, Sets};
 
-use crate::replica::{JOINT, LEDGERS, Replica, cpu_time, network, secret};
+use crate::replica::{Gateway, JOINT, LEDGERS, Replica, cpu_time, network, secret};
 use crate::traffic::{Traffic, pool_name};
 
 #[global_allocator]
@@ -108,6 +109,9 @@ fn main() {
     let argument = |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));
     let (pools, bookings, per_block) = (argument(1, 200_000), argument(2, 1_000_000), argument(3, 250));
     let (mut joint, mut traffic) = (Replica::new(&network(), JOINT), Traffic::new(pools));
+    if has_flag("--gateways") {
+        joint.gateways = [Some("market"), None].map(|account| Gateway::new(&joint.network, account)).into();
+    }
     let bases = [0, 1].map(|ledger| stock(&mut joint, ledger, pools));
     let (on_base, here) = (micros(bases[0].busy + bases[1].busy, 2 * pools), micros(joint.busy, 2 * pools));
     println!(
@@ -119,6 +123,11 @@ fn main() {
         let (each, bytes) = book(&mut joint, &mut traffic, bookings.div_ceil(ROUNDS * per_block), per_block, &mut []);
         let (longest, memory) = (joint.longest, memory("VmRSS"));
         println!("booking: {each:.2} µs, {bytes} bytes in a block; longest block {longest:.1?}; {memory} MB");
+        for Gateway { making, applying, bytes, .. } in &mut joint.gateways {
+            let [making, applying] = [making, applying].map(|time| micros(std::mem::take(time), bookings / ROUNDS));
+            let bytes = std::mem::take(bytes) / (bookings / ROUNDS);
+            println!("  gateway: {bytes} bytes, {making:.2} µs to make and {applying:.2} µs to apply");
+        }
     }
     if has_flag("--warm") {
         return;

@@ -39,14 +39,48 @@ pub fn network() -> Arc<Network> {
 
 fn inventory(network: &Arc<Network>, partition: PartitionId, store: &Store) -> Inventory {
     let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
-    let config = Config {
+    Inventory::new(network.clone(), partition, config(cold))
+}
+
+/// A gateway's mirror, with what it has cost so far.
+pub struct Gateway {
+    app: Inventory,
+    keys: Vec<Identity>,
+    /// The validator's time to make its extracts, and its own to apply them.
+    pub making: Duration,
+    pub applying: Duration,
+    pub bytes: usize,
+}
+
+impl Gateway {
+    pub fn new(network: &Arc<Network>, account: Option<&str>) -> Gateway {
+        let roles =
+            Vec::from_iter(account.map(|name| (chimera_ops::Author::Account(name.into()), secret().identity())));
+        let keys = roles.iter().map(|(_, key)| *key).collect();
+        let app = Inventory::mirror(network.clone(), JOINT, config(None), roles);
+        Gateway { app, keys, making: Duration::ZERO, applying: Duration::ZERO, bytes: 0 }
+    }
+
+    fn follow(&mut self, validator: &Inventory, header: &Header) {
+        let (block, start) = (header.hash(), cpu_time());
+        let extract = validator.extract(&block, &self.keys).unwrap();
+        let made = cpu_time();
+        self.app.apply(header, &extract).unwrap();
+        header.draft.links.iter().for_each(|link| self.app.decide(link.set.ledger, &block));
+        self.app.prune(&block);
+        (self.making, self.applying) = (self.making + made - start, self.applying + cpu_time() - made);
+        self.bytes += extract.len();
+    }
+}
+
+fn config(cold: Option<ColdStorage>) -> Config {
+    Config {
         seed: [3; 16],
-        keep_receipts: false,
+        keep_receipts: true,
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
         cold,
-    };
-    Inventory::new(network.clone(), partition, config)
+    }
 }
 
 pub struct Replica {
@@ -58,6 +92,7 @@ pub struct Replica {
     /// The same by the clock, so with the waits for the disk.
     pub elapsed: Duration,
     pub longest: Duration,
+    pub gateways: Vec<Gateway>,
     tip: Option<Header>,
     undecided: VecDeque<Hash>,
     frozen: Option<(Header, Box<dyn Frozen>)>,
@@ -71,8 +106,22 @@ impl Replica {
         let directory = TempDir::new().unwrap();
         let store = Store::open(directory.path(), Durability::Lazy).unwrap();
         let (app, network) = (inventory(network, partition, &store), network.clone());
-        let (busy, elapsed, longest, tip, undecided, frozen, snapshot) = Default::default();
-        Replica { network, partition, app, busy, elapsed, longest, tip, undecided, frozen, snapshot, store, directory }
+        let (busy, elapsed, longest, gateways, tip, undecided, frozen, snapshot) = Default::default();
+        Replica {
+            network,
+            partition,
+            app,
+            busy,
+            elapsed,
+            longest,
+            gateways,
+            tip,
+            undecided,
+            frozen,
+            snapshot,
+            store,
+            directory,
+        }
     }
 
     /// Executes a block, and decides all but the last `undecided`.
@@ -96,6 +145,7 @@ impl Replica {
         let spent = cpu_time() - start;
         (self.busy, self.longest) = (self.busy + spent, self.longest.max(spent));
         self.elapsed += began.elapsed();
+        self.gateways.iter_mut().for_each(|gateway| gateway.follow(&self.app, header));
         self.frozen = frozen.map(|frozen| (header.clone(), frozen)).or(self.frozen.take());
         if let Some((header, frozen)) = self.frozen.take_if(|(header, _)| header.draft.height <= self.app.height(None))
         {
@@ -109,6 +159,7 @@ impl Replica {
         let hashes: Vec<Hash> = frozen.pieces().map(put).collect::<Result<_, _>>().unwrap();
         pieces.sync().unwrap();
         self.app.snapshot_stored(&hashes);
+        self.app.forget_extracts(self.snapshot.as_ref().map_or(0, |(previous, _)| previous.draft.height));
         self.store.keep_pieces(hashes.iter().copied().collect());
         self.store.take_job().map(|job| job.run()).transpose().unwrap();
         self.snapshot = Some((header, hashes));

@@ -42,6 +42,12 @@ fn write_table(bytes: &mut Vec<u8>, entries: usize, mut write: impl FnMut(&mut V
     }
 }
 
+impl From<Blob> for Chunk {
+    fn from(blob: Blob) -> Chunk {
+        Chunk(blob)
+    }
+}
+
 impl Chunk {
     pub(super) fn new<'a>(time_ms: u64, count: usize, item: impl Fn(usize) -> &'a [u8]) -> Chunk {
         let (groups, items) = (count.div_ceil(GROUP_ITEMS), (0..count).map(|slot| item(slot).len()));

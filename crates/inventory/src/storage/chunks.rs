@@ -8,6 +8,11 @@ use chimera_types::{Hash, Piece};
 
 use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk};
 
+/// The hashes of what each of some readers is shown of a chunk.
+pub type Digests = Vec<(u64, Vec<Hash>)>;
+/// Works them out for a chunk, given its first ordinal.
+pub type Digester = Arc<dyn Fn(&Chunk, u64) -> Digests + Send + Sync>;
+
 /// A chunk that is no longer appended to.
 #[derive(Clone)]
 pub struct Full {
@@ -15,6 +20,8 @@ pub struct Full {
     pub time_ms: u64,
     pub count: usize,
     place: Place,
+    /// Filled in before the address, and so while the chunk is still in memory.
+    digests: Arc<OnceLock<Digests>>,
 }
 
 #[derive(Clone)]
@@ -26,11 +33,30 @@ enum Place {
 
 impl From<Chunk> for Full {
     fn from(chunk: Chunk) -> Full {
-        Full { time_ms: chunk.time_ms(), count: chunk.count(), place: Place::Hot(chunk, Arc::default()) }
+        Full {
+            time_ms: chunk.time_ms(),
+            count: chunk.count(),
+            place: Place::Hot(chunk, Arc::default()),
+            digests: Arc::default(),
+        }
     }
 }
 
 impl Full {
+    pub fn digests(&self) -> &[(u64, Vec<Hash>)] {
+        self.digests.get().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn piece_hashes(&self) -> &[Hash] {
+        &self.address().pieces
+    }
+
+    fn digest(&self, number: u64, digester: Option<&Digester>) {
+        if let (Place::Hot(chunk, _), Some(digester)) = (&self.place, digester) {
+            self.digests.get_or_init(|| digester(chunk, number * CHUNK_ITEMS));
+        }
+    }
+
     fn address(&self) -> &Address {
         match &self.place {
             Place::Hot(chunk, address) => address.get_or_init(|| Arc::new(Address::of(chunk))),
@@ -179,9 +205,18 @@ impl Chunks {
     }
 
     pub fn freeze(&self) -> impl Iterator<Item = Piece> + Send + use<> {
-        let chunks = self.full.iter().cloned().chain([self.open_chunk(0)]);
+        self.freeze_with(None).0
+    }
+
+    /// Also returns the chunks, the open one last.
+    pub fn freeze_with(&self, digester: Option<Digester>) -> (impl Iterator<Item = Piece> + Send + use<>, Vec<Full>) {
+        let chunks: Vec<_> = self.full.iter().cloned().chain([self.open_chunk(0)]).collect();
         let count = Blob::of(&(self.full.len() as u64)).pieces().map(Piece::from);
-        count.chain(chunks.collect::<Vec<_>>().into_iter().flat_map(Full::pieces))
+        let pieces = (0..).zip(chunks.clone()).flat_map(move |(number, full)| {
+            full.digest(number, digester.as_ref());
+            full.pieces()
+        });
+        (count.chain(pieces), chunks)
     }
 
     /// Fills chunks that are still empty. `study` sees each with its first ordinal, on any thread, and `learn` gets
@@ -189,6 +224,7 @@ impl Chunks {
     pub fn restore<R: Send>(
         &mut self,
         reader: &mut BlobReader,
+        digester: Option<&Digester>,
         study: impl Fn(&Chunk, u64) -> Result<R, String> + Sync,
         mut learn: impl FnMut(R),
     ) -> Result<(), String> {
@@ -200,6 +236,7 @@ impl Chunks {
             if let Some(ColdReader { storage, .. }) = &self.cold
                 && count - number > storage.hot_chunks as u64
             {
+                full.digest(number, digester);
                 full.address();
                 full.chill(|piece| storage.shelf.has(piece));
             }

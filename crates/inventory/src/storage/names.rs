@@ -62,6 +62,6 @@ impl Names {
     }
 
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
-        self.0.restore(reader, |_, _| Ok(()), drop)
+        self.0.restore(reader, None, |_, _| Ok(()), drop)
     }
 }

@@ -14,6 +14,7 @@ mod keys;
 mod lapsing;
 mod merging;
 mod moving;
+mod privacy;
 mod properties;
 mod pruning;
 mod reading;

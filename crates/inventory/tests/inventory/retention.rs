@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use chimera_inventory::{PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
-use chimera_types::{Application, Hash, PIECE_BYTES_MAX};
+use chimera_types::{Application, Hash, PIECE_BYTES_MAX, Rules};
 use serde_json::json;
 
 use crate::harness::*;
@@ -14,7 +14,7 @@ pub fn retire(world: &mut World, ledger: &str, pool: &str) -> Outcome {
 /// Lets time pass, and commits blocks for as long as the inventory asks for them.
 pub fn wait(chain: &mut Chain, ms: u64) {
     chain.time_ms += ms;
-    while chain.app.due_ms().is_some_and(|due| due <= chain.time_ms) {
+    while chain.app.due_ms().is_some_and(|due| due <= chain.time_ms && (due > 0 || chain.rules > Rules::V1)) {
         chain.commit(vec![]);
     }
 }

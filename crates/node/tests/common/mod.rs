@@ -137,7 +137,9 @@ impl Cluster {
     }
 
     pub fn start_with(&mut self, number: u8, config: &Config) {
-        let accounts = [HOTEL, RAIL, BOTH].map(|partition| (partition, vec![secret(ACCOUNT)])).into();
+        let accounts = [HOTEL, RAIL, BOTH]
+            .map(|partition| (partition, vec![(Author::Account("market".into()), secret(ACCOUNT))]))
+            .into();
         let role = if number < GATEWAY { Role::Validator } else { Role::Follower { accounts } };
         self.nodes.insert(number, Node::start(config, role, |_, _| Runner).unwrap());
     }

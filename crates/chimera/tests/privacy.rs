@@ -1,0 +1,61 @@
+//! A rival with a gateway of its own finds nothing of another marketplace's bookings, live or after a start from nothing.
+
+mod common;
+
+use std::path::Path;
+
+use chimera_localnet::Request;
+use common::*;
+
+/// Every key of the first marketplace has this in it.
+const MARK: &str = "confidential";
+
+fn mentions(path: &Path, text: &str) -> bool {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| mentions(&entry.path(), text)),
+        Err(_) => std::fs::read(path).is_ok_and(|bytes| bytes.windows(text.len()).any(|at| at == text.as_bytes())),
+    }
+}
+
+/// Localnets give each gateway the operators' keys. A rival has only its own, and they never vouched for its process.
+fn without_operators(net: &Net, config: &Path) -> toml::Table {
+    let mut table: toml::Table = std::fs::read_to_string(config).unwrap().parse().unwrap();
+    table.remove("operator_keys").unwrap();
+    run(net.home.path(), ["keygen", "gateway", "rival", "--out", "rival"]).ok();
+    table["node"]["key"] = net.path("rival/rival.gateway.key").to_str().unwrap().into();
+    table["node"]["data_dir"] = net.path("rival/data").to_str().unwrap().into();
+    table
+}
+
+#[test]
+fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
+    let net = Net::up(&["--marketplaces", "2", "--no-restart"]);
+    let rival = net.manifest().other_gateways.remove(0);
+    let config = Path::new(rival.command.last().unwrap());
+    std::fs::write(config, without_operators(&net, config).to_string()).unwrap();
+    let data = net.path("rival/data");
+    let own = net.bundle(&format!("{MARK}-1"), "rail");
+
+    for round in ["first", "wiped"] {
+        net.control().ask(Request::Kill(rival.name.clone())).unwrap();
+        if round == "wiped" {
+            std::fs::remove_dir_all(&data).unwrap();
+        }
+        net.control().ask(Request::Start(rival.name.clone())).unwrap();
+        let ask = |words: &str, more: &[&str]| net.run(&format!("{words} --json --url {}", rival.url), more);
+        net.bundle(&format!("{MARK}-{round}"), "rail");
+        let (key, legs) = (format!("open-{round}"), [format!("rail:{TRAIN}"), format!("hotel:{ROOM}")]);
+        ask(&format!("book --key {key}"), &[&legs[0], &legs[1]]).ok();
+        eventually("it to be on the disk", || mentions(&data, &key).then_some(()));
+
+        assert!(!mentions(&data, MARK));
+        let feed = ask("feed --partition hotel+rail", &[]).ok().out;
+        assert!(feed.contains("open-first") && !feed.contains(MARK));
+        let read = ask(&format!("booking {MARK}-1 --partition hotel+rail"), &[]).json();
+        assert_eq!(read["booking"]["state"], "unknown");
+        ask("feed --partition hotel+rail --ledger hotel", &[]).fails_with("unauthorized");
+        let rooms = ask("pool --ledger hotel --partition hotel+rail", &[ROOM]).ok().json();
+        assert_eq!(rooms["free"].as_array().unwrap().len(), net.free_rooms(ROOM, "hotel+rail"));
+    }
+    net.assert_kept(&own, &[]);
+}

@@ -1,0 +1,320 @@
+//! A validator's side of extracts: it commits to them in each header, and makes them for as long as it has the blocks.
+//!
+//! Only recent blocks keep their parts and outcomes. An older one keeps its public part, and its other parts are made
+//! again from the book's own records.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_ops::Author;
+use chimera_ops::codec::Var;
+use chimera_types::merkle::Tree;
+use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, LedgerId, ValidatorSet, encode};
+
+use super::deadlines::Changes;
+use super::extract::{self, BookNews, Extract, Holder, Keys, Part, Party, Public, SideNews};
+use super::shares::{self, Shares, Sparse};
+use super::speaks_for;
+use super::standings::{self, Listed};
+use crate::Inventory;
+use crate::overdue::STEP_MS;
+use crate::place::Place;
+use crate::receipts::{Placed, Receipts};
+use crate::records::{Ordinal, Records, RecordsMark};
+use crate::side::{Authority, Side, SideMark};
+use crate::storage::{CHUNK_ITEMS, Chunk};
+use crate::sweep::Pruned;
+
+/// Recent blocks keep this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
+/// seconds at 25,000 bundles a second.
+const RECENT_BYTES_PER_HOT_CHUNK: usize = 300_000;
+
+/// What it takes to make a block's extracts.
+struct Source {
+    height: Height,
+    public: Bytes,
+    secret: Hash,
+    batches: Vec<(Author, Placed)>,
+    sides: Vec<SideSource>,
+    book: Option<BookSource>,
+}
+
+struct SideSource {
+    ledger: LedgerId,
+    /// As it was before the block.
+    authority: Arc<Authority>,
+    keys: extract::Records,
+    end: Ordinal,
+    pruned: Pruned,
+}
+
+struct BookSource {
+    appended: Range<Ordinal>,
+    /// With their accounts.
+    pruned: Vec<(Ordinal, Var)>,
+    /// Its accounts are those that have a part.
+    roster: Arc<Authority>,
+    numbers: Arc<BTreeMap<String, u32>>,
+    full: Vec<String>,
+    standings: Vec<Listed>,
+}
+
+/// All parts but the public one, and the tree over all.
+struct Made {
+    parts: Vec<Part>,
+    tree: Tree,
+}
+
+/// A block's extracts, before its hash is known.
+pub struct Making {
+    source: Source,
+    made: Made,
+}
+
+struct Kept {
+    source: Source,
+    made: Option<Made>,
+    receipts: Option<Arc<Receipts>>,
+}
+
+#[derive(Default)]
+pub struct History {
+    blocks: BTreeMap<Hash, Kept>,
+    /// The pruned blocks that still have their parts and outcomes, oldest first: each with its size, and whether the book
+    /// has its records.
+    recent: VecDeque<(Hash, usize, bool)>,
+    recent_bytes: usize,
+    /// Chunks as they were before they were pruned, while some block here has records in them.
+    unpruned: BTreeMap<u64, Chunk>,
+    forgotten: Height,
+}
+
+impl Making {
+    pub fn root(&self) -> Hash {
+        self.made.tree.root()
+    }
+
+    pub fn size(&self) -> usize {
+        self.source.public.len() + self.made.parts.iter().map(Part::size).sum::<usize>()
+    }
+
+    /// Says in the public part that the block has a snapshot. That is its last byte.
+    pub fn mark_snapshot(&mut self) {
+        let mut public = self.source.public.to_vec();
+        public.last_mut().into_iter().for_each(|is_snapshot| *is_snapshot = 1);
+        self.source.public = public.into();
+        self.made.tree = tree(&self.source.public, &self.made.parts);
+    }
+}
+
+fn tree(public: &[u8], parts: &[Part]) -> Tree {
+    Tree::new([extract::public_leaf(public)].into_iter().chain(parts.iter().map(Part::leaf)).collect())
+}
+
+impl History {
+    pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
+        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), receipts });
+    }
+
+    pub fn discard(&mut self, block: &Hash) {
+        self.blocks.remove(block);
+    }
+
+    /// The block has left the tree. Unless it was `committed`, its records have gone with it.
+    pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
+        let Some(Kept { made: Some(made), receipts, .. }) = self.blocks.get(&block) else { return };
+        let parts: usize = made.parts.iter().map(|part| size_of::<Part>() + 2 * size_of::<Hash>() + part.size()).sum();
+        let bytes = parts + receipts.as_ref().map_or(0, |receipts| receipts.size());
+        self.recent.push_back((block, bytes, committed));
+        self.recent_bytes += bytes;
+        while self.recent_bytes > hot_chunks * RECENT_BYTES_PER_HOT_CHUNK && self.age_one() {}
+    }
+
+    /// Drops what can be made again or done without of the oldest recent block, if there is one.
+    fn age_one(&mut self) -> bool {
+        let Some((block, bytes, committed)) = self.recent.pop_front() else { return false };
+        self.recent_bytes -= bytes;
+        if let Some(kept) = self.blocks.get_mut(&block) {
+            kept.receipts = None;
+            kept.made.take_if(|_| committed || kept.source.book.is_none());
+        }
+        true
+    }
+
+    pub fn forget(&mut self, up_to: Height) {
+        if up_to > std::mem::replace(&mut self.forgotten, up_to) {
+            self.blocks.retain(|_, kept| kept.source.height > up_to);
+            let first = self.first_ordinal();
+            self.unpruned.retain(|&number, _| (number + 1) * CHUNK_ITEMS > first);
+        }
+    }
+
+    fn first_ordinal(&self) -> Ordinal {
+        let books = self.blocks.values().filter_map(|kept| kept.source.book.as_ref());
+        books.map(|book| book.appended.start).min().unwrap_or(Ordinal::MAX)
+    }
+
+    /// Returns the records that were pruned since `mark`, with their accounts.
+    fn note_pruning(&mut self, records: &Records, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
+        for (number, chunk) in records.chunks_replaced_since(mark) {
+            if (number + 1) * CHUNK_ITEMS > self.first_ordinal() {
+                self.unpruned.entry(number).or_insert_with(|| chunk.clone());
+            }
+        }
+        records.pruned_since(mark)
+    }
+}
+
+impl Side {
+    fn news(&self, before: &SideMark, journal: u64, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
+        let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
+        let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
+        let statuses =
+            new.channels.values().zip(old.channels.values()).map(|(new, old)| (new.status(self.ledger), old));
+        let channels = (0..).zip(statuses).filter(|(_, (new, old))| *new != old.status(self.ledger));
+        SideNews {
+            new_pools: (before.pools.count..pools.count).map(|pool| self.pools.name_text(pool)).collect(),
+            effects: extract::pack(self.pools.effects(journal..pools.journal)),
+            next_set,
+            keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
+            channels: channels.map(|(position, (status, _))| (position, status)).collect(),
+            lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
+            policies: new.v2.policies.changes(),
+            orders: Var(new.v2.orders.count()),
+        }
+    }
+
+    fn source(&self, before: &SideMark) -> SideSource {
+        let mut keys = Sparse::new();
+        self.keys.pruned_since(before.keys).into_iter().for_each(|(ordinal, _)| shares::push(&mut keys, ordinal, &[]));
+        let appended = (before.keys.end..self.keys.len()).map(|ordinal| (ordinal, self.keys.raw(ordinal)));
+        appended.filter(|(_, record)| !record.is_empty()).for_each(|(at, record)| shares::push(&mut keys, at, &record));
+        let (ledger, authority) = (self.ledger, before.summary.authority.clone());
+        SideSource { ledger, authority, keys: keys.into(), end: self.keys.len(), pruned: self.summary.v2.pruned }
+    }
+}
+
+impl Inventory {
+    /// Works out the extracts of the block that has just been executed, given the hashes of its entries.
+    pub(crate) fn begin_extracts(
+        &mut self,
+        draft: &Draft,
+        place: &Place,
+        entries: &[Hash],
+        next_sets: &[Arc<ValidatorSet>],
+        batches: Vec<(Author, Placed)>,
+    ) -> Making {
+        // Each batch's signature adds to the secret, which no follower is ever sent.
+        let secrets: Vec<_> = place.parts.iter().map(|part| self.sides[part.slot].state.summary.v2.secret).collect();
+        let secret = Hash::of("chimera/2/secret", &(secrets, entries));
+        let (mut news, mut sides) = (Vec::new(), Vec::new());
+        for part in &place.parts {
+            let side = &mut self.sides[part.slot];
+            side.state.summary.v2.secret = secret;
+            let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
+            news.push(side.state.news(side.start(), part.journal, next_set));
+            sides.push(side.state.source(side.start()));
+        }
+        let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
+        let public = encode(&Public {
+            rules: self.sides[place.parts[0].slot].state.summary.rules,
+            sides: news,
+            book: book_news,
+            is_snapshot: false,
+        })
+        .into();
+        let source = Source { height: draft.height, public, secret, batches, sides, book };
+        Making { made: self.make_parts(&source), source }
+    }
+
+    fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
+        let (book, before) = (&self.book.state, self.book.start());
+        let (appended, roster) =
+            (before.records.end..book.records.len(), self.sides[0].state.summary.authority.clone());
+        let has_holds = before.first_deadline_ms.or(book.first_deadline_ms()).is_some();
+        let news = BookNews {
+            end: Var(appended.end),
+            revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
+            pruned: book.summary.v2.pruned,
+            deadlines: if has_holds { Changes::since(&book.records, appended.clone()) } else { Changes::default() },
+            first_deadline_ms: book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
+        };
+        let pruned = self.history.note_pruning(&book.records, before.records);
+        let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();
+        // Solo blocks have no parts for accounts, so the first block after a merge has every standing.
+        let standings = self.standings(height <= book.summary.era + 1);
+        (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
+    }
+
+    fn make_parts(&self, source: &Source) -> Made {
+        let mut shares = Shares::new(self.network.ledgers_of(self.partition));
+        if let Some(book) = &source.book {
+            book.pruned.iter().for_each(|&(ordinal, account)| shares.add_pruned(ordinal, account));
+            for ordinal in book.appended.clone() {
+                match self.history.unpruned.get(&(ordinal / CHUNK_ITEMS)) {
+                    Some(chunk) => shares.add(ordinal, chunk.get((ordinal % CHUNK_ITEMS) as usize)),
+                    None => shares.add(ordinal, &self.book.state.records.raw(ordinal)),
+                }
+            }
+        }
+        let part = |author: Author, records: extract::Records, party: Party| {
+            let batches = source.batches.iter().filter(|(of, _)| *of == author).map(|(_, placed)| placed.clone());
+            let salt = Hash::of("chimera/2/salt", &(source.secret, &author));
+            let standings = standings::shown_to(&author, source.book.as_ref().map_or(&[], |book| &book.standings));
+            Part { salt, batches: batches.collect(), records, standings, party }
+        };
+        let (mut accounts, mut legs) = (Vec::new(), vec![Vec::new(); source.sides.len()]);
+        for (book, name) in
+            source.book.iter().flat_map(|book| book.roster.accounts.keys().map(move |name| (book, name)))
+        {
+            let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
+            let share = holder.number.and_then(|number| shares.accounts.remove(&number.into())).unwrap_or_default();
+            for (all, own) in legs.iter_mut().zip(share.legs).filter(|(_, own)| !own.is_empty()) {
+                all.push((holder.clone(), own.into()));
+            }
+            let party = Party::Account { holder, is_full: book.full.contains(name) };
+            accounts.push(part(Author::Account(name.clone()), share.own.into(), party));
+        }
+        let ledger = |(side, legs): (&SideSource, _)| {
+            let party = Party::Ledger { end: Var(side.end), pruned: side.pruned, legs };
+            part(Author::Operator(side.ledger), side.keys.clone(), party)
+        };
+        let parts: Vec<_> = source.sides.iter().zip(legs).map(ledger).chain(accounts).collect();
+        Made { tree: tree(&source.public, &parts), parts }
+    }
+
+    /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
+    pub(super) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
+        let Kept { source, made, receipts } = self.history.blocks.get(block)?;
+        let remade = made.is_none().then(|| self.make_parts(source));
+        let Made { parts, tree } = made.as_ref().or(remade.as_ref())?;
+        let is_shown = |(position, part): &(u32, &Part)| {
+            let author = match part.account() {
+                Some(name) => Author::Account(name.into()),
+                None => Author::Operator(source.sides[*position as usize - 1].ledger),
+            };
+            let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
+            self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
+        };
+        let mut parts: Vec<_> =
+            (1..).zip(parts).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
+        let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();
+        for (_, part) in &mut parts {
+            if let Party::Ledger { legs, .. } = &mut part.party {
+                legs.iter_mut()
+                    .filter(|(holder, _)| accounts.contains(&holder.name))
+                    .for_each(|(_, legs)| legs.bytes = None);
+            }
+        }
+        let positions: Vec<u32> = [0].into_iter().chain(parts.iter().map(|(position, _)| *position)).collect();
+        let batches = parts.iter().flat_map(|(_, part)| &part.batches);
+        let outcomes = receipts.as_ref().map(|receipts| receipts.prove(batches));
+        let (public, siblings) = (source.public.clone(), tree.siblings(&positions));
+        let mut extract = Extract { public, leaf_count: tree.leaf_count(), parts, siblings, outcomes };
+        let fitting = |extract: &Extract| Some(encode(extract)).filter(|bytes| bytes.len() <= EXTRACT_BYTES_MAX);
+        let bytes = fitting(&extract).or_else(|| extract.outcomes.take().and_then(|_| fitting(&extract)));
+        bytes.map(Into::into)
+    }
+}

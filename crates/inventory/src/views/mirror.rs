@@ -1,0 +1,294 @@
+//! A gateway's side of extracts: it checks each against its header, and applies it.
+//!
+//! A block may be applied on a faulty leader's word alone, and is then undone. So whatever an extract says must leave the
+//! state such that it can be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_ops::{Author, Units};
+use chimera_types::{Applied, Execution, Footprint, Hash, Header, Height, Identity, LedgerId, encode};
+
+use super::deadlines::Deadlines;
+use super::extract::{self, BookNews, Extract, Holder, Part, Party, Public, SideNews};
+use super::standings::{Listed, Standings};
+use super::{shares, speaks_for};
+use crate::channel::Commitment;
+use crate::receipts::Receipts;
+use crate::records::Ordinal;
+use crate::revoking::{Orders, Progress};
+use crate::side::Side;
+use crate::{Executed, Inventory, overdue};
+
+const MALFORMED: &str = "the extract is malformed";
+/// More than any block appends.
+const RECORDS_PER_BLOCK_MAX: Ordinal = 1 << 22;
+/// What undoing a block keeps for each record, and what a deadline takes.
+const RECORD_BYTES: u64 = 32;
+const DEADLINE_BYTES: u64 = 128;
+
+pub struct Mirror {
+    /// Whom the gateway acts for, each with its key.
+    pub roles: Vec<(Author, Identity)>,
+    /// Those of them whose records it lacks some of, since their keys weren't accepted at the time.
+    pub gaps: Vec<Author>,
+    /// For each block that the log should have: its height, the root of its extracts, and the positions of the parts that
+    /// it was owed. The others were for keys that were admitted later, and may be withdrawn before it asks again.
+    applied: BTreeMap<Hash, (Height, Hash, Vec<u32>)>,
+}
+
+/// What a mirror is told of the book, in place of working it out.
+#[derive(Clone, Default)]
+pub struct MirroredBook {
+    pub deadlines: Deadlines,
+    pub first_deadline_ms: Option<u64>,
+    /// Those of its own accounts that may store no more.
+    pub full: BTreeSet<String>,
+    pub standings: Standings,
+}
+
+impl MirroredBook {
+    pub(super) fn note(&mut self, standings: &[Listed]) {
+        standings.iter().for_each(|(of, standing)| self.standings.insert_mut(of.clone(), *standing));
+    }
+
+    /// See [`crate::overdue`].
+    pub fn overdue(&self, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
+        let until_ms = overdue::until_ms(now_ms);
+        self.first_deadline_ms
+            .filter(|&first_ms| first_ms <= until_ms)
+            .map(|_| self.deadlines.overdue(ledger, pool, until_ms))
+    }
+}
+
+impl Mirror {
+    pub fn new(roles: Vec<(Author, Identity)>) -> Mirror {
+        Mirror { roles, gaps: Vec::new(), applied: BTreeMap::new() }
+    }
+
+    pub fn forget(&mut self, up_to: Height) {
+        self.applied.retain(|_, (height, ..)| *height > up_to);
+    }
+
+    /// Another copy of an extract that was applied, without its outcomes, if it has all that was owed.
+    pub fn recheck(&self, block: &Hash, bytes: &[u8]) -> Option<Bytes> {
+        let ((_, root, positions), extract): (_, Extract) = (self.applied.get(block)?, borsh::from_slice(bytes).ok()?);
+        let is_whole = positions.iter().all(|own| extract.parts.iter().any(|(position, _)| position == own));
+        (is_whole && extract.root() == Some(*root)).then(|| encode(&Extract { outcomes: None, ..extract }).into())
+    }
+
+    pub fn authors(&self) -> impl Iterator<Item = &Author> {
+        let is_first = |&(index, (author, _)): &(usize, &(Author, _))| {
+            self.roles[..index].iter().all(|(other, _)| other != author)
+        };
+        self.roles.iter().enumerate().filter(is_first).map(|(_, (author, _))| author)
+    }
+
+    fn keys_of(&self, author: &Author) -> Vec<Identity> {
+        self.roles.iter().filter(|(of, _)| of == author).map(|(_, key)| *key).collect()
+    }
+
+    /// A block that lacked these parties' parts is decided by `ledger`, and perhaps `committed`.
+    pub fn note_decided(&mut self, lacking: &[Author], ledger: LedgerId, committed: bool) {
+        for author in lacking.iter().filter(|author| author.operator().map_or(committed, |own| own == ledger)) {
+            self.gaps.extend((!self.gaps.contains(author)).then(|| author.clone()));
+        }
+    }
+}
+
+impl Side {
+    fn mirror(&mut self, news: SideNews) -> Result<(), String> {
+        if !news.new_pools.iter().all(|name| self.pools.create(name)) {
+            return Err("the extract has a pool that is too long or not new".into());
+        }
+        let effects = extract::unpack(&news.effects).ok_or(MALFORMED)?;
+        if !self.pools.try_changes(&effects) {
+            return Err("the extract has a change that is impossible".into());
+        }
+        let summary = &mut self.summary;
+        news.next_set.into_iter().for_each(|set| summary.set = set);
+        news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
+        for (position, status) in news.channels {
+            summary.channels.values_mut().nth(position.into()).ok_or(MALFORMED)?.mirror(status);
+        }
+        news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
+        summary.v2.orders = Orders::counted(news.orders.0);
+        news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0));
+        Ok(())
+    }
+}
+
+impl Inventory {
+    /// Whether it has all of a party's records. A validator does.
+    pub fn covers(&self, author: &Author) -> bool {
+        self.mirror
+            .as_ref()
+            .is_none_or(|mirror| mirror.authors().any(|own| own == author) && !mirror.gaps.contains(author))
+    }
+
+    /// Whether a key that was out of favour for a while is accepted again. A mirror must then start from an empty disk.
+    pub fn has_gap_to_fill(&self) -> bool {
+        self.mirror
+            .iter()
+            .any(|mirror| mirror.gaps.iter().any(|author| self.is_entitled(&mirror.keys_of(author), author)))
+    }
+
+    pub(super) fn apply_extract(&mut self, header: &Header, bytes: &[u8]) -> Result<Applied, String> {
+        let extract = borsh::from_slice(bytes).or(Err(MALFORMED))?;
+        let result = self.mirror_block(header, extract);
+        self.end_block(result.is_ok());
+        result
+    }
+
+    fn mirror_block(&mut self, header: &Header, extract: Extract) -> Result<Applied, String> {
+        let (draft, block) = (&header.draft, header.hash());
+        let root = extract.root().ok_or("the extract does not match its own hashes")?;
+        let Public { rules, sides, book, is_snapshot } = borsh::from_slice(&extract.public).or(Err(MALFORMED))?;
+        let place = self.enter(draft, rules)?;
+        let next_sets: Vec<_> = sides.iter().filter_map(|side| side.next_set.clone()).collect();
+        let follows = |(news, link): (&SideNews, &chimera_types::Link)| {
+            news.next_set.as_ref().is_none_or(|set| set.id.ledger == link.set.ledger && set.check_shape().is_ok())
+        };
+        if (sides.len(), book.is_some()) != (draft.links.len(), place.trades)
+            || !sides.iter().zip(&draft.links).all(follows)
+            || !next_sets.iter().map(|set| set.hash()).eq(header.results.handovers.iter().copied())
+        {
+            return Err(MALFORMED.into());
+        }
+        let shown = self.find_parts(header, extract.parts.iter())?;
+        let is_owed = |(position, _): &&(u32, Part)| {
+            self.find_parts(header, extract.parts.iter().filter(|(other, _)| other != position)).is_err()
+        };
+        let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
+        for (part, news) in place.parts.iter().zip(sides) {
+            self.sides[part.slot].state.mirror(news)?;
+        }
+        let heads = self.heads(place.parts.iter().map(|part| part.slot));
+        let commitment = Commitment { heads, extracts: Some(root) };
+        if commitment.digest() != header.results.channels {
+            return Err("the extract is not that of this block".into());
+        }
+
+        let own = || shown.iter().filter_map(|(_, part)| *part);
+        let mut bytes = 0;
+        for (author, part) in &shown {
+            if let (Some(slot), Some(part)) = (author.operator().and_then(|ledger| self.slot(ledger)), part) {
+                bytes += mirror_keys(&mut self.sides[slot].state, part, draft.time_ms)?;
+            }
+        }
+        if let Some(news) = book {
+            bytes += self.mirror_book(news, own().collect())?;
+        }
+        let batches: Vec<_> = extract.parts.iter().flat_map(|(_, part)| part.batches.iter().cloned()).collect();
+        let entries = batches.iter().map(|placed| placed.entry).collect();
+        let work = shown.iter().flat_map(|(author, part)| {
+            part.iter().flat_map(|part| &part.batches).map(|placed| (author.party(), placed.work.0))
+        });
+        let work = work.collect();
+        let has_outcomes = extract.outcomes.is_some();
+        let receipts = Receipts::mirrored(self.partition, header, batches, extract.outcomes);
+        let receipts = Some(Arc::new(receipts.ok_or("the outcomes are not those of this block")?));
+
+        let is_in_roster =
+            |name: &String| place.trades && self.sides[0].state.summary.authority.accounts.contains_key(name);
+        let exists = |author: &Author| if let Author::Account(name) = author { is_in_roster(name) } else { true };
+        let lacking = shown.iter().filter(|(author, part)| part.is_none() && exists(author));
+        let lacking: Vec<_> = lacking.map(|(author, _)| author.clone()).collect();
+        self.note_block(&place, draft, block);
+        let frozen = (is_snapshot && place.trades && next_sets.is_empty()).then(|| self.freeze_mirror(root, &lacking));
+        self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking });
+        if let Some(mirror) = &mut self.mirror {
+            mirror.applied.insert(block, (draft.height, root, positions));
+        }
+        let (results, footprint) = (header.results.clone(), Footprint { released: 0, other: bytes });
+        Ok(Applied { execution: Execution { results, next_sets, frozen, footprint, work }, entries, has_outcomes })
+    }
+
+    /// The part of each of this mirror's parties that the block concerns. One may be absent only if its keys were not
+    /// accepted before the block.
+    fn find_parts<'a>(
+        &self,
+        header: &Header,
+        parts: impl Iterator<Item = &'a (u32, Part)> + Clone,
+    ) -> Result<Vec<(Author, Option<&'a Part>)>, String> {
+        let (mirror, links) = (self.mirror.as_ref().ok_or("a validator takes no extracts")?, &header.draft.links);
+        let trades = links.len() == self.sides.len() && !header.draft.is_merge();
+        let sides = links.iter().filter_map(|link| self.side(link.set.ledger));
+        let authorities = sides.map(|side| (side.state.ledger, &*side.start().summary.authority));
+        let mut shown = Vec::new();
+        for author in mirror.authors() {
+            let part = match author {
+                Author::Account(name) if trades => parts.clone().find(|(_, part)| part.account() == Some(name)),
+                Author::Operator(own) if let Some(link) = links.iter().position(|link| link.set.ledger == *own) => {
+                    parts.clone().find(|(position, _)| *position as usize == 1 + link)
+                }
+                _ => continue,
+            };
+            if part.is_none() && speaks_for(&mirror.keys_of(author), author, authorities.clone()) {
+                return Err(format!("the extract lacks the part of {author:?}"));
+            }
+            shown.push((author.clone(), part.map(|(_, part)| part)));
+        }
+        // Legs are left out in favour of an account's part, which is of no use unless it is applied.
+        let is_applied =
+            |name: &str| shown.iter().any(|(_, part)| part.is_some_and(|part| part.account() == Some(name)));
+        let legs = shown.iter().filter_map(|(_, part)| *part).flat_map(Part::legs);
+        let extra: Vec<_> = legs.filter(|(holder, legs)| legs.bytes.is_none() && !is_applied(&holder.name)).collect();
+        let spare = parts
+            .clone()
+            .map(|(_, part)| part)
+            .filter(|part| extra.iter().any(|(of, _)| part.account() == Some(&of.name)));
+        let spare: Vec<_> =
+            spare.filter_map(|part| Some((Author::Account(part.account()?.into()), Some(part)))).collect();
+        Ok(shown.into_iter().chain(spare).collect())
+    }
+
+    /// Returns about how much memory it took.
+    fn mirror_book(&mut self, news: BookNews, parts: Vec<&Part>) -> Result<u64, String> {
+        let book = &mut self.book.state;
+        let (mut own, mut legs) = (Vec::new(), Vec::new());
+        for part in parts {
+            book.summary.mirrored.note(&part.standings);
+            if let Party::Account { holder, is_full } = &part.party {
+                own.extend(part.records.bytes.as_deref());
+                book.summary.mirror_holder(holder);
+                if *is_full != book.summary.mirrored.full.contains(&holder.name) {
+                    let full = &mut book.summary.mirrored.full;
+                    _ = if *is_full { full.insert(holder.name.clone()) } else { full.remove(&holder.name) };
+                }
+            }
+            for (holder, records) in part.legs() {
+                legs.extend(records.bytes.as_deref());
+                book.summary.mirror_holder(holder);
+            }
+        }
+        let count = news.end.0.checked_sub(book.records.len()).filter(|&count| count <= RECORDS_PER_BLOCK_MAX);
+        let (count, records) = count.zip(shares::combine(&own, &legs)).ok_or(MALFORMED)?;
+        book.mirror_records(&records, news.end.0).ok_or(MALFORMED)?;
+        let summary = &mut book.summary;
+        summary.mirrored.deadlines.apply(&news.deadlines);
+        summary.v2.revoking.iter_mut().zip(news.revoked).for_each(|(own, done)| *own = Progress::counted(done.0));
+        (summary.v2.pruned, summary.mirrored.first_deadline_ms) = (news.pruned, news.first_deadline_ms);
+        Ok(count * RECORD_BYTES + news.deadlines.len() as u64 * DEADLINE_BYTES)
+    }
+}
+
+impl crate::book::BookSummary {
+    pub(super) fn mirror_holder(&mut self, Holder { name, number }: &Holder) {
+        if let Some(number) = number.filter(|number| self.accounts.get(name) != Some(number)) {
+            Arc::make_mut(&mut self.accounts).insert(name.clone(), number);
+        }
+    }
+}
+
+fn mirror_keys(side: &mut Side, part: &Part, time_ms: u64) -> Result<u64, String> {
+    let (Party::Ledger { end, pruned, .. }, Some(bytes)) = (&part.party, &part.records.bytes) else {
+        return Err(MALFORMED.into());
+    };
+    let count = end.0.checked_sub(side.keys.len()).filter(|&count| count <= RECORDS_PER_BLOCK_MAX);
+    let (count, records) = count.zip(shares::combine(&[bytes], &[])).ok_or(MALFORMED)?;
+    side.keys.mirror(&records, end.0, time_ms, |_, _| {}).ok_or(MALFORMED)?;
+    side.summary.v2.pruned = *pruned;
+    Ok(count * RECORD_BYTES)
+}

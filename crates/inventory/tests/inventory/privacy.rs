@@ -1,0 +1,242 @@
+//! A gateway's mirror answers as a validator does, though it is shown nothing of others and trusts no validator.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use chimera_inventory::{Audience, Config, Inventory, View};
+use chimera_ops::*;
+use chimera_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const RIVAL: &str = "rival";
+const RIVAL_SEED: u8 = 101;
+/// Every key of the account `acme` has this in it.
+const MARK: &str = "confidential";
+
+type Role = (Author, u8);
+
+fn acme() -> Role {
+    (Author::Account(ACCOUNT.into()), ACCOUNT_SEED)
+}
+
+fn rival() -> Role {
+    (Author::Account(RIVAL.into()), RIVAL_SEED)
+}
+
+fn operator(ledger: LedgerId) -> Role {
+    (Author::Operator(ledger), 110 + ledger)
+}
+
+fn mentions(bytes: &[u8], text: &str) -> bool {
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+/// A gateway of `hotel+rail`.
+struct Gateway {
+    app: Inventory,
+    roles: Vec<Role>,
+    height: Height,
+    received: Vec<u8>,
+}
+
+impl Gateway {
+    fn new(roles: &[Role]) -> Gateway {
+        let config = Config {
+            seed: [9; 16],
+            keep_receipts: true,
+            snapshot_work: u64::MAX,
+            side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            cold: None,
+        };
+        let keys = roles.iter().map(|(author, seed)| (author.clone(), secret(*seed).identity())).collect();
+        let app = Inventory::mirror(NETWORK.clone(), NETWORK.partition_named("hotel+rail").unwrap(), config, keys);
+        Gateway { app, roles: roles.into(), height: 0, received: Vec::new() }
+    }
+
+    fn keys(&self) -> Vec<Identity> {
+        self.roles.iter().map(|(_, seed)| secret(*seed).identity()).collect()
+    }
+
+    /// Applies the chain's blocks up to `last`, which are all committed.
+    fn follow(&mut self, chain: &Chain, last: Height) {
+        while self.height < last {
+            self.height += 1;
+            let header = header_at(chain, self.height);
+            let extract = chain.app.extract(&header.hash(), &self.keys()).unwrap();
+            self.app.apply(header, &extract).unwrap();
+            [HOTEL, RAIL].into_iter().for_each(|ledger| self.app.decide(ledger, &header.hash()));
+            self.app.prune(&header.hash());
+            self.received.extend(extract);
+        }
+    }
+
+    /// Starts from the chain's last snapshot but `back`.
+    fn restore(&mut self, chain: &mut Chain, back: usize) {
+        let mut blocks: Vec<_> = chain.snapshots.keys().map(|block| (chain.height(block), *block)).collect();
+        blocks.sort();
+        let (height, block) = blocks[blocks.len() - 1 - back];
+        let hashes: Vec<_> = chain.snapshots[&block].iter().map(|piece| Hash::of_bulk(piece)).collect();
+        let stored: BTreeMap<_, _> = hashes.iter().copied().zip(chain.snapshots[&block].clone()).collect();
+        let (keys, disk) = (self.keys(), &mut |hash: &Hash| stored.get(hash).cloned());
+        let guide = chain.app.guide(&hashes, &keys, disk).unwrap();
+        let (mut pieces, wanted) = self.app.open_guide(&hashes, &guide).unwrap();
+        pieces.extend(wanted.iter().map(|hash| chain.app.exported_piece(&hashes, hash, &keys, disk).unwrap()));
+        // It also asks for every piece of the validators' own snapshot.
+        let extra: Vec<Bytes> =
+            hashes.iter().filter_map(|hash| chain.app.exported_piece(&hashes, hash, &keys, disk)).collect();
+        self.received.extend([&pieces[..], &extra, &[guide]].concat().concat());
+        self.app.restore(&chain.blocks[&block].header, &mut pieces.into_iter()).unwrap();
+        self.height = height;
+    }
+
+    fn assert_agrees_with(&self, chain: &Chain) {
+        let (own, theirs) = (&self.app, &chain.app);
+        for (ledger, pool) in [(HOTEL, "room"), (RAIL, "seat")] {
+            for view in [View::Decided.at(0), View::Decided.at(chain.time_ms + 3_600_000)] {
+                assert_eq!(own.read_pool(view, ledger, pool), theirs.read_pool(view, ledger, pool));
+            }
+        }
+        for (author, _) in &self.roles {
+            assert!(own.covers(author));
+            let (audience, accounts) = match author {
+                Author::Account(name) => (Audience::Account(name), [(HOTEL, &**name), (RAIL, &**name)]),
+                Author::Operator(ledger) => (Audience::Ledger(*ledger), [(*ledger, ACCOUNT), (*ledger, RIVAL)]),
+            };
+            let feed = theirs.feed(audience, FeedCursor::default(), 100);
+            assert!(!feed.changes.is_empty());
+            assert_eq!(own.feed(audience, FeedCursor::default(), 100), feed);
+            for (ledger, name) in accounts {
+                assert_eq!(own.read_account(ledger, name), theirs.read_account(ledger, name));
+                for key in feed.changes.iter().filter(|change| change.account == name).map(|change| &change.booking) {
+                    assert_eq!(own.read_legs(ledger, name, key, 0), theirs.read_legs(ledger, name, key, 0));
+                }
+            }
+        }
+    }
+}
+
+fn header_at(chain: &Chain, height: Height) -> &Header {
+    chain.blocks.values().map(|block| &block.header).find(|header| header.draft.height == height).unwrap()
+}
+
+fn tip(chain: &Chain) -> Height {
+    chain.height(&chain.tips[&HOTEL])
+}
+
+fn order(chain: &mut Chain, (author, seed): Role, op: Value) {
+    let outcome = chain.send_batch(chain.batch_by(author, seed, std::slice::from_ref(&op)), &op);
+    assert_eq!(outcome.reason, None, "{op}");
+}
+
+/// Both accounts book, hold, confirm, replace and cancel. Snapshots are frequent.
+fn traded() -> World {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-29", "hotel+rail");
+    world.stock("rail", "seat", "0-29", "hotel+rail");
+    for ledger in ["hotel", "rail"] {
+        let identities = [secret(RIVAL_SEED).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": "a", "ledger": ledger, "account": RIVAL, "identities": identities}),
+        );
+    }
+    world.send(json!({"op": "limit_account", "key": "b", "ledger": "hotel", "account": ACCOUNT, "max_units": 25}));
+    for (role, mark) in [(acme(), MARK), (rival(), "open")] {
+        let key = |name: &str| format!("{mark}-{name}");
+        let hold = |name: &str| with(trip(&key(name), 2), "hold_ms", 60_000);
+        let ops = [
+            with(trip(&key("booked"), 1), "terms", "ab".repeat(32)),
+            hold("held"),
+            hold("halved"),
+            with(amend("cancel", &key("1"), &key("halved")), "legs", [1]),
+            hold("confirmed"),
+            amend("confirm", &key("2"), &key("confirmed")),
+            with(trip(&key("new"), 3), "replaces", key("confirmed")),
+            trip(&key("gone"), 1),
+            amend("cancel", &key("3"), &key("gone")),
+        ];
+        ops.into_iter().for_each(|op| order(world.main(), role.clone(), op));
+    }
+    world.send(json!({"op": "close", "key": "d", "ledger": "hotel", "pools": ["room"], "units": "28-29"}));
+    order(world.main(), rival(), trip("open-last", 1));
+    world
+}
+
+#[test]
+fn every_party_reads_what_a_validator_does_from_the_start_or_from_a_snapshot() {
+    let mut world = traded();
+    let chain = world.main();
+    let (hotel, rail) = (operator(HOTEL), operator(RAIL));
+    let casts = [vec![acme()], vec![rival()], vec![hotel.clone()], vec![hotel.clone(), rail], vec![acme(), hotel]];
+    for roles in casts {
+        for snapshot in [None, Some(0), Some(1)] {
+            let mut gateway = Gateway::new(&roles);
+            snapshot.into_iter().for_each(|back| gateway.restore(chain, back));
+            gateway.follow(chain, tip(chain));
+            gateway.assert_agrees_with(chain);
+        }
+    }
+}
+
+#[test]
+fn a_rival_is_sent_nothing_of_an_account_and_an_operator_only_its_own_legs() {
+    let mut world = traded();
+    let chain = world.main();
+    for from_snapshot in [false, true] {
+        let [own, other, hotel] = [acme(), rival(), operator(HOTEL)].map(|role| {
+            let mut gateway = Gateway::new(&[role]);
+            from_snapshot.then(|| gateway.restore(chain, 0));
+            gateway.follow(chain, tip(chain));
+            gateway
+        });
+        assert!(mentions(&own.received, MARK) && !mentions(&other.received, MARK));
+        let key = format!("{MARK}-booked");
+        assert_eq!(other.app.read_booking(ACCOUNT, &key).state, BookingState::Unknown);
+        assert_eq!(other.app.read_account(HOTEL, ACCOUNT).map(|seen| (seen.max_units, seen.units)), Some((None, 0)));
+        assert!(!other.app.covers(&acme().0));
+        let ledgers = |gateway: &Gateway| gateway.app.read_booking(ACCOUNT, &key).holds.len();
+        assert_eq!((ledgers(&own), ledgers(&hotel)), (2, 1));
+    }
+}
+
+#[test]
+fn an_extract_with_any_byte_changed_or_a_part_left_out_is_refused() {
+    let mut world = traded();
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[rival(), operator(HOTEL)]));
+    let last = tip(chain);
+    gateway.follow(chain, last - 1);
+    let (header, keys) = (header_at(chain, last), gateway.keys());
+    for fewer in [&keys[..0], &keys[..1], &keys[1..]] {
+        let problem = gateway.app.apply(header, &chain.app.extract(&header.hash(), fewer).unwrap()).err();
+        assert!(problem.is_some_and(|problem| problem.contains("lacks the part")));
+    }
+    let extract = chain.app.extract(&header.hash(), &keys).unwrap();
+    let mut accepted = Vec::new();
+    for at in 0..extract.len() {
+        let mut forged = extract.to_vec();
+        forged[at] ^= 1;
+        if gateway.app.apply(header, &forged).is_ok() {
+            gateway.app.discard(&header.hash());
+            accepted.push(at);
+        }
+    }
+    assert_eq!(accepted, [0usize; 0], "of {} bytes", extract.len());
+    gateway.follow(chain, last);
+    gateway.assert_agrees_with(chain);
+}
+
+#[test]
+fn a_withdrawn_key_is_shown_no_more_of_its_account() {
+    let mut world = traded();
+    for ledger in ["hotel", "rail"] {
+        let identities = [secret(102).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": "c", "ledger": ledger, "account": ACCOUNT, "identities": identities}),
+        );
+    }
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[acme()]));
+    order(chain, (acme().0, 102), trip("afterwards", 1));
+    gateway.follow(chain, tip(chain));
+    assert!(!mentions(&gateway.received, "afterwards") && !gateway.app.covers(&acme().0));
+}
