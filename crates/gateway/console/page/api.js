@@ -10,7 +10,7 @@
  *   margins: Margin[], sides: Side[], in_flight: number}} Partition
  * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[],
  *   troubles: {kind: string}[]}} Status
- * @typedef {{pool: string, free: number, booked: number, pending: number}} Pool
+ * @typedef {{pool: string, free: number, booked: number, pending: number, closed?: number}} Pool
  * @typedef {{books: boolean, operates: string[]}} Me
  * @typedef {{block: string, operation: string, author: {account?: string},
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate

@@ -96,7 +96,7 @@ export class Bookings {
   #view({ latest, hasGaps }) {
     const rows = [...latest.values()].reverse().map(({ account, booking, state, holds }) => {
       const open = Object.assign(element("button", "link", booking), { onclick: () => this.#find(booking) });
-      const pools = [...new Set(holds.map(({ pool }) => pool))].join(", ");
+      const pools = `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
       return [this.#ledger ? `${account}: ${booking}` : open, stateBadge(state), pools];
     });
     const note = hasGaps

@@ -143,8 +143,8 @@ export class Inventory {
 /** @type {(answer: Outcome, name: string) => HTMLElement} */
 function units(answer, name) {
   if (!answer.pools) return Object.assign(element("span", "warn", "unknown"), { title: explainError(answer) });
-  const { free = 0, booked = 0, pending = 0 } = answer.pools.find(({ pool }) => pool === name) ?? {};
-  const all = free + booked + pending;
+  const { free = 0, booked = 0, pending = 0, closed = 0 } = answer.pools.find(({ pool }) => pool === name) ?? {};
+  const all = free + booked + pending + closed;
   if (all === 0) return muted("–");
   const cell = element("span", "", element("b", free === 0 ? "bad" : "", figure(free)), muted(` / ${figure(all)}`));
   if (pending > 0) cell.append(element("div", "warn", `${figure(pending)} pending`));
