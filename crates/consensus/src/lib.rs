@@ -11,7 +11,6 @@
 //! 4. Sleep until there is input, or until [`Replica::deadline`].
 
 pub mod acceptor;
-mod bills;
 mod config;
 mod context;
 mod disclosure;
@@ -30,6 +29,7 @@ mod pacemaker;
 mod peers;
 mod placement;
 mod proposer;
+mod quota;
 mod rejoin;
 mod replica;
 mod sync;
@@ -41,11 +41,11 @@ mod tree;
 mod verdicts;
 mod wal;
 
-pub use bills::Payer;
 pub use config::*;
 pub use mempool::Refusal;
 pub use message::*;
 pub use output::*;
+pub use quota::Payer;
 pub use replica::*;
 pub use sync::{Manifest, SnapshotJob};
 pub use wal::{OpenError, Record};

@@ -1,6 +1,5 @@
 //! A replica's state, and the dispatch of its inputs. Each module below holds one concern's handlers.
 
-mod allowance;
 mod catch_up;
 mod deciding;
 mod executing;
@@ -48,6 +47,7 @@ use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::proposer::Proposer;
+use crate::quota::Quota;
 use crate::rejoin::Rejoin;
 use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
 use crate::tally::Tallies;
@@ -186,7 +186,7 @@ pub struct Replica<A, D> {
     stranded: Stranded,
     reads: reads::Reads,
     rejoin: Rejoin,
-    spending: allowance::Spending,
+    quota: Quota,
 }
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -277,7 +277,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.now = now;
         self.finish_proposal();
         self.prune();
-        self.review_spending();
+        self.review_quota();
         self.audit_due();
         self.replay_stranded();
         self.execute_wanted();
@@ -506,7 +506,29 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
     fn is_shunned(&self, ballot: &Ballot) -> bool {
-        ballot.sets.len() > 1 && (self.cx.members.has_rivals() || self.is_overdrawn())
+        ballot.sets.len() > 1 && (self.cx.members.has_rivals() || self.quota.is_overdrawn())
+    }
+
+    /// Whether a ledger is solo, and orders only essential entries.
+    fn is_thrifty(&self, ledger: LedgerId) -> bool {
+        self.pacemaker.view(ledger).1 > 0 && self.quota.is_restricted(ledger)
+    }
+
+    /// Whether a snapshot is written that the validators in office could still certify.
+    fn is_snapshot_pending(&self) -> bool {
+        self.snapshots.uncertified().is_some_and(|written| written.header.draft.sets() == self.cx.sets().latest_ids())
+    }
+
+    fn review_quota(&mut self) {
+        if self.quota.on_certified(self.snapshots.certified_height()) {
+            self.learning.forget_dead(&self.tree);
+        }
+        self.quota.review(&self.cx, &mut self.outbox, &self.tree, self.learning.blocks_with_quorums());
+        if let Some(written) = self.snapshots.uncertified().filter(|_| !self.cx.mine().is_empty())
+            && self.quota.take_snapshot_vote(self.cx.now.monotonic)
+        {
+            self.send_vote(written.statement());
+        }
     }
 
     fn patience(&self) -> Duration {

@@ -8,8 +8,6 @@ use chimera_types::{
     Sets, ValidatorSet,
 };
 
-use crate::bills::Charge;
-
 pub(crate) struct Decision {
     pub quorum: Quorum,
     /// The ledgers whose quorum it is.
@@ -36,7 +34,6 @@ pub(crate) struct Node {
     pub base: Height,
     /// Its proposal promised another, which will bring the news of this one's decision.
     pub followed: bool,
-    pub charge: Charge,
 }
 
 impl Node {
@@ -55,7 +52,6 @@ impl Node {
             committed: false,
             base: 0,
             followed: false,
-            charge: Charge::NONE,
         }
     }
 

@@ -81,7 +81,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let trusted = self.trusted(&quorum.statement, &ledgers);
         let shows_view = trusted.len() < ledgers.len() && self.shows_newer_view(&quorum.statement);
         let is_news = shows_view || (!trusted.is_empty() && self.is_news(&quorum.statement, &trusted));
-        if !is_news || self.payer_of_quorum(&quorum, &ledgers).is_none() || !self.cx.members.can_afford(&quorum) {
+        if !is_news || self.quota.payer_of_quorum(&quorum, &ledgers).is_none() || !self.cx.members.can_afford(&quorum) {
             return;
         }
         if self.check_signatures(from, |replica| replica.cx.sets().verify(&quorum).ok()).is_none() {
@@ -135,7 +135,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn learn(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
         self.check_signers(&quorum);
         let statement = &quorum.statement;
-        let Some(payer) = self.payer_of_quorum(&quorum, &ledgers) else { return };
+        let Some(payer) = self.quota.payer_of_quorum(&quorum, &ledgers) else { return };
         match statement.kind {
             Kind::Snapshot => return self.on_snapshot_quorum(quorum),
             Kind::Wish => return self.follow_view(&quorum, &ledgers, payer),
@@ -151,7 +151,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_remembered = statement.height >= self.tree.root().height();
         if is_remembered {
             self.learning.known.entry(statement.clone()).or_default().push(ledgers.clone());
-            self.charge_for_quorum(payer, &quorum);
+            self.quota.charge_for_quorum(payer, &quorum);
         }
         self.follow_view(&quorum, &ledgers, payer);
         // One that isn't remembered is news each time, and aggregators that disagree on the route would pass it round for ever.
@@ -181,7 +181,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             // The lowest are needed to move at all, and the newest to know where to.
             let (dropped, _) = self.learning.waiting.remove(alike[WAITING_MAX / 2]);
             if self.learning.known.remove(&dropped.statement).is_some() {
-                self.refund_quorum(&dropped, &ledgers);
+                self.quota.refund_quorum(&dropped, &ledgers);
             }
         }
         self.learning.waiting.push((quorum, ledgers));
@@ -297,7 +297,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             if let Some(root) = self.next_root().filter(|&root| Some(root) > self.learning.prunable) {
                 let old = self.learning.prunable.replace(root);
-                self.refund_settled(root.1, old.map_or(0, |(height, _)| height));
+                self.quota.on_settled(&self.tree.ancestry([root.1], old.map_or(0, |(height, _)| height)));
             }
             for set in next_sets.into_iter().filter(|set| ledgers.contains(&set.id.ledger)) {
                 self.adopt_handover(&Arc::new(Handover { set, header: header.clone(), decision: quorum.clone() }));
@@ -341,7 +341,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let (block, committed) = (node.block.clone(), node.committed);
             self.mempool.on_decided(node, ledger);
             self.verdicts.on_decided(&block.header.draft);
-            self.refund_releases(&hash);
+            self.quota.on_decided(node);
             self.app.decide(ledger, &hash);
             self.side_mut(ledger).decided = (block.header.draft.height, hash);
             self.look_for_nonce(ledger, &block);
@@ -391,7 +391,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let Some(hash) = frozen {
             self.queue_snapshot(hash);
         }
-        self.reroot(root);
+        self.quota.on_pruned(&self.tree.reroot(root));
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
         self.timeliness.forget_below(height);

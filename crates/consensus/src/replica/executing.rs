@@ -1,12 +1,16 @@
 //! Checks and executes blocks, once a leader or a quorum vouches for them and their ancestors are here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, Link, Quorum, Rules};
+use chimera_types::{
+    Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, LedgerId, Link, Quorum, Rules,
+};
 
 use super::Replica;
+use super::waypoints::Vouched;
 use crate::orphans::{Lineage, Whole};
+use crate::quota::{Payer, Terms};
 use crate::tree::Node;
 use crate::{Note, Output, Record, VoteRefusal};
 
@@ -69,6 +73,73 @@ impl<A: Application, D: Disk> Replica<A, D> {
             valid
         });
         executed || has_bad_extract
+    }
+
+    /// Who pays for executing a block on the way to `wanted`, which a quorum or a proposal names. Without one it is refused.
+    ///
+    /// A solo block below a joint one isn't its own ledger's to pay for: a Byzantine partner may have made it up.
+    fn payer_of_block(
+        &mut self,
+        whole: &Whole,
+        below_joint: bool,
+        wanted: &Hash,
+        vouchers: &[Vouched],
+    ) -> Option<Payer> {
+        let usual = if below_joint { Payer::Joint } else { self.quota.usual_payer(&whole.block.header.draft) };
+        let payer =
+            |word: &Vouched| self.quota.payer_among(&word.signers, if word.below_joint { Payer::Joint } else { usual });
+        if let Some(payer) = vouchers.iter().filter_map(payer).min() {
+            return Some(payer);
+        }
+        let ballot = &self.sides.values().flat_map(|side| &side.offers).find(|offer| offer.block == *wanted)?.ballot;
+        let (payer, terms) = self.quota.payer_of_proposal(ballot, usual, self.is_snapshot_pending())?;
+        let meets_terms = match terms {
+            Terms::Any => true,
+            Terms::Settling => self.is_next(whole) && self.settles(whole),
+            Terms::Essential => self.is_next(whole) && self.is_vital(ballot.sets[0].ledger, whole),
+        };
+        meets_terms.then_some(payer)
+    }
+
+    /// Whether a block was itself proposed, near the decided ones. A ballot can have only a few such in vain.
+    fn is_next(&self, whole: &Whole) -> bool {
+        let draft = &whole.block.header.draft;
+        let sides = || draft.links.iter().filter_map(|link| self.sides.get(&link.set.ledger));
+        sides().any(|side| side.offers.iter().any(|offer| offer.block == whole.hash))
+            && sides().any(|side| draft.height <= side.decided.0 + 2 * self.cx.config.timing.window)
+    }
+
+    /// Whether a joint block adds nothing, and keeps up with the verdicts that let the root move.
+    fn settles(&self, whole: &Whole) -> bool {
+        let Block { header, entries } = &*whole.block;
+        let unsettled = header.draft.height.saturating_sub(header.draft.settled);
+        matches!(entries[..], [] | [Entry::SnapshotRequest])
+            && (header.draft.is_merge() || unsettled <= 2 * self.cx.config.timing.window)
+    }
+
+    /// Whether a solo block has only vital entries, each for the first time, or is one that its round needs.
+    fn is_vital(&mut self, ledger: LedgerId, whole: &Whole) -> bool {
+        let (side, draft) = (&self.sides[&ledger], &whole.block.header.draft);
+        let parent = draft.links[0].parent;
+        if whole.block.entries.is_empty() {
+            let opens = !self.pacemaker.is_fruitful(ledger)
+                || self.tree.get(&parent).is_some_and(|parent| parent.hands_over(ledger));
+            return opens || draft.height <= side.pad_to;
+        }
+        let undecided = self.tree.chain(ledger, &parent).take_while(|node| node.height() > side.decided.0);
+        let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
+        whole.entry_hashes.iter().all(|hash| seen.insert(hash))
+            && whole
+                .block
+                .entries
+                .iter()
+                .all(|entry| self.with_mempool(|_, around| around.screen(entry)).is_ok_and(|admission| admission.vital))
+    }
+
+    pub(super) fn change_payer(&mut self, block: Hash, payer: Payer) {
+        if self.quota.change_payer(&block, payer) {
+            self.log(Record::Payer(block, payer));
+        }
     }
 
     /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
@@ -155,8 +226,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.outbox.note(Note::UnknownRules(next_rules));
         }
         let Execution { next_sets, frozen, footprint, .. } = execution;
-        let charge = self.charge_for_block(&block, footprint);
-        self.tree.insert(Node { entry_hashes, next_sets, frozen, charge, ..Node::new(hash, block.clone(), position) });
+        self.quota.charge_for_block(hash, &block, footprint);
+        self.tree.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
         self.outbox.emit(Output::Executed { hash, block });
     }
 }

@@ -115,6 +115,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.proposer.get(ballot).is_some_and(|lead| lead.age(&self.cx) < self.patience() / 2)
     }
 
+    fn needs_snapshot(&self, ballot: &Ballot) -> bool {
+        ballot.is_joint() && self.quota.is_log_long() && !self.is_snapshot_pending()
+    }
+
     /// How high a leader may propose before more is decided.
     fn height_limit(&self, ballot: &Ballot) -> Height {
         self.decided_in(ballot) + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
@@ -164,7 +168,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // Entries wait for the block after, since the merge's child begins the era that they must name.
         let bare = content == Content::Nothing || draft.is_merge() || after_merge;
         let bytes_aim = self.proposer.get(ballot).map_or(0, Lead::block_bytes);
-        let mut picked = match bare || self.must_settle(ballot) {
+        let mut picked = match bare || (ballot.is_joint() && self.quota.must_settle(self.is_snapshot_pending())) {
             true => Default::default(),
             false => self.mempool.pick(
                 &self.cx,

@@ -11,6 +11,7 @@ use crate::durability::Durability;
 use crate::orphans::Whole;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
+use crate::quota::Quota;
 use crate::rejoin::Rejoin;
 use crate::sync::{Archive, Certified, Snapshots};
 use crate::tree::Tree;
@@ -65,7 +66,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             proposer: Default::default(),
             mempool: Default::default(),
             gossip: Default::default(),
-            spending: Default::default(),
+            quota: Quota::new(config.timing.allowance, network.ledgers_of(partition).len()),
             unfinished: None,
             fetching: Default::default(),
             snapshots: Snapshots::new(survey.highest_snapshot()),
@@ -100,7 +101,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         survey.bases().any(|base| base.pieces.iter().all(|hash| self.disk.has_piece(hash)) && self.restore(base));
         self.archive_blocks_below_base(survey);
-        self.review_spending();
+        self.review_quota();
         let (floor, mut refused) = (self.tree.root().height(), Refused::new());
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
             let mut next = Some(position);

@@ -294,6 +294,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.orphans.drop_up_to(height);
         self.stranded.release(&root);
         self.stranded.drop_up_to(height);
+        self.quota.on_restored();
         self.learning.restart_at(height, root);
         self.sides.values_mut().for_each(|side| (side.decided, side.latest) = ((height, root), root));
         self.snapshots.on_restored(manifest);

@@ -40,9 +40,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let side = self.side_mut(ledger);
             (side.inherited, side.proposed) = (last_block, None);
             side.offers.clear();
-            certificate.iter().for_each(|quorum| self.charge_for_quorum(payer, quorum));
-            if old.1 > 0 && view.1 == 0 {
-                self.note_joint_term(ledger);
+            certificate.iter().for_each(|quorum| self.quota.charge_for_quorum(payer, quorum));
+            if old.1 > 0 && view.1 == 0 && self.replaying.is_none() {
+                self.quota.on_joint_term(ledger);
             }
             if self.replaying.is_none() {
                 self.timeliness.on_view(ledger);
@@ -162,7 +162,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 lag: self.lag(ledger),
                 shunned: self.is_shunned(&self.cx.members.ballot_at(ledger, (ballot.term, 0))),
                 needs_solo: self.has_solo_handover_open(ledger),
-                reluctance: self.reluctance(ledger),
+                reluctance: self.quota.reluctance(ledger),
             };
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);

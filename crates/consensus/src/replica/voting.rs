@@ -132,7 +132,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voted.is_some_and(|voted| Some(voted.rank) == ballot.rank(ledger) && voted.block != node.hash)
         };
         require(!(draft.is_merge() && mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
-        require(!(ballot.is_joint() && self.is_overweight_with(Some(node.hash))), VoteRefusal::Overdrawn)?;
+        let vouched = self.learning.blocks_with_quorums().chain([node.hash]);
+        require(!(ballot.is_joint() && self.quota.is_overweight(&self.tree, vouched)), VoteRefusal::Overdrawn)?;
         // A partner's false handover can hide a verdict from a validator that is locked on the block which records it.
         // The polka vouches for that verdict, as it would in a vote for a child.
         let is_best = self.best(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
