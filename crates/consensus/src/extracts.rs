@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Identity, Views};
 
+use crate::safety::tree::Tree;
 use crate::sync::{FETCH_BYTES_MAX, Snapshots};
-use crate::tree::Tree;
 use crate::{Message, Proposal};
 
 /// A proposal is relayed before it is executed. One that isn't executed by then is left for the follower to fetch.

@@ -10,11 +10,9 @@
 //! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
 //! 4. Sleep until there is input, or until [`Replica::deadline`].
 
-pub mod acceptor;
 mod config;
 mod context;
 mod disclosure;
-mod durability;
 mod durations;
 mod extracts;
 mod followers;
@@ -32,12 +30,11 @@ mod proposer;
 mod quota;
 mod rejoin;
 mod replica;
+mod safety;
 mod sync;
 mod tally;
 #[cfg(test)]
 mod testing;
-mod timeliness;
-mod tree;
 mod verdicts;
 mod wal;
 
@@ -47,5 +44,6 @@ pub use message::*;
 pub use output::*;
 pub use quota::Payer;
 pub use replica::*;
+pub use safety::acceptor;
 pub use sync::{Manifest, SnapshotJob};
 pub use wal::{OpenError, Record};

@@ -7,7 +7,7 @@ use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, EXTRACT_BYTES_MAX, Entry, Has
 
 use crate::WINDOW;
 use crate::context::Context;
-use crate::tree::Tree;
+use crate::safety::tree::Tree;
 
 /// A whole window of the largest blocks, since only its last may have a quorum, and room to spare.
 const BYTES_MAX: usize = (WINDOW as usize + 16) * BLOCK_BYTES_MAX;

@@ -12,7 +12,7 @@ use chimera_types::{Ballot, Block, Draft, Footprint, Hash, Height, LedgerId, Quo
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::tree::{Node, Tree};
+use crate::safety::tree::{Node, Tree};
 use crate::{Note, Output};
 
 /// What a block and a quorum take besides their contents.

@@ -37,7 +37,6 @@ pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Acceptor, Chains, Mark};
 use crate::context::Context;
 use crate::disclosure;
-use crate::durability::Durability;
 use crate::extracts::Extracts;
 use crate::followers::Followers;
 use crate::mempool::{Mempool, Refusal, Route, Surroundings};
@@ -49,10 +48,11 @@ use crate::peers::FailureDetector;
 use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::rejoin::Rejoin;
+use crate::safety::chain::Chain;
+use crate::safety::durability::Durability;
+use crate::safety::timeliness::Timeliness;
 use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
 use crate::tally::Tallies;
-use crate::timeliness::Timeliness;
-use crate::tree::Tree;
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::{Stranded, Wal};
 use crate::{Lack, Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
@@ -65,16 +65,8 @@ const FALSEHOODS_MAX: u32 = 64;
 const FALSEHOOD_PENALTY: Duration = Duration::from_millis(200);
 const IDLE_STEP: Duration = Duration::from_millis(250);
 
-/// What a replica knows about one ledger's chain.
+/// How one ledger's current ballot stands at this replica.
 struct Side {
-    /// The highest polka, or a decision that implies one.
-    best: Option<Quorum>,
-    /// The highest polka that was believed for its seal, and hasn't been verified.
-    sealed: Option<Quorum>,
-    /// The highest decision that was verified. Its block may not have arrived.
-    decision: Option<Quorum>,
-    /// The highest executed block that the ledger has decided.
-    decided: (Height, Hash),
     /// The block of this chain that was executed last.
     latest: Hash,
     standing: Standing,
@@ -90,40 +82,7 @@ struct Side {
 
 impl Side {
     fn new(root: Hash, standing: Standing) -> Side {
-        Side {
-            best: None,
-            sealed: None,
-            decision: None,
-            decided: (0, root),
-            latest: root,
-            standing,
-            pad_to: 0,
-            proposed: None,
-            inherited: None,
-            offers: VecDeque::new(),
-        }
-    }
-}
-
-/// The height that all of a ballot's ledgers have decided.
-fn decided_in(sides: &BTreeMap<LedgerId, Side>, ballot: &Ballot) -> Height {
-    ballot.ledgers().filter_map(|ledger| sides.get(&ledger)).map(|side| side.decided.0).min().unwrap_or(0)
-}
-
-/// The tree and the sides, as the voting rules see them.
-struct Knowledge<'a>(&'a Tree, &'a BTreeMap<LedgerId, Side>);
-
-impl Chains for Knowledge<'_> {
-    fn extends(&self, ledger: LedgerId, block: &Hash, ancestor: &Hash) -> bool {
-        self.0.extends(ledger, block, ancestor)
-    }
-
-    fn decided(&self, ledger: LedgerId) -> (Height, Hash) {
-        self.1[&ledger].decided
-    }
-
-    fn polka(&self, ledger: LedgerId) -> Option<Mark> {
-        Mark::of(&self.1[&ledger].best.as_ref()?.statement, ledger)
+        Side { latest: root, standing, pad_to: 0, proposed: None, inherited: None, offers: VecDeque::new() }
     }
 }
 
@@ -161,7 +120,7 @@ pub struct Replica<A, D> {
     /// The offers whose refusal has been noted, each with its latest reason.
     refused: BTreeMap<Hash, VoteRefusal>,
     sides: BTreeMap<LedgerId, Side>,
-    tree: Tree,
+    chain: Chain,
     orphans: Orphans,
     archive: Archive,
     ancestry: Ancestry,
@@ -172,7 +131,7 @@ pub struct Replica<A, D> {
     detector: FailureDetector,
     overlay: Overlay,
     pacemaker: Pacemaker,
-    learning: deciding::Learning,
+    waypoints: Vec<waypoints::Vouched>,
     verdicts: Verdicts,
     proposer: Proposer,
     mempool: Mempool,
@@ -223,7 +182,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
             Message::Piece(piece) | Message::ExportedPiece(piece) => self.on_piece(from, piece),
             Message::FetchHeaders { ledger, block, height } => {
-                let headers = self.archive.headers_below(&self.tree, &mut self.disk, ledger, (block, height));
+                let headers = self.archive.headers_below(self.chain.tree(), &mut self.disk, ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
@@ -284,13 +243,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.vote_on_offers();
         self.lead();
         self.fetch_wanted();
-        self.ancestry.on_timer(&self.cx, &self.tree, &mut self.outbox);
+        self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
         self.advance_reads();
-        let known = self.sides.iter().map(|(&ledger, side)| Known {
+        let known = self.cx.ledgers().iter().map(|&ledger| Known {
             ledger,
             view: self.pacemaker.view(ledger),
-            decided: side.decided.0,
-            decision: side.decision.as_ref(),
+            decided: self.chain.decided(ledger).0,
+            decision: self.chain.decision(ledger),
         });
         self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
         if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
@@ -300,11 +259,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.watch_views();
             self.keep_in_touch();
             self.repair();
-            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| decided_in(&self.sides, ballot));
+            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
             // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
-            let decided = |ledger| self.sides.get(&ledger).map_or(0, |side| side.decided.0.saturating_sub(WINDOW));
-            let floor =
-                |ballot: &Ballot| ballot.ledgers().map(decided).min().unwrap_or(0).max(self.tree.root().height());
+            let root = self.chain.tree().root().height();
+            let floor = |ballot: &Ballot| self.chain.decided_in(ballot).saturating_sub(WINDOW).max(root);
             self.tallies.sweep(floor, now.monotonic);
             self.next_step = now.monotonic + IDLE_STEP;
         }
@@ -337,7 +295,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub fn outputs(&mut self) -> Vec<Output> {
-        self.learning.reported = self.learning.prunable;
+        self.chain.release();
         let mut outputs = Vec::new();
         for mut output in self.outbox.take() {
             if let Output::Send { to, message, durable } = &mut output {
@@ -409,14 +367,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 has_caught_up: self.has_caught_up(ledger),
                 is_thrifty: self.is_thrifty(ledger),
                 proposed: side.proposed.map(|mark| mark.block),
-                decided: side.decided.1,
+                decided: self.chain.decided(ledger).1,
                 ballot,
             };
             (ledger, route)
         };
         let (routes, patience) = (self.sides.iter().map(route).collect(), self.patience());
-        let Replica { mempool, cx, outbox, app, tree, .. } = self;
-        step(mempool, &mut Surroundings { cx, outbox, app, tree, routes, patience })
+        let Replica { mempool, cx, outbox, app, chain, .. } = self;
+        step(mempool, &mut Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience })
     }
 
     /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.
@@ -452,17 +410,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// An executed block, from the root up. A root that came from a snapshot has no entries.
     pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
-        self.tree.get(hash).map(|node| &node.block)
+        self.chain.tree().get(hash).map(|node| &node.block)
     }
 
     /// The strongest proof there is for a block from the root up, if any ledger has decided it.
     pub fn proof(&self, hash: &Hash) -> Option<Proof> {
-        self.tree.proof(hash, self.cx.sets())
+        self.chain.tree().proof(hash, self.cx.sets())
     }
 
     /// The highest executed block that one of the partition's ledgers has decided.
     pub fn decided(&self, ledger: LedgerId) -> (Height, Hash) {
-        self.sides[&ledger].decided
+        self.chain.decided(ledger)
     }
 
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
@@ -521,9 +479,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn review_quota(&mut self) {
         if self.quota.on_certified(self.snapshots.certified_height()) {
-            self.learning.forget_dead(&self.tree);
+            self.chain.forget_dead();
         }
-        self.quota.review(&self.cx, &mut self.outbox, &self.tree, self.learning.blocks_with_quorums());
+        self.quota.review(&self.cx, &mut self.outbox, self.chain.tree(), self.chain.blocks_with_quorums());
         if let Some(written) = self.snapshots.uncertified().filter(|_| !self.cx.mine().is_empty())
             && self.quota.take_snapshot_vote(self.cx.now.monotonic)
         {
@@ -557,9 +515,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn log(&mut self, record: Record) -> Position {
         let record = match record {
             Record::Votes(votes) => {
-                let polkas =
-                    leading::distinct(self.cx.mine().iter().filter_map(|ledger| self.sides[ledger].best.as_ref()));
-                let sealed = leading::distinct(self.sides.values().filter_map(|side| side.sealed.as_ref()));
+                let polkas = leading::distinct(self.cx.mine().iter().filter_map(|&ledger| self.chain.best(ledger)));
+                let sealed =
+                    leading::distinct(self.cx.ledgers().iter().filter_map(|&ledger| self.chain.unverified(ledger)));
                 Record::Voter { votes, lost: self.lost_ledgers(), polkas, sealed }
             }
             other => other,

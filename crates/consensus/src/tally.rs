@@ -10,6 +10,8 @@ use chimera_types::{
 
 use crate::durations::{TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX};
 
+use crate::safety::certs::{Authenticated, Signed, Verified};
+
 /// How many statements one voter may be the first to bring.
 const OPENED_PER_VOTER_MAX: usize = 512;
 /// How long one ledger's 2a quorum waits for the others', so that in good times there is one quorum to verify.
@@ -100,10 +102,9 @@ impl Tallies {
     }
 
     /// The sum of a complete tally's shares, unchecked. There is none once the tally has been audited.
-    pub fn pass_on(&mut self, statement: &Statement, sets: &Sets) -> Option<Quorum> {
+    pub fn pass_on(&mut self, statement: &Statement, sets: &Sets) -> Option<Authenticated> {
         let tally = self.open.get_mut(statement).filter(|tally| !tally.audited)?;
-        let quorum = tally.sum(statement, &tally.listed(), sets)?;
-        sets.weigh(&quorum).ok().filter(|ledgers| ledgers.len() == statement.ballot.sets.len())?;
+        let quorum = Authenticated::counted(sets, tally.sum(statement, &tally.listed(), sets)?)?;
         tally.passed_on = true;
         self.due.remove(statement);
         Some(quorum)
@@ -137,21 +138,20 @@ impl Tallies {
     }
 
     /// Checks a tally's sum and drops any bad shares. Returns the quorum that is left, if that is news.
-    pub fn audit(&mut self, statement: &Statement, sets: &Sets) -> Option<(Quorum, Vec<LedgerId>)> {
+    pub fn audit(&mut self, statement: &Statement, sets: &Sets) -> Option<Verified> {
         let tally = self.open.get_mut(statement)?;
         if tally.committee.quorate(tally.shares.keys().copied()).len() <= tally.formed.len() {
             return None;
         }
-        let quorum = tally.audit(statement, sets, &mut self.liars)?;
-        let ledgers = sets.weigh(&quorum).ok().filter(|ledgers| ledgers.len() > tally.formed.len())?;
-        let complete = ledgers.len() == statement.ballot.sets.len();
-        if complete {
+        let cert = tally.audit(statement, sets, &mut self.liars)?.into_quorum(sets);
+        let cert = cert.filter(|cert| cert.ledgers().len() > tally.formed.len())?;
+        if cert.is_complete() {
             self.due.remove(statement);
         } else if statement.kind != Kind::TwoA {
             return None;
         }
-        tally.formed.clone_from(&ledgers);
-        Some((quorum, ledgers))
+        tally.formed = cert.ledgers().to_vec();
+        Some(cert)
     }
 
     /// The checked sum of the votes so far, if they are over a third of more ledgers than when last asked, and no polka.
@@ -164,7 +164,7 @@ impl Tallies {
         let sum = tally.audit(statement, sets, &mut self.liars)?;
         (vouched(tally) > tally.vouched).then(|| {
             tally.vouched = vouched(tally);
-            sum
+            sum.into_votes()
         })
     }
 
@@ -183,7 +183,7 @@ impl Tallies {
             return None;
         }
         tally.shown = Some((now, is_quorum));
-        tally.audit(statement, sets, &mut self.liars)
+        tally.audit(statement, sets, &mut self.liars).map(Signed::into_votes)
     }
 
     /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
@@ -223,7 +223,7 @@ impl Tallies {
 
 impl Tally {
     /// The sum of the good shares. The others are dropped, and their senders added to `liars`.
-    fn audit(&mut self, statement: &Statement, sets: &Sets, liars: &mut BTreeSet<Identity>) -> Option<Quorum> {
+    fn audit(&mut self, statement: &Statement, sets: &Sets, liars: &mut BTreeSet<Identity>) -> Option<Signed> {
         self.audited = true;
         self.checked_sum(statement, &self.listed(), sets).or_else(|| {
             self.passed_on = false;
@@ -246,9 +246,8 @@ impl Tally {
         Some(Quorum::new(statement.clone(), signers, signature))
     }
 
-    fn checked_sum(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Option<Quorum> {
-        let digest = statement.digest(sets.network(), sets.partition());
-        self.sum(statement, shares, sets).filter(|sum| self.committee.signed(&sum.signers, &digest, &sum.signature))
+    fn checked_sum(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Option<Signed> {
+        Signed::check(sets, &self.committee, self.sum(statement, shares, sets)?)
     }
 
     /// The members with bad shares, by bisection of shares whose sum is bad.

@@ -9,7 +9,8 @@ use chimera_types::*;
 
 use crate::acceptor::Mark;
 use crate::context::Context;
-use crate::tree::{Node, Tree};
+use crate::safety::certs::Verified;
+use crate::safety::tree::{Node, Tree};
 use crate::{Config, Now, Timing};
 
 pub const A: LedgerId = 0;
@@ -103,6 +104,10 @@ pub fn quorum(statement: Statement, voters: impl IntoIterator<Item = u8>) -> Quo
         shares.push(voter.share(Scheme::Simulated, &statement.digest(&NETWORK, JOINT)));
     }
     Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+}
+
+pub fn verified(statement: Statement, voters: impl IntoIterator<Item = u8>) -> Verified {
+    Verified::check(&Sets::new(NETWORK.clone(), JOINT), &quorum(statement, voters)).unwrap()
 }
 
 pub fn party(number: u8) -> Party {

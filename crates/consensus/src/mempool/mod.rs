@@ -22,7 +22,7 @@ use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
 use self::tracked::{Role, Tracked};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::tree::{Node, Tree};
+use crate::safety::tree::{Node, Tree};
 use crate::{Message, Output};
 
 /// What a leader queues for one payer, and what a replica holds of its own. The work takes about two seconds.

@@ -24,7 +24,7 @@ use crate::durations::{
 use crate::overlay::{Outlook, Overlay, Planner, has_tree};
 use crate::pacemaker::{Fitness, Pacemaker};
 use crate::peers::FailureDetector;
-use crate::tree::Tree;
+use crate::safety::tree::Tree;
 use crate::{Heartbeat, Lack, Proposal, Route, SideStatus};
 
 /// The margin for votes grows by this many times their usual lag, which shows overload before any probe does. Waking the

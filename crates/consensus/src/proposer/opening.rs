@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use chimera_types::{Ballot, Hash, Height, LedgerId, Link};
 
 use crate::acceptor::Mark;
-use crate::tree::{Node, Tree};
+use crate::safety::tree::{Node, Tree};
 
 /// What a leader knows of one ledger's chain, once it has executed the highest decision.
 pub(crate) struct Tip {

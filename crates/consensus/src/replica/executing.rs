@@ -3,26 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chimera_types::{
-    Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, LedgerId, Link, Quorum, Rules,
-};
+use chimera_types::{Application, Block, Disk, Draft, Entry, Execution, Hash, Height, Kind, LedgerId, Link, Rules};
 
 use super::Replica;
 use super::waypoints::Vouched;
+use crate::acceptor::Chains;
 use crate::orphans::{Lineage, Whole};
 use crate::quota::{Payer, Terms};
-use crate::tree::Node;
+use crate::safety::tree::Node;
 use crate::{Note, Output, Record, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The blocks that are vouched for and not executed, lowest first.
     pub(super) fn wanted(&self) -> Vec<(Height, Hash)> {
         let offered = self.sides.values().flat_map(|side| [side.offers.front(), side.offers.back()]).flatten();
-        let statements = self.learning.waiting.iter().map(|(quorum, _)| &quorum.statement).chain(offered);
-        let waypoints = self.learning.waypoints.iter().map(|waypoint| (waypoint.height, waypoint.block));
+        let statements = self.chain.waiting().iter().map(|cert| cert.statement()).chain(offered);
+        let waypoints = self.waypoints.iter().map(|waypoint| (waypoint.height, waypoint.block));
         let mut wanted: Vec<_> =
             statements.map(|s| (s.height, s.block)).chain(waypoints).chain(self.stranded.holes()).collect();
-        wanted.retain(|(height, block)| *height > self.tree.root().height() && !self.tree.contains(block));
+        wanted.retain(|(height, block)| {
+            *height > self.chain.tree().root().height() && !self.chain.tree().contains(block)
+        });
         wanted.sort_unstable();
         wanted.dedup();
         wanted
@@ -31,15 +32,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn execute_wanted(&mut self) {
         let mut incomplete = BTreeMap::new();
         for (_, hash) in self.wanted() {
-            let alive = match self.orphans.lineage(hash, &self.tree, &mut incomplete) {
+            let alive = match self.orphans.lineage(hash, self.chain.tree(), &mut incomplete) {
                 Lineage::Complete(line) => self.execute_line(&line, &hash),
                 Lineage::Missing(_) => true,
                 Lineage::Dead => false,
             };
             if !alive {
                 self.stranded.abandon(&hash);
-                self.learning.waiting.retain(|(quorum, _)| quorum.statement.block != hash);
-                self.learning.waypoints.retain(|waypoint| waypoint.block != hash);
+                self.chain.give_up_on(&hash);
+                self.waypoints.retain(|waypoint| waypoint.block != hash);
                 self.sides.values_mut().for_each(|side| side.offers.retain(|offer| offer.block != hash));
             }
         }
@@ -104,9 +105,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether a block was itself proposed, near the decided ones. A ballot can have only a few such in vain.
     fn is_next(&self, whole: &Whole) -> bool {
         let draft = &whole.block.header.draft;
-        let sides = || draft.links.iter().filter_map(|link| self.sides.get(&link.set.ledger));
-        sides().any(|side| side.offers.iter().any(|offer| offer.block == whole.hash))
-            && sides().any(|side| draft.height <= side.decided.0 + 2 * self.cx.config.timing.window)
+        let ledgers =
+            || draft.links.iter().map(|link| link.set.ledger).filter(|ledger| self.sides.contains_key(ledger));
+        ledgers().any(|ledger| self.sides[&ledger].offers.iter().any(|offer| offer.block == whole.hash))
+            && ledgers().any(|ledger| draft.height <= self.chain.decided(ledger).0 + 2 * self.cx.config.timing.window)
     }
 
     /// Whether a joint block adds nothing, and keeps up with the verdicts that let the root move.
@@ -123,10 +125,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let parent = draft.links[0].parent;
         if whole.block.entries.is_empty() {
             let opens = !self.pacemaker.is_fruitful(ledger)
-                || self.tree.get(&parent).is_some_and(|parent| parent.hands_over(ledger));
+                || self.chain.tree().get(&parent).is_some_and(|parent| parent.hands_over(ledger));
             return opens || draft.height <= side.pad_to;
         }
-        let undecided = self.tree.chain(ledger, &parent).take_while(|node| node.height() > side.decided.0);
+        let undecided =
+            self.chain.tree().chain(ledger, &parent).take_while(|node| node.height() > self.chain.decided(ledger).0);
         let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
         whole.entry_hashes.iter().all(|hash| seen.insert(hash))
             && whole
@@ -145,8 +148,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
     /// and all its ancestors itself, so none has to take a partner's word for them.
     fn is_decided_by_all(&self, block: &Hash) -> bool {
-        self.learning.waiting.iter().any(|(Quorum { statement, .. }, ledgers)| {
-            statement.kind == Kind::TwoA && statement.block == *block && *ledgers == self.cx.ledgers()
+        self.chain.waiting().iter().any(|cert| {
+            let statement = cert.statement();
+            statement.kind == Kind::TwoA && statement.block == *block && cert.ledgers() == self.cx.ledgers()
         })
     }
 
@@ -157,7 +161,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if let ([Entry::Extract(extract)], true) = (&entries[..], self.cx.mirrors) {
             return self.apply_extract(whole.clone(), extract);
         }
-        let executed = self.check_shape(&header.draft, entries).and_then(|()| match checked {
+        let executed = self.chain.tree().check_shape(&header.draft, entries).and_then(|()| match checked {
             true => self.app.replay(header, entries, &whole.entry_hashes),
             false => self.app.execute_hashed(&header.draft, entries, &whole.entry_hashes),
         });
@@ -168,7 +172,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Ok(Execution { results, .. }) => {
                 let ours = chimera_types::Header { draft: header.draft.clone(), results }.hash();
-                if !self.tree.contains(&ours) {
+                if !self.chain.tree().contains(&ours) {
                     self.app.discard(&ours);
                 }
                 self.outbox.note(Note::InvalidBlock("its results differ from ours".into()));
@@ -176,32 +180,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Err(problem) => self.outbox.note(Note::InvalidBlock(problem)),
         }
         false
-    }
-
-    /// The checks that depend only on the block and its parents.
-    pub(super) fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
-        let ensure = |holds: bool, problem: &str| if holds { Ok(()) } else { Err(problem.to_string()) };
-        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.cx.ledgers().iter().copied());
-        ensure(
-            draft.partition == self.cx.config.partition && (joint || draft.links.len() == 1),
-            "it is for other ledgers",
-        )?;
-        let mut parents = Vec::new();
-        for link in &draft.links {
-            let parent = self.tree.get(&link.parent).ok_or("a parent is missing")?;
-            ensure(parent.child_link(link.set.ledger) == Some(*link), "a link names the wrong set or chain")?;
-            parents.push(parent.draft());
-        }
-        ensure(parents.iter().map(|parent| parent.height + 1).max() == Some(draft.height), "its height is wrong")?;
-        ensure(self.tree.time_floor_ms(&draft.links) <= draft.time_ms, "it is older than its chain")?;
-        let settled = if draft.is_merge() {
-            entries.is_empty() && parents.iter().map(|parent| parent.settled).min() == Some(draft.settled)
-        } else if joint && parents[0].is_merge() {
-            draft.settled == parents[0].height
-        } else {
-            (parents[0].settled..draft.height).contains(&draft.settled)
-        };
-        ensure(settled, "it settles the wrong height, or is a merge with entries")
     }
 
     /// Adds a block that the application has executed.
@@ -227,7 +205,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let Execution { next_sets, frozen, footprint, .. } = execution;
         self.quota.charge_for_block(hash, &block, footprint);
-        self.tree.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
+        self.chain.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
         self.outbox.emit(Output::Executed { hash, block });
     }
 }

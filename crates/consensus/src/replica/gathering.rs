@@ -4,10 +4,11 @@
 //! without a pairing. Validators believe a polka for its seals and followers verify a decision themselves. The hub
 //! *audits* a sum, which finds any voter with a bad signature, when a receiver says that it is spoiled.
 
-use chimera_types::{Application, Disk, Hash, Identity, Kind, Quorum, Seal, Statement, Vote};
+use chimera_types::{Application, Disk, Hash, Identity, Kind, Seal, Statement, Vote};
 
 use super::Replica;
 use crate::Output;
+use crate::safety::certs::Authenticated;
 
 /// Good seals can hide a bad signature, so a hub audits one in this many polkas, chosen in secret.
 const POLKAS_PER_AUDIT: u8 = 32;
@@ -59,7 +60,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A statement has the votes of a quorum of each of its ledgers.
     fn on_complete(&mut self, last_voter: Identity, statement: &Statement) {
-        let followed = || self.tree.get(&statement.block).is_some_and(|node| node.followed);
+        let followed = || self.chain.tree().get(&statement.block).is_some_and(|node| node.followed);
         if self.may_skip_pairing(statement)
             && followed()
             && let Some(quorum) = self.tallies.pass_on(statement, self.cx.sets())
@@ -69,19 +70,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if statement.kind == Kind::Wish && !self.pacemaker.is_news(&self.cx, &statement.ballot) {
             return;
         }
-        let Some((quorum, ledgers)) = self.tallies.audit(statement, self.cx.sets()) else { return };
+        let Some(cert) = self.tallies.audit(statement, self.cx.sets()) else { return };
         if statement.kind == Kind::Wish {
-            return self.on_timeout_quorum(quorum, ledgers);
+            return self.on_timeout_quorum(cert);
         }
         self.fetching.hint(last_voter);
-        self.learn(quorum, ledgers);
+        self.learn(cert);
     }
 
-    fn pass_on(&mut self, quorum: Quorum) {
-        let (statement, now) = (quorum.statement.clone(), self.cx.now.monotonic);
-        self.announce(&quorum, &statement.ballot.ledgers().collect::<Vec<_>>());
+    fn pass_on(&mut self, sum: Authenticated) {
+        let (statement, now) = (sum.quorum().statement.clone(), self.cx.now.monotonic);
+        self.announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
         let audits = if statement.kind == Kind::OneB {
-            self.believe(quorum);
+            self.believe(&sum);
             Hash::of("chimera/1/audit", &(self.cx.config.nonce, statement.height)).0[0].is_multiple_of(POLKAS_PER_AUDIT)
         } else {
             // Others learn of decisions from later proposals.
@@ -101,15 +102,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Audits the sums that were asked for, and the decisions of ledgers that have waited long enough for their partners.
     pub(super) fn audit_due(&mut self) {
         for statement in self.tallies.take_due(self.cx.now.monotonic) {
-            let Some((quorum, ledgers)) = self.tallies.audit(&statement, self.cx.sets()) else { continue };
+            let Some(cert) = self.tallies.audit(&statement, self.cx.sets()) else { continue };
             // Overlap assurance needs the joint polka too.
-            if ledgers.len() < statement.ballot.sets.len()
-                && let Some((polka, all)) =
-                    self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, self.cx.sets())
+            if !cert.is_complete()
+                && let Some(polka) = self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, self.cx.sets())
             {
-                self.learn(polka, all);
+                self.learn(polka);
             }
-            self.learn(quorum, ledgers);
+            self.learn(cert);
         }
     }
 }

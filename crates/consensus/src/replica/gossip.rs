@@ -36,7 +36,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// What shows each ledger's view, its highest polka and its highest decision.
     pub(super) fn highest_quorums(&self) -> impl Iterator<Item = &Quorum> {
         let certificates = self.cx.ledgers().iter().flat_map(|&ledger| self.pacemaker.certificate(ledger));
-        certificates.chain(self.sides.values().flat_map(|side| [&side.best, &side.decision]).flatten())
+        certificates.chain(self.cx.ledgers().iter().flat_map(|&ledger| self.chain.highest_quorums(ledger)))
     }
 
     pub(super) fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
@@ -98,7 +98,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.proposer.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
             for (ledger, lock) in status.sides.iter().filter_map(|side| Some((side.set.ledger, side.lock?))) {
-                self.timeliness.on_reported_lock(&self.tree, ledger, &lock.block);
+                self.timeliness.on_reported_lock(self.chain.tree(), ledger, &lock.block);
             }
         }
         if status.reply {

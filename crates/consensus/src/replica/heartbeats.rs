@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId, Quorum};
 
+use super::Replica;
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
-use super::{Replica, decided_in};
+use crate::acceptor::Chains;
 use crate::acceptor::Mark;
 use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, STANDBY_PROMISED};
 use crate::overlay::{Holdings, Progress};
@@ -23,11 +24,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn next_heartbeat_at(&self) -> Option<Duration> {
-        self.proposer.heartbeat_due(&self.cx, |ballot| self.decided_in(ballot))
-    }
-
-    pub(super) fn decided_in(&self, ballot: &Ballot) -> Height {
-        decided_in(&self.sides, ballot)
+        self.proposer.heartbeat_due(&self.cx, |ballot| self.chain.decided_in(ballot))
     }
 
     /// Revises a led ballot's route, for the proposals from `height` on. A new aggregator is sent those that it may lack.
@@ -50,7 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let ballots: Vec<_> = self.proposer.ballots().cloned().collect();
         let heartbeats: Vec<_> = ballots.into_iter().filter_map(|ballot| self.heartbeat(ballot)).collect();
-        let idle = self.proposer.on_heartbeats(&self.cx, |ballot| decided_in(&self.sides, ballot));
+        let idle = self.proposer.on_heartbeats(&self.cx, |ballot| self.chain.decided_in(ballot));
         for heartbeat in heartbeats {
             let members = self.proposer.get_mut(&heartbeat.ballot).map(|lead| lead.audience(&self.cx, &heartbeat));
             let to = members
@@ -63,7 +60,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn heartbeat(&mut self, ballot: Ballot) -> Option<Heartbeat> {
-        let (decided, lead) = (self.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
+        let (decided, lead) = (self.chain.decided_in(&ballot), self.proposer.get_mut(&ballot)?);
         let (last, stalled) = (lead.last(), lead.check_for_stall(&self.cx, &self.detector, decided));
         let (margin, first, bulky) = (lead.margin(&self.cx, &self.detector), lead.first(), lead.is_bulky(&self.cx));
         if bulky {
@@ -77,12 +74,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.prove_sealed();
             self.justification(&ballot)
         } else {
-            let side = &self.sides[&ballot.sets[0].ledger];
+            let (chain, first) = (&self.chain, ballot.sets[0].ledger);
             let is_polka = |quorum: &&Quorum| quorum.statement.kind == Kind::OneB && quorum.statement.ballot == ballot;
-            let polka =
-                side.best.iter().chain(&side.sealed).filter(is_polka).max_by_key(|polka| polka.statement.height);
+            let polka = chain
+                .best(first)
+                .into_iter()
+                .chain(chain.unverified(first))
+                .filter(is_polka)
+                .max_by_key(|polka| polka.statement.height);
             // Later proposals bring the other decisions.
-            let decision = side.decision.iter().filter(|decision| !more && Some(decision.statement.height) == tip);
+            let decision = chain.decision(first).filter(|decision| !more && Some(decision.statement.height) == tip);
             polka.into_iter().chain(decision).cloned().collect()
         };
         Some(Heartbeat {
@@ -130,7 +131,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.inform(from);
         }
         let voting = ballot.ledgers().find(|ledger| self.cx.mine().contains(ledger));
-        let executed = self.tree.get(&self.sides[&first].latest).map_or(0, |node| node.height());
+        let executed = self.chain.tree().get(&self.sides[&first].latest).map_or(0, |node| node.height());
         let holdings = Holdings {
             executed: executed.max(heartbeat.first.saturating_sub(1)),
             voted: voting.map(|ledger| self.votes_in(ballot, ledger)),
@@ -159,10 +160,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn votes_in(&self, ballot: &Ballot, ledger: LedgerId) -> Progress {
         let height =
             |mark: Option<Mark>| mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map_or(0, |m| m.height);
-        let sealed = self.sides[&ledger].sealed.as_ref().and_then(|polka| Mark::of(&polka.statement, ledger));
+        let sealed = self.chain.unverified(ledger).and_then(|polka| Mark::of(&polka.statement, ledger));
         Progress {
             block: height(self.acceptor.votes(ledger).voted),
-            polka: height(sealed).max(height(self.best(ledger))),
+            polka: height(sealed).max(height(self.chain.polka(ledger))),
         }
     }
 

@@ -8,9 +8,10 @@ use chimera_types::{
 };
 
 use super::Replica;
+use crate::acceptor::Chains;
 use crate::durations::progress_deadline;
 use crate::proposer::{Lead, Opening, Tip, can_inherit};
-use crate::tree::Node;
+use crate::safety::tree::Node;
 use crate::{Note, Proposal};
 
 /// Undecided blocks that a leader allows itself, in sixteenths of the window. With [`SETTLE_SIXTEENTHS`], it is less.
@@ -50,28 +51,28 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         };
         // Whoever is locked on a polka has its block, and will serve it soon.
-        if lead.age(&self.cx) < self.patience() && ballot.ledgers().any(|ledger| self.awaits_polka(ledger)) {
+        if lead.age(&self.cx) < self.patience() && ballot.ledgers().any(|ledger| self.chain.awaits_polka(ledger)) {
             return;
         }
         let tip = |ledger: LedgerId| Tip {
             ledger,
-            decided: self.sides[&ledger].decided,
-            polka: self.best(ledger),
+            decided: self.chain.decided(ledger),
+            polka: self.chain.polka(ledger),
             lock: self.acceptor.votes(ledger).lock,
         };
         let (tips, first): (Vec<_>, _) = (ballot.ledgers().map(tip).collect(), ballot.sets[0].ledger);
         let is_left = |last: &&Node| {
             let credible =
                 |ledger| self.sides[&ledger].inherited == Some(last.hash) && self.check_credible(ledger, last).is_ok();
-            ballot.ledgers().all(credible) && can_inherit(&self.tree, ballot, &tips, last)
+            ballot.ledgers().all(credible) && can_inherit(self.chain.tree(), ballot, &tips, last)
         };
-        if let Some(last) = self.sides[&first].inherited.and_then(|last| self.tree.get(&last)).filter(is_left) {
+        if let Some(last) = self.sides[&first].inherited.and_then(|last| self.chain.tree().get(&last)).filter(is_left) {
             // The block extends every lock, so no polka is needed. Voters may have missed the last verdict, though.
             let certificate = ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger));
-            return self.propose(ballot, last.block.clone(), distinct(certificate.chain(&self.learning.unanimous)));
+            return self.propose(ballot, last.block.clone(), distinct(certificate.chain(self.chain.unanimous())));
         }
         let backoff = self.pacemaker.deadline(&self.cx, &self.detector, first) - progress_deadline(self.patience());
-        match lead.opening(&self.cx, &self.detector, &self.tree, (ballot, &tips), backoff / 4) {
+        match lead.opening(&self.cx, &self.detector, self.chain.tree(), (ballot, &tips), backoff / 4) {
             Some(Opening::Repropose(hash)) => {
                 let Some(block) = self.block(&hash).cloned() else { return };
                 self.propose(ballot, block, self.justification(ballot));
@@ -104,7 +105,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn tip_of(&self, ballot: &Ballot) -> Option<&Node> {
-        self.tree.get(&self.proposer.get(ballot)?.last()?.block)
+        self.chain.tree().get(&self.proposer.get(ballot)?.last()?.block)
     }
 
     /// A faulty leader can make some voters thrifty and not the rest, and those refuse all blocks after one that isn't
@@ -121,7 +122,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// How high a leader may propose before more is decided.
     fn height_limit(&self, ballot: &Ballot) -> Height {
-        self.decided_in(ballot) + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
+        self.chain.decided_in(ballot) + self.sixteenths(IN_FLIGHT_SIXTEENTHS)
     }
 
     fn sixteenths(&self, count: Height) -> Height {
@@ -154,11 +155,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         else {
             return;
         };
-        let parents: Vec<&Node> = links.iter().filter_map(|link| self.tree.get(&link.parent)).collect();
+        let parents: Vec<&Node> = links.iter().filter_map(|link| self.chain.tree().get(&link.parent)).collect();
         let mut draft = Draft {
             partition: self.cx.config.partition,
             height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
-            time_ms: self.cx.now.wall_ms.max(self.tree.time_floor_ms(&links)),
+            time_ms: self.cx.now.wall_ms.max(self.chain.tree().time_floor_ms(&links)),
             settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
             body: Hash::ZERO,
             links,
@@ -175,7 +176,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 ballot,
                 self.is_frugal(ballot),
                 bytes_aim,
-                self.tree.chain(ledger, &parent.hash),
+                self.chain.tree().chain(ledger, &parent.hash),
             ),
         };
         if !bare && self.needs_snapshot(ballot) {
@@ -196,7 +197,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     entries: picked.entries,
                 });
                 let hash = block.header.hash();
-                if !self.tree.contains(&hash) {
+                if !self.chain.tree().contains(&hash) {
                     self.adopt_block(hash, block.clone(), picked.hashes, execution);
                 }
                 self.propose(ballot, block, if is_new { self.justification(ballot) } else { Vec::new() });
@@ -229,16 +230,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (ledger, settled) = (ballot.sets[0].ledger, parent.draft().settled);
         let failed = |node: &&Node| {
             let [link] = node.draft().links[..] else { return false };
-            let below = self.tree.get(&link.parent).map(|below| below.draft().settled);
+            let below = self.chain.tree().get(&link.parent).map(|below| below.draft().settled);
             link.set.ledger == ledger && node.draft().settled > settled && below == Some(settled)
         };
         ballot.round > 1
-            && (!self.pacemaker.is_fruitful(ledger) || self.tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
+            && (!self.pacemaker.is_fruitful(ledger)
+                || self.chain.tree().nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
     }
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {
         let hash = block.header.hash();
-        let parent = self.tree.get(&block.header.draft.links[0].parent);
+        let parent = self.chain.tree().get(&block.header.draft.links[0].parent);
         let settles = parent.is_some_and(|parent| parent.draft().settled < block.header.draft.settled);
         if settles {
             quorums.extend(self.verdict(&block.header.draft));
@@ -258,27 +260,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.relay(&proposal);
         self.accept_proposal(&proposal, Self::statement_of(&proposal));
-        if let Some(node) = self.tree.get_mut(&hash) {
-            node.followed = more;
-        }
+        self.chain.set_followed(&hash, more);
         self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(&self.cx, &proposal, hash, settles));
         self.vote_on_offers();
     }
 
     /// What shows that this ballot has begun, and why it builds where it does.
     pub(super) fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
-        let sides = ballot.ledgers().map(|ledger| &self.sides[&ledger]);
-        let quorums = sides.flat_map(|side| [&side.best, &side.decision]).chain([&self.learning.unanimous]).flatten();
+        let quorums =
+            ballot.ledgers().flat_map(|ledger| self.chain.highest_quorums(ledger)).chain(self.chain.unanimous());
         distinct(ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger)).chain(quorums))
     }
 
     /// The decisions that show the block at `draft.settled` committed.
     fn verdict(&self, draft: &Draft) -> Vec<Quorum> {
-        if let Some(unanimous) = self.learning.unanimous.clone().filter(|_| self.tree.raises_base(draft)) {
+        if let Some(unanimous) = self.chain.unanimous().cloned().filter(|_| self.chain.tree().raises_base(draft)) {
             return vec![unanimous];
         }
         let link = draft.links[0];
-        let settled = self.tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
+        let settled =
+            self.chain.tree().chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
         settled.and_then(|node| self.proof(&node.hash)).map_or_else(Vec::new, |proof| proof.quorums)
     }
 }

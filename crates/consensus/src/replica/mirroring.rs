@@ -41,7 +41,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             audiences.entry(self.followers.keys_of(&peer)).or_default().push(peer);
         }
         let Some(views) = self.app.views() else { return Vec::new() };
-        let mut sources = Sources { views, tree: &self.tree, snapshots: &self.snapshots, disk: &mut self.disk };
+        let mut sources = Sources { views, tree: self.chain.tree(), snapshots: &self.snapshots, disk: &mut self.disk };
         let convert = |audience: (_, Vec<_>)| {
             let message = self.extracts.convert(&mut sources, &audience, message, self.cx.now.monotonic)?;
             Some(Output::Send { to: audience.1, message, durable: false })
@@ -52,7 +52,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The proposals that followers have been waiting for, as far as they are executed now.
     pub(super) fn executed_for_followers(&mut self) -> Vec<Output> {
         let Some(views) = self.app.views().filter(|_| self.extracts.has_waiting()) else { return Vec::new() };
-        let sources = Sources { views, tree: &self.tree, snapshots: &self.snapshots, disk: &mut self.disk };
+        let sources = Sources { views, tree: self.chain.tree(), snapshots: &self.snapshots, disk: &mut self.disk };
         let ready = self.extracts.take_executed(&sources, self.cx.now.monotonic);
         ready.into_iter().map(|(to, message)| Output::Send { to, message, durable: false }).collect()
     }
@@ -61,7 +61,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn export_piece(&mut self, from: Identity, piece: &Hash) -> bool {
         let follows = !self.cx.mirrors && self.is_shown_extracts(&from) && self.account_of(&from).is_some();
         let Some(views) = self.app.views().filter(|_| follows) else { return false };
-        let mut sources = Sources { views, tree: &self.tree, snapshots: &self.snapshots, disk: &mut self.disk };
+        let mut sources = Sources { views, tree: self.chain.tree(), snapshots: &self.snapshots, disk: &mut self.disk };
         if let Some(answer) = sources.piece(piece, &self.followers.keys_of(&from)) {
             self.outbox.send([from], answer);
         }
@@ -71,7 +71,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Applies an extract whose parents are in the tree, and returns whether it was true and complete.
     pub(super) fn apply_extract(&mut self, whole: Whole, extract: &[u8]) -> bool {
         let header = &whole.block.header;
-        let applied = self.check_shape(&header.draft, &[]).and_then(|()| {
+        let applied = self.chain.tree().check_shape(&header.draft, &[]).and_then(|()| {
             let applied = self.app.views().ok_or("the application takes no extracts")?.apply(header, extract)?;
             let is_recent = self.cx.now.wall_ms < header.draft.time_ms.saturating_add(OUTCOMES_KEPT_MS);
             if !applied.has_outcomes && is_recent && applied.entries.iter().any(|entry| self.mempool.contains(entry)) {

@@ -35,7 +35,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .proposed
             .zip(mark)
             .is_some_and(|(old, new)| old.rank == new.rank && old.height >= new.height);
-        if stale && self.tree.contains(&statement.block) {
+        if stale && self.chain.tree().contains(&statement.block) {
             return;
         }
         if !proposal.route.fits(self.cx.members.placement(ballot), &leader)
@@ -58,16 +58,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some((from, proposal, whole)) = self.unfinished.take() else { return };
         self.on_quorums(from, &proposal.quorums);
         self.fetching.hint(from);
-        if !self.tree.contains(&whole.hash) {
+        let hash = whole.hash;
+        if !self.chain.tree().contains(&hash) {
             self.orphans.insert(whole);
         }
         self.execute_wanted();
-        if let Some(node) = self.tree.get_mut(&proposal.block.header.hash()) {
-            node.followed = proposal.more;
+        self.chain.set_followed(&hash, proposal.more);
+        if let Some(node) = self.chain.tree().get(&hash) {
             self.fetching.on_fed(node.height(), self.cx.now.monotonic);
         }
         // A proposal that was overtaken gets a vote only as an ancestor of the newest.
-        let (ledger, tree) = (proposal.ballot.sets[0].ledger, &self.tree);
+        let (ledger, tree) = (proposal.ballot.sets[0].ledger, self.chain.tree());
         if let Some(offers) = self.sides.get_mut(&ledger).map(|side| &mut side.offers)
             && let Some(newest) = offers.back().map(|offer| offer.block).filter(|newest| tree.contains(newest))
         {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
 
 use super::Replica;
+use crate::acceptor::Chains;
 use crate::acceptor::Mark;
 use crate::{Message, Output, Standing};
 
@@ -202,7 +203,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn count_answers(&mut self, ledger: LedgerId) {
-        let decided = self.sides[&ledger].decided.0;
+        let decided = self.chain.decided(ledger).0;
         // A new set answers only for the blocks after its handover, which its members may not even have heard of.
         if self.cx.sets().handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
             return;
@@ -230,7 +231,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A lock that will never be decided holds reads up until a new block replaces it. Its holders ask for that, all for
     /// the same one. Readers can't, or any follower could make a solo ledger use up its allowance.
     fn nudge_if_stuck(&mut self, ledger: LedgerId) {
-        let ((decided, nonce), now) = (self.sides[&ledger].decided, self.cx.now.monotonic);
+        let ((decided, nonce), now) = (self.chain.decided(ledger), self.cx.now.monotonic);
         let Some(lock) = self.acceptor.votes(ledger).lock.filter(|lock| lock.height > decided) else { return };
         let (reported, since) = self.reads.undecided.entry(ledger).or_insert((lock, now));
         if *reported != lock {
@@ -250,7 +251,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let locked = self.acceptor.votes(ledger).lock.map_or(0, |lock| lock.height);
             let handed_over =
                 self.cx.sets().handovers(ledger).last().map_or(0, |handover| handover.header.draft.height);
-            (ledger, locked.max(self.sides[&ledger].decided.0).max(handed_over))
+            (ledger, locked.max(self.chain.decided(ledger).0).max(handed_over))
         };
         // A retired validator answers too, with the height of a handover that the asker has yet to learn of.
         let ready = self.cx.ledgers().iter().filter(|ledger| self.sides[ledger].standing == Standing::Ready);

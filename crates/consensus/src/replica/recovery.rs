@@ -6,15 +6,18 @@ use chimera_types::{Application, Disk, Hash, Height, Kind, Position, Quorum};
 
 use super::reads::Reads;
 use super::{Replica, Side};
+use crate::acceptor::Chains;
 use crate::context::Context;
-use crate::durability::Durability;
 use crate::orphans::Whole;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::quota::Quota;
 use crate::rejoin::Rejoin;
+use crate::safety::certs::Verified;
+use crate::safety::chain::Chain;
+use crate::safety::durability::Durability;
+use crate::safety::tree::Tree;
 use crate::sync::{Archive, Certified, Snapshots};
-use crate::tree::Tree;
 use crate::wal::{Survey, Wal};
 use crate::{Config, Now, OpenError, Output, Record};
 
@@ -53,7 +56,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             timeliness: Default::default(),
             refused: BTreeMap::new(),
             verdicts: Default::default(),
-            tree: Tree::at_origin(&network, partition),
+            chain: Chain::new(Tree::at_origin(&network, partition)),
             orphans: Default::default(),
             archive: Default::default(),
             ancestry: Default::default(),
@@ -62,7 +65,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             peers: BTreeMap::new(),
             followers: Default::default(),
             detector: Default::default(),
-            learning: Default::default(),
+            waypoints: Vec::new(),
             proposer: Default::default(),
             mempool: Default::default(),
             gossip: Default::default(),
@@ -93,8 +96,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
         self.cx.members.restore(&survey.handovers, survey.rivals.clone());
-        for (ledger, side) in &mut self.sides {
-            side.sealed = survey.sealed.get(ledger).cloned();
+        for &ledger in self.cx.ledgers() {
+            self.chain.recall_unverified(ledger, survey.sealed.get(&ledger).cloned());
         }
         for (manifest, quorum) in survey.certified() {
             self.snapshots.set_certified(Certified { manifest: manifest.clone(), quorum: quorum.clone() });
@@ -102,31 +105,32 @@ impl<A: Application, D: Disk> Replica<A, D> {
         survey.bases().any(|base| base.pieces.iter().all(|hash| self.disk.has_piece(hash)) && self.restore(base));
         self.archive_blocks_below_base(survey);
         self.review_quota();
-        let (floor, mut refused) = (self.tree.root().height(), Refused::new());
+        let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
             let mut next = Some(position);
             while let Some(position) = next {
                 self.replaying = Some(position);
                 self.replay_record(position, &mut refused)?;
-                self.learning.reported = self.learning.prunable;
+                self.chain.release();
                 self.prune();
                 next = self.stranded.next_due();
             }
         }
         for polka in &survey.polkas {
-            if let Ok(ledgers) = self.cx.sets().weigh(polka) {
-                self.learn(polka.clone(), ledgers);
+            if let Some(cert) = Verified::from_log(self.cx.sets(), polka.clone()) {
+                self.learn(cert);
             }
         }
-        self.stranded
-            .keep_votes(survey.votes.iter().copied().filter(|(_, vote)| vote.height >= self.tree.root().height()));
+        self.stranded.keep_votes(
+            survey.votes.iter().copied().filter(|(_, vote)| vote.height >= self.chain.tree().root().height()),
+        );
         self.recall_votes();
         Ok(())
     }
 
     /// Damage may have left only a snapshot that has no quorum. Peers can't take that, so they need the blocks below it.
     fn archive_blocks_below_base(&mut self, survey: &Survey) {
-        let heights = self.snapshots.certified_height() + 1..=self.tree.root().height();
+        let heights = self.snapshots.certified_height() + 1..=self.chain.tree().root().height();
         if heights.is_empty() {
             return;
         }
@@ -144,12 +148,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 _ => {}
             }
         }
-        self.find_holes((self.tree.root().height(), self.tree.root().hash));
+        self.find_holes((self.chain.tree().root().height(), self.chain.tree().root().hash));
     }
 
     fn recall_votes(&mut self) {
-        for (ledger, vote) in self.stranded.take_votes(|block| self.tree.contains(block)) {
-            self.timeliness.recall(&self.tree, ledger, vote);
+        for (ledger, vote) in self.stranded.take_votes(|block| self.chain.tree().contains(block)) {
+            self.timeliness.recall(self.chain.tree(), ledger, vote);
         }
     }
 
@@ -167,7 +171,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         match borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))? {
             Record::Block(block) => {
                 let (hash, height) = (block.header.hash(), block.header.draft.height);
-                if height <= self.tree.root().height() || self.tree.contains(&hash) {
+                if height <= self.chain.tree().root().height() || self.chain.tree().contains(&hash) {
                     return Ok(());
                 }
                 let parents = || block.header.draft.links.iter().map(|link| link.parent);
@@ -175,8 +179,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     refused.insert(hash, first);
                     return Ok(());
                 }
-                self.stranded.insert(hash, height, position, parents().filter(|parent| !self.tree.contains(parent)));
-                if !parents().all(|parent| self.tree.contains(&parent)) {
+                self.stranded.insert(
+                    hash,
+                    height,
+                    position,
+                    parents().filter(|parent| !self.chain.tree().contains(parent)),
+                );
+                if !parents().all(|parent| self.chain.tree().contains(&parent)) {
                     return Ok(());
                 }
                 // A leader whose state had diverged has logged blocks that nobody voted for.
@@ -190,8 +199,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if let Some(&height) = refused.get(&quorum.statement.block) {
                     return Err(OpenError::Mismatch { height });
                 }
-                if let Ok(ledgers) = self.cx.sets().weigh(&quorum) {
-                    self.learn(quorum, ledgers);
+                if let Some(cert) = Verified::from_log(self.cx.sets(), quorum) {
+                    self.learn(cert);
                 }
             }
             Record::Payer(block, payer) if !self.stranded.attach(&block, position) => self.change_payer(block, payer),
@@ -203,7 +212,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
     fn report_start(&mut self) {
         for ledger in self.cx.ledgers().to_vec() {
-            let hash = self.sides[&ledger].decided.1;
+            let hash = self.chain.decided(ledger).1;
             if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
                 self.outbox.emit(Output::Decided { ledger, hash, block });
             }

@@ -3,6 +3,7 @@
 use chimera_types::{Application, Block, Disk, Identity, Kind, LedgerId, Position, Quorum, SetId, Statement};
 
 use super::Replica;
+use crate::acceptor::Chains;
 use crate::acceptor::Mark;
 use crate::rejoin::PATIENCE;
 use crate::{Note, Output, Record, SideStatus, Standing, Status};
@@ -18,7 +19,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         started
             && !self.snapshots.has_diverged()
             && !self.is_on_dropped_fork(ledger)
-            && side.decided.0 >= self.rejoin.reached(ledger)
+            && self.chain.decided(ledger).0 >= self.rejoin.reached(ledger)
     }
 
     pub(super) fn lost_ledgers(&self) -> Vec<LedgerId> {
@@ -114,7 +115,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Stops voting and answering, as at a start.
     pub(super) fn start_over(&mut self) {
-        let decided = self.sides.iter().map(|(&ledger, side)| (ledger, side.decided.0)).collect();
+        let decided = self.chain.decided_heights().collect();
         for marker in self.rejoin.start_over((self.cx.now.monotonic, self.cx.now.wall_ms), decided) {
             self.mempool.remove(&marker);
         }
@@ -143,9 +144,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if query && (votes || self.cx.mine().is_empty() || self.reads.is_active(now)) {
                     self.begin_read();
                 }
-            } else if resume_at.is_some_and(|height| side.decided.0 >= height) {
+            } else if resume_at.is_some_and(|height| self.chain.decided(ledger).0 >= height) {
                 // Otherwise a peer could show a vote from before as proof of another rollback.
-                if let Some(decision) = side.decision.as_ref().and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
+                if let Some(decision) =
+                    self.chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger))
+                {
                     self.acceptor.advance_to(ledger, decision);
                 }
                 self.durability.on_rejoined(ledger);
@@ -170,7 +173,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A snapshot that only a partner has vouched for may be of another past, however high it is.
     fn leads_to_latest_set(&self, ledger: LedgerId) -> bool {
-        let next = self.tree.get(&self.sides[&ledger].decided.1).and_then(|node| node.child_link(ledger));
+        let next = self.chain.tree().get(&self.chain.decided(ledger).1).and_then(|node| node.child_link(ledger));
         next.is_some_and(|link| link.set == self.cx.sets().latest(ledger).id)
     }
 

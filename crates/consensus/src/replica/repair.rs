@@ -88,16 +88,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn replace_records(&mut self, gap: &Range<Position>) {
         self.stranded.lose(gap);
         self.archive.lose(gap, self.snapshots.certified_height());
-        let root = self.tree.root().hash;
-        let hit = self.tree.nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
+        let root = self.chain.tree().root().hash;
+        let hit =
+            self.chain.tree().nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
         let mut hit: Vec<_> = hit.map(|node| (node.height(), node.hash)).collect();
         hit.sort_unstable();
         for (_, hash) in hit {
-            let Some(node) = self.tree.get_mut(&hash) else { continue };
-            node.position = self.wal.append(&Record::Block(node.block.clone()), &mut self.disk);
-            for decision in &mut node.decisions {
-                decision.position = self.wal.append(&Record::Quorum(decision.quorum.clone()), &mut self.disk);
-            }
+            let Some(node) = self.chain.tree().get(&hash) else { continue };
+            let decisions = node.decisions.iter().map(|decision| Record::Quorum(decision.quorum.clone()));
+            let records = [Record::Block(node.block.clone())].into_iter().chain(decisions);
+            let positions: Vec<_> = records.map(|record| self.wal.append(&record, &mut self.disk)).collect();
+            self.chain.relocate(&hash, &positions);
         }
     }
 

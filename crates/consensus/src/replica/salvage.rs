@@ -13,6 +13,7 @@ use chimera_types::{
 
 use super::Replica;
 use crate::Standing;
+use crate::acceptor::Chains;
 use crate::acceptor::Ending;
 
 /// The last block that a recovery keeps.
@@ -44,13 +45,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
-        let (side, set) = (&self.sides[&ledger], self.cx.sets().latest(ledger).id);
-        let best = self.best(ledger).filter(|best| best.height > side.decided.0);
-        let (height, block) = best.map_or(side.decided, |best| (best.height, best.block));
-        let node = self.tree.get(&block).filter(|_| self.has_caught_up(ledger) && !self.snapshots.has_diverged());
+        let set = self.cx.sets().latest(ledger).id;
+        let best = self.chain.polka(ledger).filter(|best| best.height > self.chain.decided(ledger).0);
+        let (height, block) = best.map_or(self.chain.decided(ledger), |best| (best.height, best.block));
+        let node =
+            self.chain.tree().get(&block).filter(|_| self.has_caught_up(ledger) && !self.snapshots.has_diverged());
         let node =
             node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
-        if !self.tree.extends(ledger, &block, &side.decided.1) || self.is_on_dropped_fork(ledger) {
+        if !self.chain.tree().extends(ledger, &block, &self.chain.decided(ledger).1) || self.is_on_dropped_fork(ledger)
+        {
             return Err("the highest polka and the last decided block are on different forks".into());
         }
         if node.child_link(ledger).is_none_or(|link| link.set != set) {
@@ -59,8 +62,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (term, round) = self.pacemaker.view(ledger);
         let round = if self.cx.ledgers().len() > 1 { round.max(1) } else { 0 };
         let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
-        let quorums = [&side.best, &side.decision].into_iter().flatten().cloned().collect();
-        Ok(Anchor { height, block, time_ms, decided: side.decided.0, ballot, quorums })
+        let quorums = self.chain.highest_quorums(ledger).cloned().collect();
+        Ok(Anchor { height, block, time_ms, decided: self.chain.decided(ledger).0, ballot, quorums })
     }
 
     /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.
@@ -73,7 +76,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 anchor.height, own.height
             ));
         }
-        let parent = self.tree.get(&own.block).ok_or("the block is gone")?;
+        let parent = self.chain.tree().get(&own.block).ok_or("the block is gone")?;
         let (links, hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
         let (partition, height, settled) = (self.cx.config.partition, own.height + 1, parent.draft().settled);
         let mut draft = Draft { partition, height, links, time_ms: own.time_ms, settled, body: Hash::ZERO };
@@ -83,7 +86,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let entries = vec![entry];
         let execution = self.app.execute(&draft, &entries)?;
         let header = Header { draft, results: execution.results.clone() };
-        if !self.tree.contains(&header.hash()) {
+        if !self.chain.tree().contains(&header.hash()) {
             self.adopt_block(header.hash(), Arc::new(Block { header: header.clone(), entries }), hashes, execution);
         }
         Ok(header)
@@ -95,7 +98,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
         let (set, height, block) = (anchor.ballot.sets[0], header.draft.height, header.hash());
         let (ledger, own) = (set.ledger, self.anchor(set.ledger)?);
-        let (highest, is_lost) = (self.best(ledger), self.is_lost(ledger));
+        let (highest, is_lost) = (self.chain.polka(ledger), self.is_lost(ledger));
         let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
         if own.block != anchor.block || !self.acceptor.end_epoch(ledger, &ending) {
             return Err("this validator is locked on a later block, or has signed another plan".into());
@@ -110,9 +113,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it. A disk
     /// that returns after a recovery can have those. A partner's word doesn't count here, since it could be false.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
-        let (height, block) = self.sides[&ledger].decided;
+        let (height, block) = self.chain.decided(ledger);
         let Some(handover) = self.cx.sets().handovers(ledger).last() else { return false };
-        let link = || self.tree.get(&block)?.child_link(ledger);
+        let link = || self.chain.tree().get(&block)?.child_link(ledger);
         (self.cx.ledgers().len() == 1 || self.cx.mine().contains(&ledger))
             && height >= handover.header.draft.height
             && link().is_some_and(|link| {

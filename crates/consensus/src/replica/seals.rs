@@ -8,8 +8,9 @@
 use chimera_types::{Application, Disk, Identity, Kind, Quorum, Seal, SealKeys, Statement};
 
 use super::Replica;
-use crate::acceptor::Mark;
+use crate::acceptor::Chains;
 use crate::placement::Placement;
+use crate::safety::certs::Authenticated;
 use crate::{Message, Record};
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -48,61 +49,50 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_sealed_polka(&mut self, from: Identity, polka: Quorum, seal: Seal) {
-        let plain = polka.statement.kind == Kind::OneB && polka.enclosed.is_empty();
-        match plain && self.may_skip_pairing(&polka.statement) && self.is_sealed(&polka, seal) {
-            true => self.believe(polka),
-            false => self.on_quorum(from, polka),
+        let ballot = &polka.statement.ballot;
+        let plain = polka.statement.kind == Kind::OneB && self.may_skip_pairing(&polka.statement);
+        let check =
+            || Authenticated::check(self.cx.sets(), self.seal_keys(self.cx.members.placement(ballot)), &polka, seal);
+        match plain.then(check).flatten() {
+            Some(polka) => self.believe(&polka),
+            None => self.on_quorum(from, polka),
         }
     }
 
     /// Locks on a polka whose signers did vote, though its signature may be wrong.
-    pub(super) fn believe(&mut self, polka: Quorum) {
+    pub(super) fn believe(&mut self, authenticated: &Authenticated) {
+        let polka = authenticated.quorum();
         for ledger in polka.statement.ballot.ledgers() {
-            let side = self.side_mut(ledger);
-            let mark = |quorum: &Quorum| Mark::of(&quorum.statement, ledger);
-            if side.sealed.as_ref().and_then(mark) < mark(&polka) {
-                side.sealed = Some(polka.clone());
+            if self.chain.on_authenticated(ledger, authenticated) {
                 self.pacemaker.on_polka(&self.cx, ledger);
             }
             // The provable polka below this lock must outlast a restart too.
             let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
-            if let Some(best) = self.sides[&ledger].best.as_ref().filter(|_| first && self.cx.mine().contains(&ledger))
-            {
+            if let Some(best) = self.chain.best(ledger).filter(|_| first && self.cx.mine().contains(&ledger)) {
                 self.log(Record::Quorum(best.clone()));
             }
         }
-        self.lock_on(&polka.statement.clone(), Record::Sealed(polka));
+        self.lock_on(&polka.statement, Record::Sealed(polka.clone()));
     }
 
     /// Seals serve only for ordinary blocks, and only once a quorum of the same ballot was verified. So every lock has a
     /// provable polka of its own rank below it, which buries all older locks.
     pub(super) fn may_skip_pairing(&self, statement: &Statement) -> bool {
         let Statement { kind, ballot, height, block } = statement;
-        let ordinary = self.tree.get(block).is_some_and(|node| {
+        let ordinary = self.chain.tree().get(block).is_some_and(|node| {
             node.height() == *height
                 && node.draft().sets() == ballot.sets
                 && !node.draft().is_merge()
                 && node.next_sets.is_empty()
         });
-        let proven = |ledger| self.best(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
+        let proven = |ledger| self.chain.polka(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
         matches!(kind, Kind::OneB | Kind::TwoA) && ordinary && self.is_current(ballot) && ballot.ledgers().all(proven)
-    }
-
-    fn is_sealed(&self, polka: &Quorum, seal: Seal) -> bool {
-        let ballot = &polka.statement.ballot;
-        if !self.cx.sets().weigh(polka).is_ok_and(|ledgers| ledgers.len() == ballot.sets.len()) {
-            return false;
-        }
-        let keys = self.seal_keys(self.cx.members.placement(ballot));
-        let digest = polka.statement.digest(&self.cx.config.network, self.cx.config.partition);
-        let add = |sum: Seal, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
-        polka.signers.iter().try_fold(Seal::default(), add) == Some(seal)
     }
 
     /// Verifies the highest sealed polkas, so that they can be reported.
     pub(super) fn prove_sealed(&mut self) {
         for ledger in self.cx.ledgers().to_vec() {
-            if let Some(polka) = self.side_mut(ledger).sealed.take() {
+            if let Some(polka) = self.chain.take_unverified(ledger) {
                 self.on_quorum(self.cx.me, polka);
             }
         }

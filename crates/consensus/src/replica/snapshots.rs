@@ -4,20 +4,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum};
+use chimera_types::{Application, Disk, Hash, Header, Height, Identity, Position, Quorum};
 
 use super::Replica;
 use super::mirroring::self_certified;
+use crate::safety::tree::Node;
 use crate::sync::{Archive, Certified};
-use crate::tree::{Node, Tree};
 use crate::{Manifest, Message, Note, Now, Output, Record, SnapshotJob, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn queue_snapshot(&mut self, block: Hash) {
-        if let Some(node) = self.tree.get_mut(&block).filter(|node| node.height() > self.snapshots.written_height())
-            && let Some(frozen) = node.frozen.take()
+        let is_new = |header: &Header| header.draft.height > self.snapshots.written_height();
+        if let Some(header) = self.block(&block).map(|block| block.header.clone()).filter(is_new)
+            && let Some(frozen) = self.chain.take_frozen(&block)
         {
-            self.snapshots.queue(SnapshotJob { header: node.block.header.clone(), frozen });
+            self.snapshots.queue(SnapshotJob { header, frozen });
         }
         self.start_snapshot();
     }
@@ -91,8 +92,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.wanted_pieces.own() == 0 {
             self.archive.drop_up_to(self.snapshots.previous_height());
             self.app.views().into_iter().for_each(|views| views.forget_extracts(self.archive.floor()));
-            let root = self.tree.root().hash;
-            let unsettled = self.tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
+            let root = self.chain.tree().root().hash;
+            let unsettled = self.chain.tree().nodes().filter(|node| node.hash != root).map(|node| node.position);
             let needed = unsettled.chain(self.archive.positions_above(0)).chain(self.stranded.first_position());
             self.wal.drop_before(needed.fold(restated, Position::min), &mut self.disk);
         }
@@ -158,10 +159,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         if !self.would_install(&manifest) {
-            if for_blocks && height > self.tree.root().height() {
+            if for_blocks && height > self.chain.tree().root().height() {
                 self.fetching.skip_to(from, height, self.cx.now.monotonic);
             }
-        } else if self.ancestry.trusts_snapshot(&self.cx, &self.tree, &manifest.header)
+        } else if self.ancestry.trusts_snapshot(&self.cx, self.chain.tree(), &manifest.header)
             && self.cx.members.unwrap_enclosed(&mut quorum)
             && self.is_of_every_ledger(&quorum)
             && self.cx.members.can_afford(&quorum)
@@ -181,7 +182,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn would_install(&self, Manifest { header, .. }: &Manifest) -> bool {
         match self.snapshots.has_diverged() {
             true => self.snapshots.ends_divergence(header.draft.height),
-            false => header.draft.height > self.tree.root().height() && !self.tree.contains(&header.hash()),
+            false => {
+                header.draft.height > self.chain.tree().root().height() && !self.chain.tree().contains(&header.hash())
+            }
         }
     }
 
@@ -251,7 +254,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn install(&mut self, snapshot: Certified) {
         // After a divergence the blocks above the snapshot are here already, and are executed again.
-        let mut nodes: Vec<_> = self.tree.nodes().filter(|node| node.hash != self.tree.root().hash).collect();
+        let mut nodes: Vec<_> =
+            self.chain.tree().nodes().filter(|node| node.hash != self.chain.tree().root().hash).collect();
         nodes.retain(|node| self.snapshots.has_diverged() && node.height() > snapshot.height());
         nodes.sort_by_key(|node| node.height());
         let logged: Vec<_> = self
@@ -261,7 +265,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .collect();
         let (block, mut doubted) = (snapshot.manifest.header.hash(), snapshot.manifest.header.draft.sets());
         doubted.retain(|&set| {
-            self.cx.mine().contains(&set.ledger) && !self.ancestry.trusts(&self.cx, &self.tree, set, &block)
+            self.cx.mine().contains(&set.ledger) && !self.ancestry.trusts(&self.cx, self.chain.tree(), set, &block)
         });
         if !self.restore(&snapshot.manifest) {
             return;
@@ -289,14 +293,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return false;
         }
         let (height, root) = (manifest.header.draft.height, manifest.header.hash());
-        self.tree = Tree::rooted_at(root, manifest.header.clone());
+        self.chain.restart_at(manifest.header.clone());
         self.archive = Archive::above(height);
         self.orphans.drop_up_to(height);
         self.stranded.release(&root);
         self.stranded.drop_up_to(height);
         self.quota.on_restored();
-        self.learning.restart_at(height, root);
-        self.sides.values_mut().for_each(|side| (side.decided, side.latest) = ((height, root), root));
+        self.sides.values_mut().for_each(|side| side.latest = root);
         self.snapshots.on_restored(manifest);
         true
     }

@@ -6,6 +6,7 @@ use chimera_types::{Application, Card, Disk, Height, Identity, LedgerId, SetId};
 
 use super::{Repairs, Replica};
 use crate::Standing;
+use crate::acceptor::Chains;
 
 #[derive(Debug, Clone)]
 pub struct PartitionStatus {
@@ -73,14 +74,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 term: ballot.term,
                 round: ballot.round,
                 leader: committee.members()[leader].card.clone(),
-                decided: side.decided.0,
+                decided: self.chain.decided(ledger).0,
                 standing: self.cx.mine().contains(&ledger).then_some(side.standing),
                 ready: self.has_started(ledger),
             }
         };
         PartitionStatus {
             joint: self.is_joint(),
-            committed: self.learning.committed,
+            committed: self.chain.committed(),
             behind: self.is_behind(),
             oldest_pending: self.mempool.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
             repairs: self.repairs(),

@@ -7,7 +7,9 @@ use chimera_types::{
 };
 
 use super::Replica;
+use crate::acceptor::Chains;
 use crate::pacemaker::{Situation, View};
+use crate::safety::certs::Verified;
 use crate::{Message, Output, Payer, Record, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -87,7 +89,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.detector.watch(&self.cx, &watched, &fresh);
         if !self.cx.mine().is_empty() {
             // Everyone must hear of a lock that can't be proven; see `Timeliness::on_reported_lock`.
-            let is_unprovable = |&ledger: &LedgerId| self.acceptor.votes(ledger).lock > self.best(ledger);
+            let is_unprovable = |&ledger: &LedgerId| self.acceptor.votes(ledger).lock > self.chain.polka(ledger);
             let everyone = self.cx.members.everyone().members().filter(|_| ledgers.iter().any(is_unprovable));
             self.send_status(everyone.chain(fresh).collect::<Vec<_>>(), false);
         }
@@ -112,8 +114,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let lately = |at: Duration| self.cx.now.monotonic < at + self.patience() / 2 + self.lag(ledger);
             let proposed = self.sides[&ledger].proposed;
             self.pacemaker.promised_at(ledger).is_some_and(lately)
-                && proposed
-                    .is_some_and(|mark| Some(mark.rank) == ballot.rank(ledger) && self.tree.contains(&mark.block))
+                && proposed.is_some_and(|mark| {
+                    Some(mark.rank) == ballot.rank(ledger) && self.chain.tree().contains(&mark.block)
+                })
         };
         self.is_current(ballot)
             && ballot.ledgers().all(promised)
@@ -124,15 +127,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn has_undecided(&self, ledger: LedgerId) -> bool {
         let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));
         let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
-        let goal = [voted, side.proposed, self.best(ledger)].iter().flatten().map(|mark| mark.height).max();
+        let goal = [voted, side.proposed, self.chain.polka(ledger)].iter().flatten().map(|mark| mark.height).max();
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
-        let hidden = side.latest != side.decided.1 && self.mempool.carries_early();
+        let hidden = side.latest != self.chain.decided(ledger).1 && self.mempool.carries_early();
         // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
         let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
         let overdue = ballot.is_joint() && self.app.due_ms().is_some_and(is_overdue);
-        hidden
-            || overdue
-            || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.sides[&ledger].decided.0 < goal))
+        hidden || overdue || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.chain.decided(ledger).0 < goal))
     }
 
     pub(super) fn awaits_progress(&self, ledger: LedgerId) -> bool {
@@ -141,8 +142,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether the ledger's highest polka is on an undecided solo handover. No term can build on that.
     fn has_solo_handover_open(&self, ledger: LedgerId) -> bool {
-        let best = self.best(ledger).filter(|best| best.height > self.sides[&ledger].decided.0);
-        best.and_then(|best| self.tree.get(&best.block))
+        let best = self.chain.polka(ledger).filter(|best| best.height > self.chain.decided(ledger).0);
+        best.and_then(|best| self.chain.tree().get(&best.block))
             .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.cx.ledgers().len())
     }
 
@@ -190,9 +191,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// This collector has a quorum of timeout votes. If that completes a certificate, everyone is sent it.
-    pub(super) fn on_timeout_quorum(&mut self, quorum: Quorum, ledgers: Vec<LedgerId>) {
-        let (ledger, view) = (ledgers[0], self.pacemaker.view(ledgers[0]));
-        self.learn(quorum, ledgers);
+    pub(super) fn on_timeout_quorum(&mut self, cert: Verified) {
+        let (ledger, view) = (cert.ledgers()[0], self.pacemaker.view(cert.ledgers()[0]));
+        self.learn(cert);
         for quorum in self.pacemaker.certificate(ledger).iter().filter(|_| self.pacemaker.view(ledger) != view) {
             let others = self.cx.members.everyone().members().filter(|member| *member != self.cx.me);
             self.outbox.send(others, Message::Quorum(quorum.clone()));

@@ -4,10 +4,11 @@ use chimera_types::{
     Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Rules, Statement, Vote,
 };
 
-use super::{Knowledge, Replica};
+use super::Replica;
+use crate::acceptor::Chains;
 use crate::acceptor::{Mark, require};
-use crate::timeliness::is_doubtful;
-use crate::tree::Node;
+use crate::safety::timeliness::is_doubtful;
+use crate::safety::tree::Node;
 use crate::{Message, Note, Output, Record, Standing, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -30,19 +31,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let mut waiting = std::collections::VecDeque::new();
             let mut offers = std::mem::take(&mut self.side_mut(ledger).offers);
             while let Some(offer) = offers.pop_front() {
-                let Some(node) = self.tree.get(&offer.block) else {
-                    waiting.extend(Some(offer).filter(|offer| offer.height > self.tree.root().height()));
+                let Some(node) = self.chain.tree().get(&offer.block) else {
+                    waiting.extend(Some(offer).filter(|offer| offer.height > self.chain.tree().root().height()));
                     continue;
                 };
                 if !self.is_current(&offer.ballot) || !offer.ballot.ledgers().any(|l| self.cx.mine().contains(&l)) {
                     continue;
                 }
                 // A proposal that was sent again may come after its descendants' decision.
-                if offer.height < self.decided_in(&offer.ballot) {
+                if offer.height < self.chain.decided_in(&offer.ballot) {
                     continue;
                 }
                 // A vote on an empty block's child covers it too.
-                let is_child = |next: &Statement| self.tree.extends(ledger, &next.block, &offer.block);
+                let is_child = |next: &Statement| self.chain.tree().extends(ledger, &next.block, &offer.block);
                 if node.block.entries.is_empty()
                     && offers.front().is_some_and(is_child)
                     && offer.height <= self.sides[&ledger].pad_to
@@ -64,7 +65,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
     fn vote_on(&mut self, offer: &Statement) -> bool {
         let verdict = self.voting_for(&offer.ballot).and_then(|mine| {
-            let node = self.tree.get(&offer.block).expect("only executed blocks get this far");
+            let node = self.chain.tree().get(&offer.block).expect("only executed blocks get this far");
             require(
                 !mine.iter().any(|&ledger| self.durability.is_spent(ledger, &offer.ballot)),
                 VoteRefusal::RankSpent,
@@ -72,13 +73,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.check_place(node, &offer.ballot, &mine)?;
             let credible = offer.ballot.ledgers().try_for_each(|ledger| self.check_credible(ledger, node));
             if credible.is_err() {
-                self.acceptor.check_one_b(offer, &mine, &Knowledge(&self.tree, &self.sides))?;
+                self.acceptor.check_one_b(offer, &mine, &self.chain)?;
                 credible.or_else(|doubt| require(self.has_partial_polka(offer, &mine), doubt))?;
             }
-            let chains = Knowledge(&self.tree, &self.sides);
-            match self.acceptor.one_b(offer, &mine, &chains) {
+            let chains = &self.chain;
+            match self.acceptor.one_b(offer, &mine, chains) {
                 true => Ok(()),
-                false => self.acceptor.check_one_b(offer, &mine, &chains).and(Err(VoteRefusal::WrongSets)),
+                false => self.acceptor.check_one_b(offer, &mine, chains).and(Err(VoteRefusal::WrongSets)),
             }
         });
         match verdict {
@@ -94,13 +95,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn has_polka(&self, ledger: LedgerId, node: &Node) -> bool {
-        self.best(ledger).is_some_and(|best| self.tree.extends(ledger, &best.block, &node.hash))
+        self.chain.has_polka(ledger, &node.hash)
     }
 
     /// A block and its ancestors, down to what the ledger has decided.
     fn undecided(&self, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &Node> + use<'_, A, D> {
-        let decided = self.sides[&ledger].decided.0;
-        self.tree.chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
+        let decided = self.chain.decided(ledger).0;
+        self.chain.tree().chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
     }
 
     /// A vote decides the block's ancestors too. These are the ones that no earlier vote or polka vouches for.
@@ -113,11 +114,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn check_place(&self, node: &Node, ballot: &Ballot, mine: &[LedgerId]) -> Result<(), VoteRefusal> {
         let draft = node.draft();
         for set in &ballot.sets {
-            let (ledger, (decided_height, decided)) = (set.ledger, self.sides[&set.ledger].decided);
+            let (ledger, (decided_height, decided)) = (set.ledger, self.chain.decided(set.ledger));
             require(draft.link(ledger).is_some_and(|link| link.set == *set), VoteRefusal::WrongSets)?;
             let handover = self.cx.sets().handovers(ledger).last();
             require(handover.is_none_or(|h| h.header.draft.height <= decided_height), VoteRefusal::HandoverUndecided)?;
-            require(self.tree.extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;
+            require(self.chain.tree().extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;
             let near = draft.is_merge() || draft.height <= decided_height + self.cx.config.timing.window;
             require(near || self.has_polka(ledger, node), VoteRefusal::BeyondWindow)?;
             // A merge that a later polka has passed over may have a parent that others have pruned.
@@ -132,11 +133,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voted.is_some_and(|voted| Some(voted.rank) == ballot.rank(ledger) && voted.block != node.hash)
         };
         require(!(draft.is_merge() && mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
-        let vouched = self.learning.blocks_with_quorums().chain([node.hash]);
-        require(!(ballot.is_joint() && self.quota.is_overweight(&self.tree, vouched)), VoteRefusal::Overdrawn)?;
+        let vouched = self.chain.blocks_with_quorums().chain([node.hash]);
+        require(!(ballot.is_joint() && self.quota.is_overweight(self.chain.tree(), vouched)), VoteRefusal::Overdrawn)?;
         // A partner's false handover can hide a verdict from a validator that is locked on the block which records it.
         // The polka vouches for that verdict, as it would in a vote for a child.
-        let is_best = self.best(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
+        let is_best = self.chain.polka(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
         let vouched = !ballot.is_joint() && !draft.is_merge() && is_best;
         require(vouched || self.settles_truly(node), VoteRefusal::FalseVerdict)
     }
@@ -144,7 +145,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
     pub(super) fn check_credible(&self, ledger: LedgerId, node: &Node) -> Result<(), VoteRefusal> {
         self.unvouched(ledger, node).try_for_each(|step| {
-            self.timeliness.check(&self.tree, step, self.cx.now.wall_ms)?;
+            self.timeliness.check(self.chain.tree(), step, self.cx.now.wall_ms)?;
             let agreed = Rules::for_new_block(self.app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
         })
@@ -174,7 +175,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A leader shows the first votes on a block of doubtful time to everyone, itself included.
     pub(super) fn relay_partial_polka(&mut self, statement: &Statement) {
-        let doubtful = |l| is_doubtful(&self.tree, l, &statement.block, self.best(l), self.cx.now.wall_ms);
+        let doubtful =
+            |l| is_doubtful(self.chain.tree(), l, &statement.block, self.chain.polka(l), self.cx.now.wall_ms);
         if statement.ballot.ledgers().any(doubtful)
             && let Some(votes) = self.tallies.partial_polka(statement, self.cx.sets())
         {
@@ -187,9 +189,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let draft = node.draft();
         let link = draft.links[0];
         if draft.is_merge() {
-            return self.tree.stands_on_base(node);
+            return self.chain.tree().stands_on_base(node);
         }
-        let Some(parent) = self.tree.get(&link.parent) else { return true };
+        let Some(parent) = self.chain.tree().get(&link.parent) else { return true };
         if parent.draft().is_merge() && draft.links.len() > 1 {
             return parent.committed;
         }
@@ -200,13 +202,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn settleable(&self, draft: &Draft, parent: &Node) -> Height {
         let (ledger, settled) = (draft.links[0].set.ledger, parent.draft().settled);
         // This spares a walk down a long solo chain.
-        if self.learning.committed <= settled {
+        if self.chain.committed() <= settled {
             return settled;
         }
         // What a joint block settles becomes the base of all that follows.
-        let limit = if draft.links.len() > 1 { self.learning.unanimous_height() } else { Height::MAX };
+        let limit = if draft.links.len() > 1 { self.chain.unanimous_height() } else { Height::MAX };
         let unsettled: Vec<_> =
-            self.tree.chain(ledger, &parent.hash).take_while(|node| node.height() > settled).collect();
+            self.chain.tree().chain(ledger, &parent.hash).take_while(|node| node.height() > settled).collect();
         let committed = unsettled.iter().rev().take_while(|node| node.committed && !node.draft().is_merge());
         committed.take_while(|node| node.height() <= limit).last().map_or(settled, |node| node.height())
     }
@@ -216,8 +218,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
         let mine = self.voting_for(&statement.ballot).unwrap_or_default();
         // This keeps a validator that lost its disk from locking on anything older than its return.
-        let alive =
-            mine.iter().all(|&ledger| self.tree.extends(ledger, &statement.block, &self.sides[&ledger].decided.1));
+        let alive = mine
+            .iter()
+            .all(|&ledger| self.chain.tree().extends(ledger, &statement.block, &self.chain.decided(ledger).1));
         if self.replaying.is_some() || !alive || !self.acceptor.two_a(&statement, &mine) {
             return false;
         }
@@ -229,7 +232,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A solo leader attaches the joint polka that it builds on, so that its ledger may still decide in that ballot.
     pub(super) fn lock_late(&mut self, polka: &Quorum) {
         let statement = &polka.statement;
-        let verified = self.tree.get(&statement.block).and_then(|node| node.joint_polka.clone());
+        let verified = self.chain.tree().get(&statement.block).and_then(|node| node.joint_polka.clone());
         if let Some(polka) = verified.filter(|known| known.statement == *statement)
             && self.cx.mine().iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
             && self.lock_on(statement, Record::Quorum(polka))
@@ -239,8 +242,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn cast(&mut self, statement: Statement) {
-        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(&self.tree, ledger, vote));
-        let time_ms = self.tree.get(&statement.block).map_or(u64::MAX, |node| node.draft().time_ms);
+        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(self.chain.tree(), ledger, vote));
+        let time_ms = self.chain.tree().get(&statement.block).map_or(u64::MAX, |node| node.draft().time_ms);
         let is_durable = |position| self.disk.is_durable(position);
         let durable = statement.kind == Kind::TwoA || self.durability.on_one_b(&statement, time_ms, is_durable);
         if durable {
@@ -259,7 +262,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map(|mark| (mark.height, mark.block))
             };
             let Some((height, block)) = mine.first().and_then(highest) else { continue };
-            let sets = self.tree.get(&block).map_or_else(Vec::new, |node| node.draft().sets());
+            let sets = self.chain.tree().get(&block).map_or_else(Vec::new, |node| node.draft().sets());
             // One signature counts for all of this validator's ledgers, so each must have that vote on record.
             if mine.iter().all(|ledger| highest(ledger) == Some((height, block)))
                 && ballot.sets.iter().all(|set| sets.contains(set))

@@ -23,11 +23,11 @@ pub(super) struct Vouched {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Each word that a quorum has given for a block which isn't executed.
     pub(super) fn vouchers(&self, block: &Hash) -> Vec<Vouched> {
-        let quorums = self.learning.waiting.iter().filter(|(quorum, _)| quorum.statement.block == *block);
-        let direct = quorums.map(|(quorum, signers)| Vouched {
-            height: quorum.statement.height,
+        let certs = self.chain.waiting().iter().filter(|cert| cert.statement().block == *block);
+        let direct = certs.map(|cert| Vouched {
+            height: cert.statement().height,
             block: *block,
-            signers: signers.clone(),
+            signers: cert.ledgers().to_vec(),
             below_joint: false,
         });
         // This replica has paid for a hole in its own log before.
@@ -38,7 +38,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             signers: self.cx.ledgers().to_vec(),
             below_joint: false,
         });
-        let waypoints = self.learning.waypoints.iter().filter(|waypoint| waypoint.block == *block);
+        let waypoints = self.waypoints.iter().filter(|waypoint| waypoint.block == *block);
         direct.chain(waypoints.cloned()).chain(own).collect()
     }
 
@@ -46,18 +46,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn waypoint_before(&self, target: Hash) -> Hash {
         let vouchers = self.vouchers(&target);
         let leads = |waypoint: &&Vouched| vouchers.iter().any(|vouched| vouched.signers == waypoint.signers);
-        self.learning.waypoints.iter().filter(leads).min_by_key(|w| w.height).map_or(target, |waypoint| waypoint.block)
+        self.waypoints.iter().filter(leads).min_by_key(|w| w.height).map_or(target, |waypoint| waypoint.block)
     }
 
     /// `target`, or a new waypoint below it if the orphans can't hold much more of its ancestry.
     pub(super) fn shorten_the_way(&mut self, target: Hash) -> Hash {
-        let Some((last, line)) = self.orphans.overlong_line(target, &self.tree) else { return target };
+        let Some((last, line)) = self.orphans.overlong_line(target, self.chain.tree()) else { return target };
         let Some(above) = self.vouchers(&target).into_iter().max_by_key(|vouched| vouched.signers.len()) else {
             return target;
         };
         let below_joint = above.below_joint || line.iter().any(|draft| draft.links.len() == self.cx.ledgers().len());
         let waypoint = Vouched { height: last.block.header.draft.height, block: last.hash, below_joint, ..above };
-        let waypoints = &mut self.learning.waypoints;
+        let waypoints = &mut self.waypoints;
         waypoints.retain(|other| other.block != waypoint.block || other.signers != waypoint.signers);
         let alike = waypoints.iter().enumerate().filter(|(_, other)| other.signers == waypoint.signers);
         if let Some((oldest, _)) = alike.rev().nth(WAYPOINTS_MAX - 1) {

@@ -12,7 +12,7 @@ use chimera_types::{Hash, Header, Height, Identity, LedgerId, SetId};
 use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::tree::Tree;
+use crate::safety::tree::Tree;
 
 pub(crate) const HEADERS_PER_MESSAGE_MAX: usize = 2_048;
 /// More than the log of a correct ledger ever holds. A Byzantine one can make up a chain of any length.

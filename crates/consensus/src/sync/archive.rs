@@ -7,7 +7,7 @@ use std::time::Duration;
 use chimera_types::{Disk, Hash, Header, Height, Identity, LedgerId, Position};
 
 use super::ancestry::HEADERS_PER_MESSAGE_MAX;
-use crate::tree::Tree;
+use crate::safety::tree::Tree;
 use crate::{Message, Record};
 
 /// Bounds on one answer to a fetch. The last height is always sent whole.

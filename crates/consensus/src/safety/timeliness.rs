@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Header, Height, LedgerId, Quorum, Statement};
 
 use crate::acceptor::Mark;
-use crate::durability::UNSYNCED_MS_MAX;
-use crate::tree::{Node, Tree};
+use crate::safety::durability::UNSYNCED_MS_MAX;
+use crate::safety::tree::{Node, Tree};
 use crate::{VoteRefusal, WINDOW};
 
 /// More proposals than can be undecided at once.

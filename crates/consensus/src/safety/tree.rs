@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{
-    Block, Draft, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof, Quorum, Results,
-    Sets, ValidatorSet,
+    Block, Draft, Entry, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof, Quorum,
+    Results, Sets, ValidatorSet,
 };
 
+#[derive(Clone)]
 pub(crate) struct Decision {
     pub quorum: Quorum,
     /// The ledgers whose quorum it is.
@@ -119,7 +120,7 @@ impl Tree {
         self.nodes.get(hash)
     }
 
-    pub fn get_mut(&mut self, hash: &Hash) -> Option<&mut Node> {
+    pub(super) fn get_mut(&mut self, hash: &Hash) -> Option<&mut Node> {
         self.nodes.get_mut(hash)
     }
 
@@ -136,6 +137,30 @@ impl Tree {
         let inherited = parents.map(|parent| parent.base).max().unwrap_or(0);
         node.base = if self.raises_base(node.draft()) { node.draft().settled } else { inherited };
         self.nodes.insert(node.hash, node);
+    }
+
+    /// The checks that depend only on the block and its parents.
+    pub fn check_shape(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
+        let ensure = |holds: bool, problem: &str| if holds { Ok(()) } else { Err(problem.to_string()) };
+        let root = self.root().draft();
+        let joint = draft.links.iter().map(|link| link.set.ledger).eq(root.links.iter().map(|link| link.set.ledger));
+        ensure(draft.partition == root.partition && (joint || draft.links.len() == 1), "it is for other ledgers")?;
+        let mut parents = Vec::new();
+        for link in &draft.links {
+            let parent = self.get(&link.parent).ok_or("a parent is missing")?;
+            ensure(parent.child_link(link.set.ledger) == Some(*link), "a link names the wrong set or chain")?;
+            parents.push(parent.draft());
+        }
+        ensure(parents.iter().map(|parent| parent.height + 1).max() == Some(draft.height), "its height is wrong")?;
+        ensure(self.time_floor_ms(&draft.links) <= draft.time_ms, "it is older than its chain")?;
+        let settled = if draft.is_merge() {
+            entries.is_empty() && parents.iter().map(|parent| parent.settled).min() == Some(draft.settled)
+        } else if joint && parents[0].is_merge() {
+            draft.settled == parents[0].height
+        } else {
+            (parents[0].settled..draft.height).contains(&draft.settled)
+        };
+        ensure(settled, "it settles the wrong height, or is a merge with entries")
     }
 
     /// Whether a block is joint, and settles more than its parent without being the child of a merge.

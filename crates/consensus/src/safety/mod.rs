@@ -1,0 +1,11 @@
+//! All that agreement rests on. Nothing here reads a clock, sends a message or touches a disk.
+//!
+//! Rules are cited by their numbers under "Voting" in `docs/protocol.md`. What a peer sends is refused if it is wrong.
+//! What must hold of this replica's own state is asserted, in release builds too.
+
+pub mod acceptor;
+pub(crate) mod certs;
+pub(crate) mod chain;
+pub(crate) mod durability;
+pub(crate) mod timeliness;
+pub(crate) mod tree;
