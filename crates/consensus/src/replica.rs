@@ -34,7 +34,7 @@ use chimera_types::{
 pub use self::repair::Repairs;
 pub use self::salvage::Anchor;
 pub use self::status::{LedgerStatus, PartitionStatus};
-use crate::acceptor::{Acceptor, Chains, Mark};
+use crate::acceptor::{Chains, Mark};
 use crate::context::Context;
 use crate::disclosure;
 use crate::extracts::Extracts;
@@ -49,8 +49,7 @@ use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::rejoin::Rejoin;
 use crate::safety::chain::Chain;
-use crate::safety::durability::Durability;
-use crate::safety::timeliness::Timeliness;
+use crate::safety::voter::Voter;
 use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
 use crate::tally::Tallies;
 use crate::verdicts::{Known, Verdicts};
@@ -114,9 +113,7 @@ pub struct Replica<A, D> {
     /// While the log is replayed: the position of the record in hand, which must not be appended again.
     replaying: Option<Position>,
 
-    acceptor: Acceptor,
-    durability: Durability,
-    timeliness: Timeliness,
+    voter: Voter,
     /// The offers whose refusal has been noted, each with its latest reason.
     refused: BTreeMap<Hash, VoteRefusal>,
     sides: BTreeMap<LedgerId, Side>,

@@ -225,7 +225,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.quota.on_pruned(&self.chain.prune());
         self.app.prune(&root);
         self.orphans.drop_up_to(height);
-        self.timeliness.forget_below(height);
+        self.voter.forget_below(height);
         self.stranded.drop_up_to(height);
         for (&ledger, side) in self.sides.iter_mut().filter(|(_, side)| !self.chain.tree().contains(&side.latest)) {
             side.latest = self.chain.decided(ledger).1;

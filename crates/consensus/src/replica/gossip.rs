@@ -47,7 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             term: self.pacemaker.view(ledger).0,
             round: self.pacemaker.view(ledger).1,
             standing: side.standing,
-            lock: self.acceptor.votes(ledger).lock,
+            lock: self.voter.votes(ledger).lock,
         };
         let sides: Vec<_> = self.sides.iter().map(report).collect();
         let quorums = distinct(self.highest_quorums().chain(self.snapshots.newest_quorum()));
@@ -98,7 +98,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.proposer.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
             for (ledger, lock) in status.sides.iter().filter_map(|side| Some((side.set.ledger, side.lock?))) {
-                self.timeliness.on_reported_lock(self.chain.tree(), ledger, &lock.block);
+                self.voter.on_reported_lock(&self.chain, ledger, &lock.block);
             }
         }
         if status.reply {

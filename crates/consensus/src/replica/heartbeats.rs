@@ -6,8 +6,7 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 
 use super::Replica;
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
-use crate::acceptor::Chains;
-use crate::acceptor::Mark;
+use crate::acceptor::{Chains, Mark};
 use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, STANDBY_PROMISED};
 use crate::overlay::{Holdings, Progress};
 use crate::{Heartbeat, Lack, Message, Route};
@@ -162,7 +161,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             |mark: Option<Mark>| mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map_or(0, |m| m.height);
         let sealed = self.chain.unverified(ledger).and_then(|polka| Mark::of(&polka.statement, ledger));
         Progress {
-            block: height(self.acceptor.votes(ledger).voted),
+            block: height(self.voter.votes(ledger).voted),
             polka: height(sealed).max(height(self.chain.polka(ledger))),
         }
     }

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::acceptor::Chains;
 use crate::durations::progress_deadline;
 use crate::proposer::{Lead, Opening, Tip, can_inherit};
+use crate::safety::settling::settleable;
 use crate::safety::tree::Node;
 use crate::{Note, Proposal};
 
@@ -58,12 +59,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             ledger,
             decided: self.chain.decided(ledger),
             polka: self.chain.polka(ledger),
-            lock: self.acceptor.votes(ledger).lock,
+            lock: self.voter.votes(ledger).lock,
         };
         let (tips, first): (Vec<_>, _) = (ballot.ledgers().map(tip).collect(), ballot.sets[0].ledger);
         let is_left = |last: &&Node| {
-            let credible =
-                |ledger| self.sides[&ledger].inherited == Some(last.hash) && self.check_credible(ledger, last).is_ok();
+            let credible = |ledger| {
+                self.sides[&ledger].inherited == Some(last.hash)
+                    && self.voter.check_credible(&self.cx, &self.chain, &self.app, ledger, last).is_ok()
+            };
             ballot.ledgers().all(credible) && can_inherit(self.chain.tree(), ballot, &tips, last)
         };
         if let Some(last) = self.sides[&first].inherited.and_then(|last| self.chain.tree().get(&last)).filter(is_left) {
@@ -218,7 +221,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if ballot.is_joint() && parent.draft().is_merge() {
             return parent.height();
         }
-        let settleable = self.settleable(draft, parent);
+        let settleable = settleable(&self.chain, draft, parent);
         let due =
             settleable != draft.settled && (wanted || settleable >= draft.settled + self.sixteenths(SETTLE_SIXTEENTHS));
         if due && !self.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }

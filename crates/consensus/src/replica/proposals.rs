@@ -107,7 +107,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn accept_proposal(&mut self, proposal: &Proposal, statement: Statement) {
         let (ballot, height) = (&proposal.ballot, statement.height);
         let first = ballot.sets[0].ledger;
-        self.timeliness.on_header(statement.block, &proposal.block.header, self.cx.now.wall_ms);
+        self.voter.on_header(&self.cx, statement.block, &proposal.block.header);
         if self.overlay.is_newer(proposal) && *self.overlay.route(first) != proposal.route {
             self.overlay.adopt(&self.cx, &mut self.outbox, ballot, &proposal.route, height);
             self.subscribe();

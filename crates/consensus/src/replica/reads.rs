@@ -10,8 +10,7 @@ use std::time::Duration;
 use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
 
 use super::Replica;
-use crate::acceptor::Chains;
-use crate::acceptor::Mark;
+use crate::acceptor::{Chains, Mark};
 use crate::{Message, Output, Standing};
 
 const ROUNDS_MAX: usize = 64;
@@ -232,7 +231,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// the same one. Readers can't, or any follower could make a solo ledger use up its allowance.
     fn nudge_if_stuck(&mut self, ledger: LedgerId) {
         let ((decided, nonce), now) = (self.chain.decided(ledger), self.cx.now.monotonic);
-        let Some(lock) = self.acceptor.votes(ledger).lock.filter(|lock| lock.height > decided) else { return };
+        let Some(lock) = self.voter.votes(ledger).lock.filter(|lock| lock.height > decided) else { return };
         let (reported, since) = self.reads.undecided.entry(ledger).or_insert((lock, now));
         if *reported != lock {
             (*reported, *since) = (lock, now);
@@ -248,7 +247,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_ask(&mut self, from: Identity, round: u64) {
         let height = |&ledger: &LedgerId| {
-            let locked = self.acceptor.votes(ledger).lock.map_or(0, |lock| lock.height);
+            let locked = self.voter.votes(ledger).lock.map_or(0, |lock| lock.height);
             let handed_over =
                 self.cx.sets().handovers(ledger).last().map_or(0, |handover| handover.header.draft.height);
             (ledger, locked.max(self.chain.decided(ledger).0).max(handed_over))

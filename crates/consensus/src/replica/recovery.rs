@@ -15,8 +15,8 @@ use crate::quota::Quota;
 use crate::rejoin::Rejoin;
 use crate::safety::certs::Verified;
 use crate::safety::chain::Chain;
-use crate::safety::durability::Durability;
 use crate::safety::tree::Tree;
+use crate::safety::voter::Voter;
 use crate::sync::{Archive, Certified, Snapshots};
 use crate::wal::{Survey, Wal};
 use crate::{Config, Now, OpenError, Output, Record};
@@ -51,9 +51,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             look_at: None,
             heirs: Vec::new(),
             replaying: Some(0),
-            acceptor: survey.acceptor.clone(),
-            durability: Durability::after(&survey.acceptor, network.ledgers_of(partition)),
-            timeliness: Default::default(),
+            voter: Voter::from_log(survey.acceptor.clone(), network.ledgers_of(partition)),
             refused: BTreeMap::new(),
             verdicts: Default::default(),
             chain: Chain::new(Tree::at_origin(&network, partition)),
@@ -153,7 +151,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn recall_votes(&mut self) {
         for (ledger, vote) in self.stranded.take_votes(|block| self.chain.tree().contains(block)) {
-            self.timeliness.recall(self.chain.tree(), ledger, vote);
+            self.voter.on_replayed(&self.chain, ledger, vote);
         }
     }
 

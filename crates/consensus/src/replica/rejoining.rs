@@ -4,7 +4,6 @@ use chimera_types::{Application, Block, Disk, Identity, Kind, LedgerId, Position
 
 use super::Replica;
 use crate::acceptor::Chains;
-use crate::acceptor::Mark;
 use crate::rejoin::PATIENCE;
 use crate::{Note, Output, Record, SideStatus, Standing, Status};
 
@@ -27,8 +26,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn log_votes(&mut self) -> Position {
-        let position = self.log(Record::Votes(self.acceptor.clone()));
-        self.durability.on_logged(position);
+        let position = self.log(Record::Votes(self.voter.record().clone()));
+        self.voter.on_logged(position);
         position
     }
 
@@ -83,12 +82,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The ledgers for which a vote of this key on `statement` would be later than the log, and than the last rejoin.
     fn unlogged(&self, statement: &Statement) -> Vec<LedgerId> {
         let (sets, ids) = (self.cx.sets(), &statement.ballot.sets);
-        let is_later = |id: &SetId| {
-            let votes = self.acceptor.votes(id.ledger);
-            let logged = if statement.kind == Kind::OneB { votes.voted } else { votes.lock };
-            let is_unsynced = statement.kind == Kind::OneB && self.durability.may_have_lost(id.ledger, statement);
-            self.sides.contains_key(&id.ledger) && Mark::of(statement, id.ledger) > logged && !is_unsynced
-        };
+        let is_later =
+            |id: &SetId| self.sides.contains_key(&id.ledger) && self.voter.has_forgotten(id.ledger, statement);
         let is_member = |id: &SetId| sets.get(*id).map(|set| set.weight_of(&self.cx.me) > 0);
         // A set that the log doesn't have may be why this key voted.
         let counts = if ids.iter().any(|id| is_member(id) == Some(true)) { Some(true) } else { None };
@@ -104,7 +99,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let ledgers = self.unlogged(statement);
         let is_news = ledgers.iter().any(|ledger| self.sides[ledger].standing != Standing::Lost);
         // Then nobody can show this vote again as proof of another rollback.
-        ledgers.iter().for_each(|&ledger| self.acceptor.recall(ledger, statement));
+        ledgers.iter().for_each(|&ledger| self.voter.recall(ledger, statement));
         if is_news {
             self.sides.values_mut().for_each(|side| side.standing = Standing::Lost);
             self.outbox.note(Note::RolledBack);
@@ -145,13 +140,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     self.begin_read();
                 }
             } else if resume_at.is_some_and(|height| self.chain.decided(ledger).0 >= height) {
-                // Otherwise a peer could show a vote from before as proof of another rollback.
-                if let Some(decision) =
-                    self.chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger))
-                {
-                    self.acceptor.advance_to(ledger, decision);
-                }
-                self.durability.on_rejoined(ledger);
+                self.voter.on_rejoined(&self.chain, ledger);
                 self.outbox.note(Note::Rejoined(ledger));
                 self.resume(ledger, false);
             } else if side.standing == Standing::Starting
@@ -185,7 +174,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let offered = self.rejoin.offered_marker(ledger).is_some_and(|marker| self.mempool.contains(marker));
         // When a whole set starts together, nobody needs a marker.
         let early = side.standing == Standing::Starting
-            && self.acceptor.votes(ledger).voted.is_none()
+            && self.voter.votes(ledger).voted.is_none()
             && self.rejoin.is_early(now);
         if !(padding || early || offered)
             && self.has_caught_up(ledger)

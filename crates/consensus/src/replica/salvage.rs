@@ -100,7 +100,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (ledger, own) = (set.ledger, self.anchor(set.ledger)?);
         let (highest, is_lost) = (self.chain.polka(ledger), self.is_lost(ledger));
         let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
-        if own.block != anchor.block || !self.acceptor.end_epoch(ledger, &ending) {
+        if own.block != anchor.block || !self.voter.end_epoch(ledger, &ending) {
             return Err("this validator is locked on a later block, or has signed another plan".into());
         }
         if self.sides[&ledger].standing == Standing::Lost {

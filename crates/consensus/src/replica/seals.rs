@@ -67,7 +67,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.pacemaker.on_polka(&self.cx, ledger);
             }
             // The provable polka below this lock must outlast a restart too.
-            let first = self.acceptor.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
+            let first = self.voter.votes(ledger).lock.map(|lock| lock.rank) < polka.statement.ballot.rank(ledger);
             if let Some(best) = self.chain.best(ledger).filter(|_| first && self.cx.mine().contains(&ledger)) {
                 self.log(Record::Quorum(best.clone()));
             }

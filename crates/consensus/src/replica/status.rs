@@ -52,7 +52,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
     pub fn is_lost(&self, ledger: LedgerId) -> bool {
         self.sides[&ledger].standing == Standing::Lost
-            || self.acceptor.ended_blindly(ledger, self.cx.sets().latest(ledger).id.epoch)
+            || self.voter.record().ended_blindly(ledger, self.cx.sets().latest(ledger).id.epoch)
     }
 
     pub fn send_roll_call(&mut self, to: impl IntoIterator<Item = Identity>, bytes: bytes::Bytes) {

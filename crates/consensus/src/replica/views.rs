@@ -47,7 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.quota.on_joint_term(ledger);
             }
             if self.replaying.is_none() {
-                self.timeliness.on_view(ledger);
+                self.voter.on_view(ledger);
             }
             entered.push(ledger);
         }
@@ -89,7 +89,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.detector.watch(&self.cx, &watched, &fresh);
         if !self.cx.mine().is_empty() {
             // Everyone must hear of a lock that can't be proven; see `Timeliness::on_reported_lock`.
-            let is_unprovable = |&ledger: &LedgerId| self.acceptor.votes(ledger).lock > self.chain.polka(ledger);
+            let is_unprovable = |&ledger: &LedgerId| self.voter.votes(ledger).lock > self.chain.polka(ledger);
             let everyone = self.cx.members.everyone().members().filter(|_| ledgers.iter().any(is_unprovable));
             self.send_status(everyone.chain(fresh).collect::<Vec<_>>(), false);
         }
@@ -126,7 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the current ballot has something left to decide.
     pub(super) fn has_undecided(&self, ledger: LedgerId) -> bool {
         let (side, ballot) = (&self.sides[&ledger], self.ballot_of(ledger));
-        let voted = self.acceptor.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
+        let voted = self.voter.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
         let goal = [voted, side.proposed, self.chain.polka(ledger)].iter().flatten().map(|mark| mark.height).max();
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
         let hidden = side.latest != self.chain.decided(ledger).1 && self.mempool.carries_early();
@@ -159,7 +159,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 rests: self.overlay.rests(&self.cx, &ballot),
                 undecided: self.has_undecided(ledger),
                 omitted_since: self.mempool.watched_since(ledger, ballot.is_joint()),
-                restarted: self.sides[&ledger].standing == Standing::Ready && self.durability.is_spent(ledger, &ballot),
+                restarted: self.sides[&ledger].standing == Standing::Ready && self.voter.is_spent(ledger, &ballot),
                 lag: self.lag(ledger),
                 shunned: self.is_shunned(&self.cx.members.ballot_at(ledger, (ballot.term, 0))),
                 needs_solo: self.has_solo_handover_open(ledger),

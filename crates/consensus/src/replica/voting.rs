@@ -1,14 +1,12 @@
 //! Casts this validator's votes.
 
-use chimera_types::{
-    Application, Ballot, Disk, Draft, Height, Identity, Kind, LedgerId, Quorum, Rules, Statement, Vote,
-};
+use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Quorum, Statement, Vote};
 
 use super::Replica;
-use crate::acceptor::Chains;
-use crate::acceptor::{Mark, require};
+use crate::acceptor::{Chains, Mark, require};
+use crate::safety::certs::Signed;
 use crate::safety::timeliness::is_doubtful;
-use crate::safety::tree::Node;
+use crate::safety::voter::{Candidate, Cast, is_over_a_third};
 use crate::{Message, Note, Output, Record, Standing, VoteRefusal};
 
 impl<A: Application, D: Disk> Replica<A, D> {
@@ -64,26 +62,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
     fn vote_on(&mut self, offer: &Statement) -> bool {
-        let verdict = self.voting_for(&offer.ballot).and_then(|mine| {
-            let node = self.chain.tree().get(&offer.block).expect("only executed blocks get this far");
-            require(
-                !mine.iter().any(|&ledger| self.durability.is_spent(ledger, &offer.ballot)),
-                VoteRefusal::RankSpent,
-            )?;
-            self.check_place(node, &offer.ballot, &mine)?;
-            let credible = offer.ballot.ledgers().try_for_each(|ledger| self.check_credible(ledger, node));
-            if credible.is_err() {
-                self.acceptor.check_one_b(offer, &mine, &self.chain)?;
-                credible.or_else(|doubt| require(self.has_partial_polka(offer, &mine), doubt))?;
+        let verdict = self.voting_for(&offer.ballot).and_then(|mine| match self.one_b(offer, &mine, None) {
+            Err(doubt @ (VoteRefusal::TimeAhead | VoteRefusal::TimeBehind | VoteRefusal::WrongRules)) => {
+                let partial_polka = self.checked_partial_polka(offer, &mine).ok_or(doubt)?;
+                self.one_b(offer, &mine, Some(partial_polka))
             }
-            let chains = &self.chain;
-            match self.acceptor.one_b(offer, &mine, chains) {
-                true => Ok(()),
-                false => self.acceptor.check_one_b(offer, &mine, chains).and(Err(VoteRefusal::WrongSets)),
-            }
+            verdict => verdict,
         });
+        let has_voted = verdict.is_ok();
         match verdict {
-            Ok(()) => self.cast(offer.clone()),
+            Ok(vote) => self.cast(vote),
             // Its standing says so already.
             Err(VoteRefusal::Rejoining) => {}
             Err(refusal) if self.refused.insert(offer.block, refusal) != Some(refusal) => {
@@ -91,75 +79,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Err(_) => {}
         }
-        verdict.is_ok()
+        has_voted
     }
 
-    fn has_polka(&self, ledger: LedgerId, node: &Node) -> bool {
-        self.chain.has_polka(ledger, &node.hash)
+    fn one_b(
+        &mut self,
+        vote: &Statement,
+        mine: &[LedgerId],
+        partial_polka: Option<Signed>,
+    ) -> Result<Cast, VoteRefusal> {
+        let Replica { voter, cx, chain, app, quota, disk, .. } = self;
+        let vouched = chain.blocks_with_quorums().chain([vote.block]);
+        let is_overdrawn = vote.ballot.is_joint() && quota.is_overweight(chain.tree(), vouched);
+        let candidate = Candidate { cx, chain, app, vote, mine, is_overdrawn, partial_polka };
+        voter.one_b(&candidate, |position| disk.is_durable(position))
     }
 
-    /// A block and its ancestors, down to what the ledger has decided.
-    fn undecided(&self, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &Node> + use<'_, A, D> {
-        let decided = self.chain.decided(ledger).0;
-        self.chain.tree().chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
-    }
-
-    /// A vote decides the block's ancestors too. These are the ones that no earlier vote or polka vouches for.
-    fn unvouched(&self, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &Node> + use<'_, A, D> {
-        let is_vouched = move |step: &Node| self.timeliness.is_endorsed(ledger, step) || self.has_polka(ledger, step);
-        self.undecided(ledger, node).take_while(move |step| !is_vouched(step))
-    }
-
-    /// The conditions for a 1b that depend on what this replica has seen decided.
-    fn check_place(&self, node: &Node, ballot: &Ballot, mine: &[LedgerId]) -> Result<(), VoteRefusal> {
-        let draft = node.draft();
-        for set in &ballot.sets {
-            let (ledger, (decided_height, decided)) = (set.ledger, self.chain.decided(set.ledger));
-            require(draft.link(ledger).is_some_and(|link| link.set == *set), VoteRefusal::WrongSets)?;
-            let handover = self.cx.sets().handovers(ledger).last();
-            require(handover.is_none_or(|h| h.header.draft.height <= decided_height), VoteRefusal::HandoverUndecided)?;
-            require(self.chain.tree().extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;
-            let near = draft.is_merge() || draft.height <= decided_height + self.cx.config.timing.window;
-            require(near || self.has_polka(ledger, node), VoteRefusal::BeyondWindow)?;
-            // A merge that a later polka has passed over may have a parent that others have pruned.
-            let is_new = |merge: &Node| ballot.is_joint() && merge.hash == node.hash;
-            let is_sound = |step: &Node| !step.draft().is_merge() || is_new(step) || self.has_polka(ledger, step);
-            require(self.undecided(ledger, node).all(is_sound), VoteRefusal::MergeWithoutPolka)?;
-            require(self.unvouched(ledger, node).all(|step| self.settles_truly(step)), VoteRefusal::FalseVerdict)?;
-        }
-        // Each merge makes the waiting batches stale, so a leader that could merge at will would never have to order one.
-        let has_begun = |&ledger: &LedgerId| {
-            let voted = self.acceptor.votes(ledger).voted;
-            voted.is_some_and(|voted| Some(voted.rank) == ballot.rank(ledger) && voted.block != node.hash)
-        };
-        require(!(draft.is_merge() && mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
-        let vouched = self.chain.blocks_with_quorums().chain([node.hash]);
-        require(!(ballot.is_joint() && self.quota.is_overweight(self.chain.tree(), vouched)), VoteRefusal::Overdrawn)?;
-        // A partner's false handover can hide a verdict from a validator that is locked on the block which records it.
-        // The polka vouches for that verdict, as it would in a vote for a child.
-        let is_best = self.chain.polka(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
-        let vouched = !ballot.is_joint() && !draft.is_merge() && is_best;
-        require(vouched || self.settles_truly(node), VoteRefusal::FalseVerdict)
-    }
-
-    /// Whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
-    pub(super) fn check_credible(&self, ledger: LedgerId, node: &Node) -> Result<(), VoteRefusal> {
-        self.unvouched(ledger, node).try_for_each(|step| {
-            self.timeliness.check(self.chain.tree(), step, self.cx.now.wall_ms)?;
-            let agreed = Rules::for_new_block(self.app.agreed_rules(step.draft()));
-            require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
-        })
-    }
-
-    /// Whether over a third of each of `mine` has cast this very vote.
-    fn has_partial_polka(&mut self, offer: &Statement, mine: &[LedgerId]) -> bool {
-        let Some(votes) = self.timeliness.take_partial_polka(offer) else { return false };
+    fn checked_partial_polka(&mut self, offer: &Statement, mine: &[LedgerId]) -> Option<Signed> {
+        let votes = self.voter.take_partial_polka(offer).filter(|votes| is_over_a_third(&self.cx, votes, mine))?;
         let voters = self.cx.members.placement(&offer.ballot).committee.clone();
-        let (vouched, digest) =
-            (voters.vouched(votes.signers.iter()), offer.digest(&self.cx.config.network, self.cx.config.partition));
-        let is_signed = |_: &Self| voters.signed(&votes.signers, &digest, &votes.signature).then_some(());
-        mine.iter().all(|ledger| vouched.contains(ledger))
-            && self.check_signatures(self.cx.members.leader(&offer.ballot), is_signed).is_some()
+        let leader = self.cx.members.leader(&offer.ballot);
+        self.check_signatures(leader, |replica| Signed::check(replica.cx.sets(), &voters, votes))
     }
 
     pub(super) fn on_partial_polka(&mut self, from: Identity, votes: Quorum) {
@@ -169,7 +109,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && from == self.cx.members.leader(ballot)
             && is_plain(self.cx.members.placement(ballot).committee.members().len())
         {
-            self.timeliness.on_partial_polka(votes);
+            self.voter.on_partial_polka(votes);
         }
     }
 
@@ -184,48 +124,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Whether the verdict that a block records is one that this replica has seen, or for a merge, stays in force.
-    fn settles_truly(&self, node: &Node) -> bool {
-        let draft = node.draft();
-        let link = draft.links[0];
-        if draft.is_merge() {
-            return self.chain.tree().stands_on_base(node);
-        }
-        let Some(parent) = self.chain.tree().get(&link.parent) else { return true };
-        if parent.draft().is_merge() && draft.links.len() > 1 {
-            return parent.committed;
-        }
-        draft.settled == parent.draft().settled || draft.settled <= self.settleable(draft, parent)
-    }
-
-    /// The greatest height that `draft` may settle on top of `parent`, unless it is the joint child of a merge.
-    pub(super) fn settleable(&self, draft: &Draft, parent: &Node) -> Height {
-        let (ledger, settled) = (draft.links[0].set.ledger, parent.draft().settled);
-        // This spares a walk down a long solo chain.
-        if self.chain.committed() <= settled {
-            return settled;
-        }
-        // What a joint block settles becomes the base of all that follows.
-        let limit = if draft.links.len() > 1 { self.chain.unanimous_height() } else { Height::MAX };
-        let unsettled: Vec<_> =
-            self.chain.tree().chain(ledger, &parent.hash).take_while(|node| node.height() > settled).collect();
-        let committed = unsettled.iter().rev().take_while(|node| node.committed && !node.draft().is_merge());
-        committed.take_while(|node| node.height() <= limit).last().map_or(settled, |node| node.height())
-    }
-
     /// Sends a 2a on a real polka whose block is in the tree, and logs the polka. Returns whether the rules allowed it.
     pub(super) fn lock_on(&mut self, polka: &Statement, record: Record) -> bool {
-        let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
-        let mine = self.voting_for(&statement.ballot).unwrap_or_default();
-        // This keeps a validator that lost its disk from locking on anything older than its return.
-        let alive = mine
-            .iter()
-            .all(|&ledger| self.chain.tree().extends(ledger, &statement.block, &self.chain.decided(ledger).1));
-        if self.replaying.is_some() || !alive || !self.acceptor.two_a(&statement, &mine) {
-            return false;
-        }
+        let mine = self.voting_for(&polka.ballot).unwrap_or_default();
+        let vote = self.replaying.is_none().then(|| self.voter.two_a(&self.chain, polka, &mine));
+        let Some(vote) = vote.flatten() else { return false };
         self.log(record);
-        self.cast(statement);
+        self.cast(vote);
         true
     }
 
@@ -234,18 +139,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let statement = &polka.statement;
         let verified = self.chain.tree().get(&statement.block).and_then(|node| node.joint_polka.clone());
         if let Some(polka) = verified.filter(|known| known.statement == *statement)
-            && self.cx.mine().iter().any(|&ledger| self.acceptor.votes(ledger).lock < Mark::of(statement, ledger))
+            && self.cx.mine().iter().any(|&ledger| self.voter.votes(ledger).lock < Mark::of(statement, ledger))
             && self.lock_on(statement, Record::Quorum(polka))
         {
             self.outbox.note(Note::LateTwoA);
         }
     }
 
-    fn cast(&mut self, statement: Statement) {
-        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(self.chain.tree(), ledger, vote));
-        let time_ms = self.chain.tree().get(&statement.block).map_or(u64::MAX, |node| node.draft().time_ms);
-        let is_durable = |position| self.disk.is_durable(position);
-        let durable = statement.kind == Kind::TwoA || self.durability.on_one_b(&statement, time_ms, is_durable);
+    fn cast(&mut self, vote: Cast) {
+        let (statement, durable) = vote.into_parts();
         if durable {
             self.log_votes();
         }
@@ -257,7 +159,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mine = self.voting_for(ballot).unwrap_or_default();
         for kind in [Kind::OneB, Kind::TwoA] {
             let highest = |&ledger: &LedgerId| {
-                let votes = self.acceptor.votes(ledger);
+                let votes = self.voter.votes(ledger);
                 let mark = if kind == Kind::OneB { votes.voted } else { votes.lock };
                 mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map(|mark| (mark.height, mark.block))
             };

@@ -13,6 +13,10 @@ impl Signed {
         (votes.enclosed.is_empty() && voters.signed(&votes.signers, &digest, &votes.signature)).then_some(Signed(votes))
     }
 
+    pub fn votes(&self) -> &Quorum {
+        &self.0
+    }
+
     pub fn into_votes(self) -> Quorum {
         self.0
     }

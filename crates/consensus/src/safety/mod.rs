@@ -6,6 +6,8 @@
 pub mod acceptor;
 pub(crate) mod certs;
 pub(crate) mod chain;
-pub(crate) mod durability;
+mod durability;
+pub(crate) mod settling;
 pub(crate) mod timeliness;
 pub(crate) mod tree;
+pub(crate) mod voter;

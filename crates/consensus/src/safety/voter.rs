@@ -1,0 +1,365 @@
+//! This validator's votes, and the only way to cast one.
+
+use chimera_types::{
+    Application, Ballot, Hash, Header, Height, Kind, LedgerId, Position, Quorum, Rules, SetId, Statement,
+};
+
+use super::acceptor::{Acceptor, Chains, Ending, Mark, Votes, require};
+use super::certs::Signed;
+use super::chain::Chain;
+use super::durability::Durability;
+use super::settling::settles_truly;
+use super::timeliness::Timeliness;
+use super::tree::Node;
+use crate::VoteRefusal;
+use crate::context::Context;
+
+/// A proposal whose block has been executed, with all that a 1b on it depends on.
+pub(crate) struct Candidate<'a, A> {
+    pub cx: &'a Context,
+    pub chain: &'a Chain,
+    pub app: &'a A,
+    pub vote: &'a Statement,
+    /// The ballot's ledgers that this validator belongs to.
+    pub mine: &'a [LedgerId],
+    /// A vote would make this validator hold more than its quota.
+    pub is_overdrawn: bool,
+    pub partial_polka: Option<Signed>,
+}
+
+/// A vote that the rules have allowed and the voter has on record.
+#[must_use]
+pub(crate) struct Cast {
+    statement: Statement,
+    waits_for_sync: bool,
+}
+
+impl Cast {
+    /// The vote, and whether [`Voter::record`] must be logged and synced before it leaves. (Rule 4.)
+    pub fn into_parts(self) -> (Statement, bool) {
+        (self.statement, self.waits_for_sync)
+    }
+}
+
+pub(crate) struct Voter {
+    acceptor: Acceptor,
+    durability: Durability,
+    timeliness: Timeliness,
+}
+
+/// Casting votes.
+impl Voter {
+    /// `is_durable` tells whether the log is synced up to a position.
+    pub fn one_b<A: Application>(
+        &mut self,
+        candidate: &Candidate<A>,
+        is_durable: impl Fn(Position) -> bool,
+    ) -> Result<Cast, VoteRefusal> {
+        let &Candidate { cx, chain, app, vote, mine, .. } = candidate;
+        let node = chain.tree().get(&vote.block).expect("rule 1: a block is executed before a vote");
+        assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
+        // Rule 4.
+        require(!mine.iter().any(|&ledger| self.durability.is_spent(ledger, &vote.ballot)), VoteRefusal::RankSpent)?;
+        vote.ballot.sets.iter().try_for_each(|&set| self.check_chain(candidate, set, node))?;
+        self.check_block(candidate, node)?;
+        // Rules 1 and 2.
+        self.acceptor.check_one_b(vote, mine, chain)?;
+        let credible = vote.ballot.ledgers().try_for_each(|ledger| self.check_credible(cx, chain, app, ledger, node));
+        credible.or_else(|doubt| require(candidate.is_followed(), doubt))?;
+        require(self.acceptor.one_b(vote, mine, chain), VoteRefusal::WrongSets)?;
+        self.endorse(chain);
+        let waits_for_sync = self.durability.on_one_b(vote, node.draft().time_ms, is_durable);
+        Ok(Cast { statement: vote.clone(), waits_for_sync })
+    }
+
+    /// Rule 3. The signers of `polka`, a quorum of each of its ledgers, must be known to have voted.
+    pub fn two_a(&mut self, chain: &Chain, polka: &Statement, mine: &[LedgerId]) -> Option<Cast> {
+        let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
+        // This keeps a validator that lost its disk from locking on anything older than its return.
+        let is_alive = |&ledger: &LedgerId| chain.extends(ledger, &polka.block, &chain.decided(ledger).1);
+        (mine.iter().all(is_alive) && self.acceptor.two_a(&statement, mine)).then(|| {
+            self.endorse(chain);
+            Cast { statement, waits_for_sync: true }
+        })
+    }
+
+    /// See [`Acceptor::end_epoch`].
+    pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending) -> bool {
+        self.acceptor.end_epoch(ledger, ending)
+    }
+
+    fn endorse(&mut self, chain: &Chain) {
+        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(chain.tree(), ledger, vote));
+    }
+
+    /// What must hold of the block's ancestors on one ledger's chain.
+    fn check_chain<A>(&self, candidate: &Candidate<A>, set: SetId, node: &Node) -> Result<(), VoteRefusal> {
+        let (&Candidate { cx, chain, vote, .. }, draft, ledger) = (candidate, node.draft(), set.ledger);
+        let (decided_height, decided) = chain.decided(ledger);
+        // Rule 9.
+        require(draft.link(ledger).is_some_and(|link| link.set == set), VoteRefusal::WrongSets)?;
+        let handover = cx.sets().handovers(ledger).last();
+        require(handover.is_none_or(|h| h.header.draft.height <= decided_height), VoteRefusal::HandoverUndecided)?;
+        // Rule 2.
+        require(chain.extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;
+        let is_near = draft.is_merge() || draft.height <= decided_height + cx.config.timing.window;
+        require(is_near || chain.has_polka(ledger, &node.hash), VoteRefusal::BeyondWindow)?;
+        // Rule 7. A merge that a later polka has passed over may have a parent that others have pruned.
+        let is_new = |merge: &Node| vote.ballot.is_joint() && merge.hash == node.hash;
+        let is_sound = |step: &Node| !step.draft().is_merge() || is_new(step) || chain.has_polka(ledger, &step.hash);
+        require(undecided(chain, ledger, node).all(is_sound), VoteRefusal::MergeWithoutPolka)?;
+        // Rule 8.
+        require(self.unvouched(chain, ledger, node).all(|step| settles_truly(chain, step)), VoteRefusal::FalseVerdict)
+    }
+
+    fn check_block<A>(&self, candidate: &Candidate<A>, node: &Node) -> Result<(), VoteRefusal> {
+        let (chain, ballot, is_merge) = (candidate.chain, &candidate.vote.ballot, node.draft().is_merge());
+        // Rule 7. Each merge makes the waiting batches stale, so a leader that could merge at will need never order one.
+        let has_begun = |&ledger: &LedgerId| {
+            let voted = self.votes(ledger).voted;
+            voted.is_some_and(|voted| Some(voted.rank) == ballot.rank(ledger) && voted.block != node.hash)
+        };
+        require(!(is_merge && candidate.mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
+        require(!candidate.is_overdrawn, VoteRefusal::Overdrawn)?;
+        // Rule 8. A partner's false handover can hide a verdict from a validator that is locked on the block which
+        // records it. The polka vouches for that verdict, as it would in a vote for a child.
+        let is_best = chain.polka(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
+        let is_vouched = !ballot.is_joint() && !is_merge && is_best;
+        require(is_vouched || settles_truly(chain, node), VoteRefusal::FalseVerdict)
+    }
+
+    /// Rule 5: whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
+    pub fn check_credible(
+        &self,
+        cx: &Context,
+        chain: &Chain,
+        app: &impl Application,
+        ledger: LedgerId,
+        node: &Node,
+    ) -> Result<(), VoteRefusal> {
+        self.unvouched(chain, ledger, node).try_for_each(|step| {
+            self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
+            let agreed = Rules::for_new_block(app.agreed_rules(step.draft()));
+            require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
+        })
+    }
+
+    /// A vote decides the block's ancestors too. These are the ones that no earlier vote or polka vouches for.
+    fn unvouched<'a>(&'a self, chain: &'a Chain, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &'a Node> {
+        let is_vouched =
+            move |step: &Node| self.timeliness.is_endorsed(ledger, step) || chain.has_polka(ledger, &step.hash);
+        undecided(chain, ledger, node).take_while(move |step| !is_vouched(step))
+    }
+}
+
+/// A block and its ancestors, down to what the ledger has decided.
+fn undecided<'a>(chain: &'a Chain, ledger: LedgerId, node: &Node) -> impl Iterator<Item = &'a Node> + use<'a> {
+    let decided = chain.decided(ledger).0;
+    chain.tree().chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
+}
+
+impl<A> Candidate<'_, A> {
+    /// Rule 6: whether over a third of each of this validator's ledgers has cast this very vote.
+    fn is_followed(&self) -> bool {
+        let votes = self.partial_polka.as_ref().map(Signed::votes);
+        votes.is_some_and(|votes| votes.statement == *self.vote && is_over_a_third(self.cx, votes, self.mine))
+    }
+}
+
+pub(crate) fn is_over_a_third(cx: &Context, votes: &Quorum, ledgers: &[LedgerId]) -> bool {
+    let vouched = cx.members.placement(&votes.statement.ballot).committee.vouched(votes.signers.iter());
+    ledgers.iter().all(|ledger| vouched.contains(ledger))
+}
+
+/// The record of votes, and how it outlasts a restart.
+impl Voter {
+    pub fn from_log(record: Acceptor, ledgers: &[LedgerId]) -> Voter {
+        Voter { durability: Durability::after(&record, ledgers), acceptor: record, timeliness: Timeliness::default() }
+    }
+
+    pub fn record(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    pub fn votes(&self, ledger: LedgerId) -> Votes {
+        self.acceptor.votes(ledger)
+    }
+
+    /// [`Voter::record`] has been appended to the log.
+    pub fn on_logged(&mut self, position: Position) {
+        self.durability.on_logged(position);
+    }
+
+    /// Whether this validator has restarted since it voted in a ballot, and so casts no more 1b votes there.
+    pub fn is_spent(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
+        self.durability.is_spent(ledger, ballot)
+    }
+
+    /// Whether an intact log would have this vote, and this one hasn't.
+    pub fn has_forgotten(&self, ledger: LedgerId, vote: &Statement) -> bool {
+        let Votes { voted, lock } = self.votes(ledger);
+        match vote.kind {
+            Kind::OneB => Mark::of(vote, ledger) > voted && !self.durability.may_have_lost(ledger, vote),
+            _ => Mark::of(vote, ledger) > lock,
+        }
+    }
+
+    /// Takes back a forgotten vote that a peer has shown.
+    pub fn recall(&mut self, ledger: LedgerId, vote: &Statement) {
+        self.acceptor.recall(ledger, vote);
+    }
+
+    /// Takes a vote from the log, once the log's blocks have been executed.
+    pub fn on_replayed(&mut self, chain: &Chain, ledger: LedgerId, vote: Mark) {
+        self.timeliness.recall(chain.tree(), ledger, vote);
+    }
+
+    /// The ledger has decided a window of new blocks without this validator.
+    pub fn on_rejoined(&mut self, chain: &Chain, ledger: LedgerId) {
+        // Otherwise a peer could show a vote from before as proof of another rollback.
+        if let Some(decision) = chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
+            self.acceptor.advance_to(ledger, decision);
+        }
+        self.durability.on_rejoined(ledger);
+    }
+}
+
+/// What bears on whether a block is timely. (Rules 5 and 6.)
+impl Voter {
+    pub fn on_header(&mut self, cx: &Context, hash: Hash, header: &Header) {
+        self.timeliness.on_header(hash, header, cx.now.wall_ms);
+    }
+
+    pub fn on_view(&mut self, ledger: LedgerId) {
+        self.timeliness.on_view(ledger);
+    }
+
+    pub fn on_reported_lock(&mut self, chain: &Chain, ledger: LedgerId, lock: &Hash) {
+        self.timeliness.on_reported_lock(chain.tree(), ledger, lock);
+    }
+
+    pub fn on_partial_polka(&mut self, unchecked: Quorum) {
+        self.timeliness.on_partial_polka(unchecked);
+    }
+
+    pub fn take_partial_polka(&mut self, vote: &Statement) -> Option<Quorum> {
+        self.timeliness.take_partial_polka(vote)
+    }
+
+    pub fn forget_below(&mut self, root: Height) {
+        self.timeliness.forget_below(root);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::VoteRefusal::*;
+    use crate::testing::{A, B, Forest, Stub, context, joint_ballot, quorum, verified};
+
+    const NOW_MS: u64 = 100_000;
+
+    /// Validator 0, of ledger A.
+    struct Bench {
+        voter: Voter,
+        chain: Chain,
+    }
+
+    impl Bench {
+        fn new(forest: Forest) -> Bench {
+            Bench { voter: Voter::from_log(Acceptor::default(), &[A, B]), chain: Chain::new(forest.tree) }
+        }
+
+        fn statement(&self, ballot: Ballot, block: Hash) -> Statement {
+            Statement { kind: Kind::OneB, ballot, height: self.chain.tree().get(&block).unwrap().height(), block }
+        }
+
+        fn follow(&mut self, term: u32, block: Hash, others: &[u8]) -> Result<(), VoteRefusal> {
+            let (cx, vote) = (context(0), self.statement(joint_ballot(term), block));
+            let voters = cx.sets().voters(&vote.ballot).unwrap();
+            let votes = (!others.is_empty()).then(|| quorum(vote.clone(), others.iter().copied()));
+            let partial_polka = votes.map(|votes| Signed::check(cx.sets(), &voters, votes).unwrap());
+            let (chain, app) = (&self.chain, &Stub::default());
+            let candidate =
+                Candidate { cx: &cx, chain, app, vote: &vote, mine: &[A], is_overdrawn: false, partial_polka };
+            self.voter.one_b(&candidate, |_| true).map(drop)
+        }
+
+        fn vote(&mut self, term: u32, block: Hash) -> Result<(), VoteRefusal> {
+            self.follow(term, block, &[])
+        }
+
+        fn lock(&mut self, term: u32, block: Hash) -> bool {
+            let polka = self.statement(joint_ballot(term), block);
+            self.voter.two_a(&self.chain, &polka, &[A]).is_some()
+        }
+
+        fn see_polka(&mut self, term: u32, block: Hash) {
+            self.chain.raise(&verified(self.statement(joint_ballot(term), block), 0..8));
+        }
+    }
+
+    fn rivals() -> (Bench, [Hash; 2]) {
+        let mut forest = Forest::new();
+        let blocks = [0, 1].map(|ms| forest.joint(forest.root(), NOW_MS + ms));
+        (Bench::new(forest), blocks)
+    }
+
+    #[test]
+    fn a_rank_gets_one_chain_and_no_vote_once_it_is_passed() {
+        let (mut bench, [left, right]) = rivals();
+        assert_eq!(
+            [(0, left), (0, right), (1, right), (0, left)].map(|(term, block)| bench.vote(term, block)),
+            [Ok(()), Err(SecondChain), Ok(()), Err(LowerRank)]
+        );
+        assert!(!bench.lock(0, left));
+    }
+
+    #[test]
+    fn a_lock_holds_until_a_polka_of_a_higher_rank() {
+        let (mut bench, [left, right]) = rivals();
+        assert!(bench.lock(0, left));
+        assert_eq!(bench.vote(2, right), Err(Locked));
+        bench.see_polka(1, right);
+        assert_eq!(bench.vote(2, right), Ok(()));
+    }
+
+    #[test]
+    fn a_restarted_voter_sits_out_its_last_rank() {
+        let (mut bench, [left, _]) = rivals();
+        assert_eq!(bench.vote(0, left), Ok(()));
+        bench.voter = Voter::from_log(bench.voter.record().clone(), &[A, B]);
+        assert_eq!([0, 1].map(|term| bench.vote(term, left)), [Err(RankSpent), Ok(())]);
+    }
+
+    #[test]
+    fn an_old_ancestor_needs_a_polka_or_over_a_third_of_the_voters_own_ledger() {
+        let bench = || {
+            let mut forest = Forest::new();
+            let old = forest.joint(forest.root(), NOW_MS / 2);
+            let child = forest.joint(old, NOW_MS);
+            (Bench::new(forest), old, child)
+        };
+        let (mut follower, _, child) = bench();
+        assert_eq!(
+            [&[][..], &[1, 4, 5, 6], &[1, 2]].map(|others| follower.follow(0, child, others)),
+            [Err(TimeBehind), Err(TimeBehind), Ok(())]
+        );
+        let (mut witness, old, child) = bench();
+        witness.see_polka(0, old);
+        assert_eq!(witness.vote(1, child), Ok(()));
+    }
+
+    #[test]
+    fn a_merge_gets_only_a_ballots_first_vote() {
+        let mut forest = Forest::new();
+        let first = forest.joint(forest.root(), NOW_MS);
+        let solo = forest.solo(B, first, NOW_MS);
+        let merge = forest.merge([first, solo], NOW_MS);
+        let mut bench = Bench::new(forest);
+        assert_eq!(
+            [(0, first), (0, merge), (1, merge)].map(|(term, block)| bench.vote(term, block)),
+            [Ok(()), Err(MergeNotFirst), Ok(())]
+        );
+    }
+}
