@@ -1,19 +1,15 @@
-//! The barrier for linearizable reads.
-//!
-//! A block that was decided before a read began is locked by a quorum, so any other quorum holds a correct validator
-//! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
-//! has decided. A false height only keeps its own answer from counting.
+//! Whom to ask for a read index, and when.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chimera_types::{Application, Disk, Entry, Hash, Height, Identity, LedgerId};
 
 use super::Replica;
 use crate::acceptor::{Chains, Mark};
+use crate::safety::read_index::{self, ReadIndex};
 use crate::{Message, Output, Standing};
 
-const ROUNDS_MAX: usize = 64;
 /// How often those who have stopped answering are asked as well.
 const RECALL_INTERVAL: Duration = Duration::from_secs(2);
 /// Timeouts between rounds that go to every validator. In an outage each reader would otherwise keep asking them all.
@@ -29,39 +25,21 @@ const ACTIVE_FOR: Duration = Duration::from_secs(10);
 const RECENT_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-struct Count {
-    /// The weight whose answers are decided here.
-    covered: u64,
-    ahead: Vec<(Height, u64)>,
-}
-
-struct Round {
-    id: u64,
-    asked_at: Duration,
-    answered: BTreeSet<Identity>,
-    counts: BTreeMap<LedgerId, Count>,
-}
-
-#[derive(Default)]
 pub(super) struct Reads {
-    /// The highest round that was asked, and the highest that a read waits for.
-    asked: u64,
+    index: ReadIndex,
+    /// The highest round that a read waits for.
     needed: u64,
     asked_at: Duration,
     widened_at: Duration,
     recalled_at: Duration,
     begun_at: Option<Duration>,
-    rounds: VecDeque<Round>,
-    fresh: BTreeMap<LedgerId, u64>,
     /// The lock above its decided block that this validator last answered with, and since when it has.
     undecided: BTreeMap<LedgerId, (Mark, Duration)>,
 }
 
 impl Reads {
-    /// Rounds are numbered from the start's nonce, so that an answer to an earlier life never counts.
     pub fn new(nonce: &Hash) -> Reads {
-        let asked = u64::from_le_bytes(std::array::from_fn(|i| nonce.0[i])) >> 1;
-        Reads { asked, ..Reads::default() }
+        Reads { index: ReadIndex::new(nonce), ..Reads::default() }
     }
 
     pub fn is_active(&self, now: Duration) -> bool {
@@ -73,12 +51,12 @@ impl Reads {
     }
 
     pub fn has_been_fresh(&self, ledger: LedgerId) -> bool {
-        self.fresh.contains_key(&ledger)
+        self.index.has_been_fresh(ledger)
     }
 
-    /// Asks again under a new set, whose members may have decided what the old one doesn't know of.
+    /// Asks again under a new set.
     pub fn restart(&mut self) {
-        self.rounds.clear();
+        self.index.on_new_set();
         self.asked_at = Duration::ZERO;
     }
 }
@@ -88,7 +66,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn begin_read(&mut self) -> u64 {
         let idle = !self.reads.is_recent(self.cx.now.monotonic);
         self.reads.begun_at = Some(self.cx.now.monotonic);
-        self.reads.needed = self.reads.asked + 1;
+        self.reads.needed = self.reads.index.next_round();
         if idle {
             self.subscribe();
         }
@@ -104,12 +82,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
     pub fn read_is_fresh(&self, id: u64, ledger: LedgerId) -> bool {
-        self.reads.fresh.get(&ledger).is_some_and(|&fresh| fresh >= id)
+        self.reads.index.is_fresh(id, ledger)
     }
 
     pub(super) fn next_ask_at(&self) -> Option<Duration> {
         let (reads, timing) = (&self.reads, &self.cx.config.timing);
-        if reads.needed > reads.asked {
+        if reads.needed >= reads.index.next_round() {
             // A leader slows down when validators are short of time, and rounds then slow down with its blocks.
             let awaits_block =
                 |&ledger: &LedgerId| self.pacemaker.promised_at(ledger).is_some_and(|since| since <= reads.asked_at);
@@ -127,27 +105,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let now = self.cx.now.monotonic;
         if self.next_ask_at().is_some_and(|at| at <= now) {
             let asked = self.whom_to_ask();
-            let reads = &mut self.reads;
-            (reads.asked, reads.asked_at) = (reads.asked + 1, now);
-            if reads.rounds.len() >= ROUNDS_MAX {
-                reads.rounds.remove(ROUNDS_MAX / 2);
-            }
-            reads.rounds.push_back(Round {
-                id: reads.asked,
-                asked_at: now,
-                answered: BTreeSet::new(),
-                counts: BTreeMap::new(),
-            });
+            let round = self.reads.index.open_round(now);
+            self.reads.asked_at = now;
             for peer in &asked {
                 self.peers.entry(*peer).or_default().unanswered_since.get_or_insert(now);
             }
-            self.outbox.send(asked, Message::Ask { round: self.reads.asked });
+            self.outbox.send(asked, Message::Ask { round });
         }
-        if !self.reads.rounds.is_empty() {
-            self.cx.ledgers().to_vec().into_iter().for_each(|ledger| self.count_answers(ledger));
-            let done = self.cx.ledgers().iter().map(|ledger| self.reads.fresh.get(ledger).copied()).min().flatten();
-            self.reads.rounds.retain(|round| Some(round.id) > done && now < round.asked_at + ACTIVE_FOR);
+        for &ledger in self.cx.ledgers() {
+            let is_first = !self.reads.has_been_fresh(ledger);
+            if self.reads.index.count(&self.cx, ledger, self.chain.decided(ledger).0) {
+                self.outbox.emit(Output::ReadsFresh);
+                if is_first {
+                    self.outbox.emit(Output::Changed);
+                }
+            }
         }
+        self.reads.index.sweep(&self.cx, ACTIVE_FOR);
     }
 
     /// The fewest validators that make a quorum soonest, with some to spare. Now and then all of a ledger's are asked,
@@ -155,7 +129,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn whom_to_ask(&mut self) -> Vec<Identity> {
         let (everyone, now) = (self.cx.members.everyone().clone(), self.cx.now.monotonic);
         let (committee, responsive) = (&everyone.committee, self.responsive());
-        let repeated = self.reads.needed <= self.reads.asked;
+        let repeated = self.reads.needed < self.reads.index.next_round();
         let may_widen = now >= self.reads.widened_at + WIDEN_TIMEOUTS * self.patience();
         let (mut seats, mut recall_interval) = (Vec::new(), RECALL_INTERVAL);
         for (slot, &ledger) in self.cx.ledgers().iter().enumerate() {
@@ -164,8 +138,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             let nearest = everyone.nearest_quorum(slot, &responsive);
             // A steady reader repeats no round, and would never get past a validator that answers with false heights.
-            let open = self.reads.rounds.iter().find(|round| !self.read_is_fresh(round.id, ledger));
-            let overdue = open.is_some_and(|round| now >= round.asked_at + self.patience());
+            let overdue = self.reads.index.waiting_since(ledger).is_some_and(|since| now >= since + self.patience());
             if (repeated || overdue || nearest.is_none()) && may_widen {
                 self.reads.widened_at = now;
                 seats
@@ -201,32 +174,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         seats
     }
 
-    fn count_answers(&mut self, ledger: LedgerId) {
-        let decided = self.chain.decided(ledger).0;
-        // A new set answers only for the blocks after its handover, which its members may not even have heard of.
-        if self.cx.sets().handovers(ledger).last().is_some_and(|handover| handover.header.draft.height > decided) {
-            return;
-        }
-        let quorum = self.cx.members.everyone().committee.quorum_of(ledger);
-        let before = self.reads.fresh.get(&ledger).copied();
-        let mut fresh = before;
-        for round in self.reads.rounds.iter_mut().filter(|round| Some(round.id) > before) {
-            let Some(count) = round.counts.get_mut(&ledger) else { continue };
-            count.covered +=
-                count.ahead.extract_if(.., |(height, _)| *height <= decided).map(|(_, weight)| weight).sum::<u64>();
-            if count.covered >= quorum {
-                fresh = Some(round.id);
-            }
-        }
-        if let Some(fresh) = fresh.filter(|_| fresh != before) {
-            self.reads.fresh.insert(ledger, fresh);
-            self.outbox.emit(Output::ReadsFresh);
-            if before.is_none() {
-                self.outbox.emit(Output::Changed);
-            }
-        }
-    }
-
     /// A lock that will never be decided holds reads up until a new block replaces it. Its holders ask for that, all for
     /// the same one. Readers can't, or any follower could make a solo ledger use up its allowance.
     fn nudge_if_stuck(&mut self, ledger: LedgerId) {
@@ -247,12 +194,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_ask(&mut self, from: Identity, round: u64) {
         let height = |&ledger: &LedgerId| {
-            let locked = self.voter.votes(ledger).lock.map_or(0, |lock| lock.height);
-            let handed_over =
-                self.cx.sets().handovers(ledger).last().map_or(0, |handover| handover.header.draft.height);
-            (ledger, locked.max(self.chain.decided(ledger).0).max(handed_over))
+            (ledger, read_index::answer(&self.cx, &self.chain, ledger, self.voter.votes(ledger).lock))
         };
-        // A retired validator answers too, with the height of a handover that the asker has yet to learn of.
         let ready = self.cx.ledgers().iter().filter(|ledger| self.sides[ledger].standing == Standing::Ready);
         let heights = ready.map(height).collect();
         self.outbox.send([from], Message::Answer { round, heights });
@@ -271,14 +214,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             self.peers.entry(from).or_default().unanswered_since = None;
         }
-        let Some(round) = self.reads.rounds.iter_mut().find(|round| round.id == id) else { return };
-        if !round.answered.insert(from) {
-            return;
-        }
-        for (ledger, &weight) in self.cx.ledgers().iter().zip(&member.weights).filter(|(_, weight)| **weight > 0) {
-            if let Some(&(_, height)) = heights.iter().find(|(answered, _)| answered == ledger) {
-                round.counts.entry(*ledger).or_default().ahead.push((height, weight.into()));
-            }
-        }
+        self.reads.index.on_answer(&self.cx, from, id, heights);
     }
 }
