@@ -10,6 +10,7 @@
 //! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
 //! 4. Sleep until there is input, or until [`Replica::deadline`].
 
+mod aggregator;
 mod config;
 mod context;
 mod disclosure;
@@ -32,7 +33,6 @@ mod rejoin;
 mod replica;
 mod safety;
 mod sync;
-mod tally;
 #[cfg(test)]
 mod testing;
 mod verdicts;

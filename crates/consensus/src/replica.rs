@@ -35,6 +35,7 @@ pub use self::repair::Repairs;
 pub use self::salvage::Anchor;
 pub use self::status::{LedgerStatus, PartitionStatus};
 use crate::acceptor::{Chains, Mark};
+use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::disclosure;
 use crate::extracts::Extracts;
@@ -51,7 +52,6 @@ use crate::rejoin::Rejoin;
 use crate::safety::chain::Chain;
 use crate::safety::voter::Voter;
 use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
-use crate::tally::Tallies;
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::{Stranded, Wal};
 use crate::{Lack, Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
@@ -122,7 +122,7 @@ pub struct Replica<A, D> {
     archive: Archive,
     ancestry: Ancestry,
     extracts: Extracts,
-    tallies: Tallies,
+    aggregator: Aggregator,
     peers: BTreeMap<Identity, Peer>,
     followers: Followers,
     detector: FailureDetector,
@@ -257,10 +257,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.keep_in_touch();
             self.repair();
             self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
-            // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' tallies.
+            // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' aggregator.
             let root = self.chain.tree().root().height();
             let floor = |ballot: &Ballot| self.chain.decided_in(ballot).saturating_sub(WINDOW).max(root);
-            self.tallies.sweep(floor, now.monotonic);
+            self.aggregator.sweep(floor, now.monotonic);
             self.next_step = now.monotonic + IDLE_STEP;
         }
         if self.is_busy() {
@@ -275,7 +275,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.cx.now.monotonic;
         }
         let sooner = [
-            self.tallies.deadline(),
+            self.aggregator.deadline(),
             self.next_proposal_at(),
             self.next_heartbeat_at(),
             self.look_at,

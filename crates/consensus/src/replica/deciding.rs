@@ -96,7 +96,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.follow_view(cert.quorum(), &trusted, payer);
         // One that isn't remembered is news each time, and aggregators that disagree on the route would pass it round for ever.
-        if is_remembered && !self.tallies.was_passed_on(cert.statement()) {
+        if is_remembered && !self.aggregator.was_passed_on(cert.statement()) {
             self.announce(cert.quorum(), &trusted);
         }
         for &ledger in trusted.iter().filter(|&&ledger| self.chain.would_raise(cert.statement(), ledger)) {
@@ -174,7 +174,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let view = (statement.ballot.term, statement.ballot.round);
             let is_current =
                 |&ledger: &LedgerId| !self.cx.mine().contains(&ledger) || self.pacemaker.view(ledger) == view;
-            if cert.ledgers().iter().all(is_current) && !self.tallies.was_passed_on(statement) {
+            if cert.ledgers().iter().all(is_current) && !self.aggregator.was_passed_on(statement) {
                 self.lock_on(statement, Record::Quorum(cert.quorum().clone()));
             }
         } else {

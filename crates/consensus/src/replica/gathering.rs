@@ -27,7 +27,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if statement.kind == Kind::OneB
             && !self.peers.get(&from).is_some_and(|peer| peer.caught)
-            && let Some(evidence) = self.tallies.double_vote(&from, &vote, self.cx.sets())
+            && let Some(evidence) = self.aggregator.double_vote(&from, &vote, self.cx.sets())
             && self
                 .check_signatures(from, |replica| evidence.verify(&replica.cx.config.network).then_some(()))
                 .is_some()
@@ -37,8 +37,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let seals =
             Some(seals).filter(|seals| !seals.is_empty() && Some(seals.len()) == self.seals_expected(statement));
-        let repeated = statement.kind == Kind::Wish && self.tallies.has_vote(&from, statement);
-        if self.tallies.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
+        let repeated = statement.kind == Kind::Wish && self.aggregator.has_vote(&from, statement);
+        if self.aggregator.add(from, &vote, seals, self.cx.sets(), self.cx.now.monotonic) {
             self.on_complete(from, statement);
         } else if statement.kind == Kind::OneB && self.proposer.leads(&statement.ballot) {
             self.relay_partial_polka(statement);
@@ -63,14 +63,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let followed = || self.chain.tree().get(&statement.block).is_some_and(|node| node.followed);
         if self.may_skip_pairing(statement)
             && followed()
-            && let Some(quorum) = self.tallies.pass_on(statement, self.cx.sets())
+            && let Some(quorum) = self.aggregator.pass_on(statement, self.cx.sets())
         {
             return self.pass_on(quorum);
         }
         if statement.kind == Kind::Wish && !self.pacemaker.is_news(&self.cx, &statement.ballot) {
             return;
         }
-        let Some(cert) = self.tallies.audit(statement, self.cx.sets()) else { return };
+        let Some(cert) = self.aggregator.audit(statement, self.cx.sets()) else { return };
         if statement.kind == Kind::Wish {
             return self.on_timeout_quorum(cert);
         }
@@ -89,23 +89,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.proposer.leads(&statement.ballot) || self.reads.is_recent(now)
         };
         if audits {
-            self.tallies.audit_at(&statement, now);
+            self.aggregator.audit_at(&statement, now);
         }
     }
 
     pub(super) fn on_spoiled(&mut self, statement: &Statement) {
-        if self.tallies.was_passed_on(statement) {
-            self.tallies.audit_at(statement, self.cx.now.monotonic);
+        if self.aggregator.was_passed_on(statement) {
+            self.aggregator.audit_at(statement, self.cx.now.monotonic);
         }
     }
 
     /// Audits the sums that were asked for, and the decisions of ledgers that have waited long enough for their partners.
     pub(super) fn audit_due(&mut self) {
-        for statement in self.tallies.take_due(self.cx.now.monotonic) {
-            let Some(cert) = self.tallies.audit(&statement, self.cx.sets()) else { continue };
+        for statement in self.aggregator.take_due(self.cx.now.monotonic) {
+            let Some(cert) = self.aggregator.audit(&statement, self.cx.sets()) else { continue };
             // Overlap assurance needs the joint polka too.
             if !cert.is_complete()
-                && let Some(polka) = self.tallies.audit(&Statement { kind: Kind::OneB, ..statement }, self.cx.sets())
+                && let Some(polka) = self.aggregator.audit(&Statement { kind: Kind::OneB, ..statement }, self.cx.sets())
             {
                 self.learn(polka);
             }

@@ -59,7 +59,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             archive: Default::default(),
             ancestry: Default::default(),
             extracts: Default::default(),
-            tallies: Default::default(),
+            aggregator: Default::default(),
             peers: BTreeMap::new(),
             followers: Default::default(),
             detector: Default::default(),

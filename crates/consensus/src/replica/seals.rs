@@ -40,7 +40,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Sends a polka to each of `to` that this aggregator has seals for, and leaves the others in `to`.
     pub(super) fn send_sealed(&mut self, polka: &Quorum, to: &mut Vec<Identity>) {
         let Some(placement) = self.cx.members.placement_of(&polka.statement.ballot.sets).cloned() else { return };
-        let Some((rank, seals)) = placement.region_of(&self.cx.me).zip(self.tallies.seals(polka)) else { return };
+        let Some((rank, seals)) = placement.region_of(&self.cx.me).zip(self.aggregator.seals(polka)) else { return };
         for (member, seal) in placement.regions[rank].members.iter().zip(seals) {
             if let Some(place) = to.iter().position(|peer| peer == member) {
                 self.outbox.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });

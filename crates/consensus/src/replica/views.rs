@@ -202,7 +202,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A timeout vote has come again, so no certificate came of it. Others may follow once they see the votes so far.
     pub(super) fn show_timeouts(&mut self, statement: &Statement) {
-        if let Some(votes) = self.tallies.timeouts_to_show(statement, self.cx.sets(), self.cx.now.monotonic) {
+        if let Some(votes) = self.aggregator.timeouts_to_show(statement, self.cx.sets(), self.cx.now.monotonic) {
             self.outbox.send(self.cx.members.everyone().members(), Message::Timeouts(votes));
         }
     }

@@ -118,7 +118,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let doubtful =
             |l| is_doubtful(self.chain.tree(), l, &statement.block, self.chain.polka(l), self.cx.now.wall_ms);
         if statement.ballot.ledgers().any(doubtful)
-            && let Some(votes) = self.tallies.partial_polka(statement, self.cx.sets())
+            && let Some(votes) = self.aggregator.partial_polka(statement, self.cx.sets())
         {
             self.outbox.send(self.cx.members.placement(&statement.ballot).members(), Message::PartialPolka(votes));
         }

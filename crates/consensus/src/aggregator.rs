@@ -9,7 +9,6 @@ use chimera_types::{
 };
 
 use crate::durations::{TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX};
-
 use crate::safety::certs::{Authenticated, Signed, Verified};
 
 /// How many statements one voter may be the first to bring.
@@ -43,17 +42,17 @@ struct Tally {
 }
 
 #[derive(Default)]
-pub(crate) struct Tallies {
+pub(crate) struct Aggregator {
     open: BTreeMap<Statement, Tally>,
     opened: BTreeMap<Identity, usize>,
     /// When statements are to be audited.
     due: BTreeMap<Statement, Duration>,
     /// Voters that sent a bad share over their own connection.
-    liars: BTreeSet<Identity>,
+    faulty: BTreeSet<Identity>,
     swept_at: Duration,
 }
 
-impl Tallies {
+impl Aggregator {
     /// Counts a vote, and returns whether that leaves a quorum of all the ballot's ledgers to give out.
     pub fn add(&mut self, voter: Identity, vote: &Vote, seals: Option<Vec<Seal>>, sets: &Sets, now: Duration) -> bool {
         let statement = &vote.statement;
@@ -73,7 +72,7 @@ impl Tallies {
     }
 
     fn tally_for(&mut self, voter: Identity, statement: &Statement, sets: &Sets) -> Option<&mut Tally> {
-        if self.liars.contains(&voter) {
+        if self.faulty.contains(&voter) {
             return None;
         }
         if !self.open.contains_key(statement) {
@@ -143,7 +142,7 @@ impl Tallies {
         if tally.committee.quorate(tally.shares.keys().copied()).len() <= tally.formed.len() {
             return None;
         }
-        let cert = tally.audit(statement, sets, &mut self.liars)?.into_quorum(sets);
+        let cert = tally.audit(statement, sets, &mut self.faulty)?.into_quorum(sets);
         let cert = cert.filter(|cert| cert.ledgers().len() > tally.formed.len())?;
         if cert.is_complete() {
             self.due.remove(statement);
@@ -161,7 +160,7 @@ impl Tallies {
         if vouched(tally) <= tally.vouched {
             return None;
         }
-        let sum = tally.audit(statement, sets, &mut self.liars)?;
+        let sum = tally.audit(statement, sets, &mut self.faulty)?;
         (vouched(tally) > tally.vouched).then(|| {
             tally.vouched = vouched(tally);
             sum.into_votes()
@@ -183,7 +182,7 @@ impl Tallies {
             return None;
         }
         tally.shown = Some((now, is_quorum));
-        tally.audit(statement, sets, &mut self.liars).map(Signed::into_votes)
+        tally.audit(statement, sets, &mut self.faulty).map(Signed::into_votes)
     }
 
     /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
@@ -222,13 +221,13 @@ impl Tallies {
 }
 
 impl Tally {
-    /// The sum of the good shares. The others are dropped, and their senders added to `liars`.
-    fn audit(&mut self, statement: &Statement, sets: &Sets, liars: &mut BTreeSet<Identity>) -> Option<Signed> {
+    /// The sum of the good shares. The others are dropped, and their senders added to `faulty`.
+    fn audit(&mut self, statement: &Statement, sets: &Sets, faulty: &mut BTreeSet<Identity>) -> Option<Signed> {
         self.audited = true;
         self.checked_sum(statement, &self.listed(), sets).or_else(|| {
             self.passed_on = false;
-            for member in self.culprits(statement, &self.listed(), sets) {
-                liars.insert(self.committee.members()[member].card.identity);
+            for member in self.bad_signers(statement, &self.listed(), sets) {
+                faulty.insert(self.committee.members()[member].card.identity);
                 self.shares.remove(&member);
             }
             self.checked_sum(statement, &self.listed(), sets)
@@ -251,12 +250,70 @@ impl Tally {
     }
 
     /// The members with bad shares, by bisection of shares whose sum is bad.
-    fn culprits(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Vec<usize> {
+    fn bad_signers(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Vec<usize> {
         if shares.len() <= 1 {
             return shares.iter().map(|&(member, _)| member).collect();
         }
         let (left, right) = shares.split_at(shares.len() / 2);
         let bad = [left, right].into_iter().filter(|half| self.checked_sum(statement, half, sets).is_none());
-        bad.flat_map(|half| self.culprits(statement, half, sets)).collect()
+        bad.flat_map(|half| self.bad_signers(statement, half, sets)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Hash, Scheme};
+
+    use super::*;
+    use crate::testing::{A, B, JOINT, NETWORK, joint_ballot, secret};
+
+    fn statement(kind: Kind, height: Height) -> Statement {
+        Statement { kind, ballot: joint_ballot(0), height, block: Hash::ZERO }
+    }
+
+    fn sets() -> Sets {
+        Sets::new(NETWORK.clone(), JOINT)
+    }
+
+    /// Adds a vote that `voter` sent and `signer` signed.
+    fn add(aggregator: &mut Aggregator, statement: &Statement, voter: u8, signer: u8) -> bool {
+        let share = secret(signer).share(Scheme::Simulated, &statement.digest(&NETWORK, JOINT));
+        let vote = Vote { statement: statement.clone(), share };
+        aggregator.add(secret(voter).identity(), &vote, None, &sets(), Duration::ZERO)
+    }
+
+    #[test]
+    fn a_bad_share_spoils_one_sum_and_its_sender_counts_no_more() {
+        let (mut aggregator, polka) = (Aggregator::default(), statement(Kind::OneB, 1));
+        let votes = [(0, 9), (1, 1), (2, 2), (4, 4), (5, 5), (6, 6)];
+        assert_eq!(votes.iter().position(|&(voter, signer)| add(&mut aggregator, &polka, voter, signer)), Some(5));
+        assert!(aggregator.audit(&polka, &sets()).is_none());
+        assert_eq!([0, 3].map(|voter| add(&mut aggregator, &polka, voter, voter)), [false, true]);
+        assert_eq!(aggregator.audit(&polka, &sets()).unwrap().ledgers(), [A, B]);
+        assert!(aggregator.audit(&polka, &sets()).is_none());
+    }
+
+    #[test]
+    fn one_ledgers_decision_waits_a_moment_for_its_partner_and_its_polka_for_good() {
+        let (mut aggregator, statements) = (Aggregator::default(), [Kind::OneB, Kind::TwoA].map(|k| statement(k, 1)));
+        for statement in &statements {
+            assert!(!(0..3).any(|voter| add(&mut aggregator, statement, voter, voter)));
+        }
+        assert!(aggregator.take_due(PARTIAL_DELAY / 2).is_empty());
+        assert_eq!(aggregator.take_due(PARTIAL_DELAY), statements[1..]);
+        assert_eq!(statements.map(|statement| aggregator.audit(&statement, &sets()).is_some()), [false, true]);
+    }
+
+    #[test]
+    fn a_voter_opens_a_bounded_number_of_tallies_and_an_outsider_none() {
+        let mut aggregator = Aggregator::default();
+        for height in 0..2 * OPENED_PER_VOTER_MAX as Height {
+            add(&mut aggregator, &statement(Kind::OneB, height), 0, 0);
+            add(&mut aggregator, &statement(Kind::TwoA, height), 9, 9);
+        }
+        assert_eq!(aggregator.open.len(), OPENED_PER_VOTER_MAX);
+        aggregator.sweep(|_| Height::MAX, SWEEP_INTERVAL);
+        add(&mut aggregator, &statement(Kind::OneB, 0), 0, 0);
+        assert_eq!(aggregator.open.len(), 1);
     }
 }
