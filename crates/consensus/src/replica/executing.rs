@@ -66,6 +66,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let valid = self.execute(whole, checked);
             if valid {
                 self.change_payer(hash, payer);
+                if checked {
+                    self.chain.set_unchecked(&hash);
+                }
             } else if self.cx.mirrors {
                 has_bad_extract = true;
             } else if checked {

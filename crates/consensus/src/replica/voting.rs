@@ -37,7 +37,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     continue;
                 }
                 // A proposal that was sent again may come after its descendants' decision.
-                if offer.height < self.chain.decided_in(&offer.ballot) {
+                if offer.height < self.chain.decided_in(&offer.ballot) || node.unchecked {
                     continue;
                 }
                 // A vote on an empty block's child covers it too.

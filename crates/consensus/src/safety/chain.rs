@@ -373,6 +373,10 @@ impl Chain {
         self.tree.get_mut(block).into_iter().for_each(|node| node.followed = followed);
     }
 
+    pub fn set_unchecked(&mut self, block: &Hash) {
+        self.tree.get_mut(block).into_iter().for_each(|node| node.unchecked = true);
+    }
+
     pub fn take_frozen(&mut self, block: &Hash) -> Option<Box<dyn Frozen>> {
         self.tree.get_mut(block)?.frozen.take()
     }

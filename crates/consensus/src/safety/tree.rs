@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub base: Height,
     /// Its proposal promised another, which will bring the news of this one's decision.
     pub followed: bool,
+    /// It came with every ledger's decision, so the signatures of its entries weren't verified.
+    pub unchecked: bool,
 }
 
 impl Node {
@@ -53,6 +55,7 @@ impl Node {
             committed: false,
             base: 0,
             followed: false,
+            unchecked: false,
         }
     }
 

@@ -58,6 +58,7 @@ impl Voter {
         let &Candidate { cx, chain, app, vote, mine, .. } = candidate;
         let node = chain.tree().get(&vote.block).expect("rule 1: a block is executed before a vote");
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
+        assert!(!node.unchecked, "rule 1: a block is checked before a vote");
         // Rule 4.
         require(!mine.iter().any(|&ledger| self.durability.is_spent(ledger, &vote.ballot)), VoteRefusal::RankSpent)?;
         vote.ballot.sets.iter().try_for_each(|&set| self.check_chain(candidate, set, node))?;
@@ -77,7 +78,9 @@ impl Voter {
         let statement = Statement { kind: Kind::TwoA, ..polka.clone() };
         // This keeps a validator that lost its disk from locking on anything older than its return.
         let is_alive = |&ledger: &LedgerId| chain.extends(ledger, &polka.block, &chain.decided(ledger).1);
-        (mine.iter().all(is_alive) && self.acceptor.two_a(&statement, mine)).then(|| {
+        // Rule 1. Such a block is decided already.
+        let is_checked = chain.tree().get(&polka.block).is_some_and(|node| !node.unchecked);
+        (is_checked && mine.iter().all(is_alive) && self.acceptor.two_a(&statement, mine)).then(|| {
             self.endorse(chain);
             Cast { statement, waits_for_sync: true }
         })
@@ -322,6 +325,13 @@ mod tests {
         assert_eq!(bench.vote(2, right), Err(Locked));
         bench.see_polka(1, right);
         assert_eq!(bench.vote(2, right), Ok(()));
+    }
+
+    #[test]
+    fn a_block_that_was_taken_on_its_deciders_word_gets_no_2a() {
+        let (mut bench, [left, right]) = rivals();
+        bench.chain.set_unchecked(&left);
+        assert_eq!([left, right].map(|block| bench.lock(0, block)), [false, true]);
     }
 
     #[test]
