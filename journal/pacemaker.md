@@ -70,6 +70,8 @@ The 952 had another leader, whose successor lay in another region, and the last 
   each time cost 430 to 710 ms for a second. It now takes 7 ms and ten seconds, and stays in the region. Where a host takes the core in one
   turn of five, it brought the later p99 from 392 to 327. A crowded aggregator is not replaced unless its region complains.
 - **Stalls of 2 s counted toward patience,** so a partner that flapped held up own business for 2.5 s. Only those under a second count.
+  That went too far: on a starved machine, where threads lagged 1 to 1.7 s, the margin never grew, every leader was called silent, and
+  `chimera faults` stalled for 30 s where 0.1.0 passed. Long stalls now count once two leaders of a validator's own ledgers have had one.
 
 ## The pace
 

@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chimera_types::Identity;
+use chimera_types::{Identity, LedgerId};
 
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, SAMPLE_LIFETIME, SLOW_BY,
-    STALL_HALF_LIFE, SUSPICION_LIFETIME,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, MISJUDGMENT_LIFETIME,
+    SAMPLE_LIFETIME, SLOW_BY, STALL_HALF_LIFE, SUSPICION_LIFETIME,
 };
 use crate::outbox::Outbox;
 
@@ -51,6 +51,8 @@ pub(crate) struct FailureDetector {
     ambient_delay: Duration,
     /// The longest that a leader's heartbeat has been overdue lately, and when that was.
     stall: (Duration, Duration),
+    /// The last leader that came back after counting as silent, and when.
+    misjudged: Option<(Identity, Duration)>,
     /// The margin that a leader has asked for, since it has large blocks on their way, and until when.
     announced: (Duration, Duration),
 }
@@ -63,7 +65,7 @@ impl FailureDetector {
         peer.connected_at.get_or_insert(now);
         // A leader that was replaced for its silence had only stalled.
         if let Some(due) = peer.heartbeat_due.take_if(|_| !peer.leads) {
-            self.note_stall(cx, now.saturating_sub(due));
+            self.note_stall(cx, from, now.saturating_sub(due));
         }
     }
 
@@ -74,7 +76,7 @@ impl FailureDetector {
             && let Some(due) = peer.heartbeat_due.replace(now + promised)
         {
             let slack = std::mem::replace(&mut peer.slack, promised - interval);
-            self.note_stall(cx, (now + slack).saturating_sub(due));
+            self.note_stall(cx, from, (now + slack).saturating_sub(due));
         }
     }
 
@@ -85,11 +87,21 @@ impl FailureDetector {
         }
     }
 
-    /// One stall can at most triple the margin, and one that no margin would cover was an outage.
-    fn note_stall(&mut self, cx: &Context, overdue: Duration) {
-        let counted = overdue.min(self.measured_margin(cx) * 3 / STALLS_PER_MARGIN);
-        if overdue * STALLS_PER_MARGIN < MARGIN_MAX && counted > self.recent_stall(cx) {
-            self.stall = (counted, cx.now.monotonic);
+    /// One stall can at most triple the margin, and one that no margin would cover was an outage. But when a second
+    /// leader in a row comes back after counting as silent, the margin is too short for anybody, and at least doubles.
+    fn note_stall(&mut self, cx: &Context, leader: Identity, overdue: Duration) {
+        let (margin, now) = (self.measured_margin(cx), cx.now.monotonic);
+        // A partner that keeps going dark must not make a ledger slow to go solo.
+        let is_own = |&ledger: &LedgerId| cx.sets().latest(ledger).weight_of(&leader) > 0;
+        let misjudged = (margin..MISJUDGMENT_LIFETIME).contains(&overdue) && cx.mine().iter().any(is_own);
+        let earlier = if misjudged { self.misjudged.replace((leader, now)) } else { None };
+        let counted = if earlier.is_some_and(|(other, at)| other != leader && now < at + MISJUDGMENT_LIFETIME) {
+            overdue.min(MARGIN_MAX / STALLS_PER_MARGIN)
+        } else {
+            overdue.min(margin * 3 / STALLS_PER_MARGIN) * u32::from(overdue * STALLS_PER_MARGIN < MARGIN_MAX)
+        };
+        if counted > self.recent_stall(cx) {
+            self.stall = (counted, now);
         }
     }
 
@@ -327,6 +339,17 @@ mod tests {
         assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
         cx.now.monotonic += 2 * STALL_HALF_LIFE;
         assert_eq!(detector.margin(&cx), MARGIN_MIN);
+    }
+
+    #[test]
+    fn two_leaders_that_come_back_from_long_silences_make_the_margin_cover_them() {
+        let (mut cx, mut detector) = watching();
+        for (leader, margin) in [(1, MARGIN_MIN), (2, MARGIN_MAX)] {
+            cx.now.monotonic += ms(1_700);
+            detector.watch(&cx, &[peer(leader + 1)], &[]);
+            detector.on_message(&cx, peer(leader));
+            assert_eq!(detector.margin(&cx), margin);
+        }
     }
 
     #[test]
