@@ -72,6 +72,8 @@ pub const BASELINE_MAX: Duration = ms(20);
 /// every block takes cores from all.
 pub const QUEUE_IGNORED: Duration = ms(12);
 pub const SHARED_QUEUE_IGNORED: Duration = ms(3);
+/// What large blocks add to the margin, at least.
+pub const BULKY_MARGIN: Duration = ms(350);
 /// A polka that is this much later than the round trip shows that blocks are queued on some link.
 pub const CONGESTED_BY: Duration = ms(240);
 /// Their lateness says nothing about the validators once they have had no block for this long.

@@ -85,6 +85,10 @@ impl Lead {
         self.window.block_bytes()
     }
 
+    pub fn turns_bulky(&mut self, cx: &Context, bytes: usize) -> bool {
+        self.window.turns_bulky(bytes, cx.now.monotonic)
+    }
+
     pub fn is_bulky(&self, cx: &Context) -> bool {
         self.window.is_bulky(cx.now.monotonic)
     }
@@ -159,8 +163,9 @@ impl Lead {
 
     /// How late a vote may be.
     pub fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
-        (detector.measured_margin(cx) + (LAGS_PER_MARGIN * self.planner.usual_lag()).max(self.window.delay()))
-            .min(MARGIN_MAX)
+        (detector.measured_margin(cx)
+            + (LAGS_PER_MARGIN * self.planner.usual_lag()).max(self.window.delay(cx.now.monotonic)))
+        .min(MARGIN_MAX)
     }
 
     /// The route for the proposals from `height` on.

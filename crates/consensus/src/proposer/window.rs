@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_types::Height;
 
-use crate::durations::{CONGESTED_BY, QUEUE_LIFETIME};
+use crate::durations::{BULKY_MARGIN, CONGESTED_BY, QUEUE_LIFETIME};
 
 const BYTES_MIN: usize = 128 << 10;
 /// Enough for what piles up while a leader is replaced at peak load.
@@ -60,17 +60,19 @@ impl Window {
     }
 
     /// How much longer than usual votes may take.
-    pub fn delay(&self) -> Duration {
+    pub fn delay(&self, now: Duration) -> Duration {
         let unusual = self.in_flight.iter().map(|&(_, bytes, _)| bytes.saturating_sub(USUAL_BLOCK_BYTES));
-        TIME_PER_BYTE * unusual.sum::<usize>() as u32
+        (TIME_PER_BYTE * unusual.sum::<usize>() as u32).max(BULKY_MARGIN * u32::from(self.is_bulky(now)))
+    }
+
+    /// A block is about to go out. Returns whether it is the first large one for some time.
+    pub fn turns_bulky(&mut self, bytes: usize, now: Duration) -> bool {
+        bytes > USUAL_BLOCK_BYTES && now >= std::mem::replace(&mut self.bulky_until, now + QUEUE_LIFETIME)
     }
 
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
         if now >= std::mem::replace(&mut self.used_at, now) + QUEUE_LIFETIME {
             self.limit = BYTES_AT_START;
-        }
-        if bytes > USUAL_BLOCK_BYTES {
-            self.bulky_until = now + QUEUE_LIFETIME;
         }
         self.in_flight.push_back((height, bytes, now));
     }
@@ -129,6 +131,6 @@ mod tests {
         window.on_proposal(2, 1_000, ROUND_TRIP);
         window.on_repair(CONGESTED_BY);
         window.on_delivered(2, ROUND_TRIP, 4 * CONGESTED_BY);
-        assert_eq!((window.limit, window.delay()), (BYTES_AT_START, Duration::ZERO));
+        assert_eq!((window.limit, window.delay(Duration::ZERO)), (BYTES_AT_START, Duration::ZERO));
     }
 }

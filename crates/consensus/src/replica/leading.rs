@@ -261,6 +261,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !ballot.is_joint() {
             proposal.quorums.iter().for_each(|quorum| self.lock_late(quorum));
         }
+        if self.proposer.get_mut(ballot).is_some_and(|lead| lead.turns_bulky(&self.cx, proposal.block.size())) {
+            // The warning must not queue behind the block.
+            self.proposer.beat_at_once();
+            self.send_heartbeats();
+        }
         self.relay(&proposal);
         self.accept_proposal(&proposal, Self::statement_of(&proposal));
         self.chain.set_followed(&hash, more);
