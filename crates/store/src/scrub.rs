@@ -66,7 +66,7 @@ fn check_segment(
     let mut gaps = Scan::of(number, segment.salt, &bytes[..segment.end.min(bytes.len())], Some(segment.end)).gaps;
     if !Header::decode(number, &bytes).is_ok_and(|header| header.salt == segment.salt) {
         // The next start won't know the salt, unless it can correct the header.
-        if Header::correct(number, &bytes).is_none() {
+        if Header::correct(number, &bytes).is_none_or(|header| header.salt != segment.salt) {
             gaps.clear();
             gaps.push(start..at(segment.end));
         } else {

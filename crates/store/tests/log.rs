@@ -141,6 +141,26 @@ fn scrub(store: &mut Store) -> Damage {
 }
 
 #[test]
+fn the_scrub_finds_a_stale_header_of_the_same_number() {
+    // A start corrects one wrong bit, and then has the stale salt too.
+    for flip in [0, 1] {
+        let (directory, other) = (MemoryDirectory::default(), MemoryDirectory::default());
+        let mut store = open(&directory);
+        let written = fill(&mut store, 30, 10_000);
+        other.salt();
+        fill(&mut open(&other), 1, 8);
+        let mut stale = other.read(FIRST_SEGMENT).unwrap()[..32].to_vec();
+        stale[0] ^= flip;
+        directory.tamper(FIRST_SEGMENT, |bytes| bytes[..32].copy_from_slice(&stale)).unwrap();
+        let (left, gaps) = (contents(&mut open(&directory.copy())), scrub(&mut store).gaps);
+        assert!(left.len() < written.len());
+        for position in written.keys().filter(|position| !left.contains_key(position)) {
+            assert!(gaps.iter().any(|gap| gap.contains(position)), "{flip}: {position:x} isn't in {gaps:x?}");
+        }
+    }
+}
+
+#[test]
 fn the_scrub_finds_what_the_next_start_would() {
     let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"piece"));
     let mut store = open(&directory);
