@@ -1,7 +1,7 @@
 //! Old disks, damaged disks and wrong states.
 
-use chimera_consensus::{Note, OpenError, Record, Repairs};
-use chimera_types::{Disk, Hash};
+use chimera_consensus::{Message, Note, OpenError, Record, Repairs};
+use chimera_types::{Disk, Hash, Height, Kind};
 
 use crate::cluster::{A, Cluster, GATEWAY};
 use crate::fakes::{Command, Flaw, MemoryDisk};
@@ -20,6 +20,33 @@ fn restart_all(cluster: &mut Cluster) {
     (0..=GATEWAY).for_each(|index| cluster.kill(index));
     cluster.run(100);
     (0..=GATEWAY).for_each(|index| cluster.start(index));
+}
+
+fn load_up_to(cluster: &mut Cluster, height: Height) {
+    while cluster.replica(GATEWAY).status().committed < height {
+        cluster.load(1_000, |_, _| {});
+    }
+}
+
+fn block_at(height: Height) -> impl Fn(&Record) -> bool {
+    move |record| matches!(record, Record::Block(block) if block.header.draft.height == height)
+}
+
+fn quorum_for_snapshot(height: Height) -> impl Fn(&Record) -> bool {
+    move |record| matches!(record, Record::Quorum(quorum) if (quorum.statement.kind, quorum.statement.height) == (Kind::Snapshot, height))
+}
+
+/// Validator 0 has lost the lists of all snapshots but the one after `certified`, which never gets a quorum.
+fn with_only_an_uncertified_snapshot(certified: Height) -> Cluster {
+    let mut cluster = four();
+    load_up_to(&mut cluster, certified);
+    cluster.shy_of_snapshots.extend(0..4);
+    let next = certified + cluster.tape.snapshot_every;
+    load_up_to(&mut cluster, next);
+    assert!(cluster.disks[0].find(quorum_for_snapshot(next)).is_empty());
+    cluster.kill(0);
+    cluster.disks[0].lose_records(|record| matches!(record, Record::Snapshot(own) if own.header.draft.height < next));
+    cluster
 }
 
 #[test]
@@ -109,6 +136,48 @@ fn validators_that_each_lack_another_piece_repair_each_other() {
         assert_eq!(cluster.replica(index).repairs(), Repairs::default());
     }
     cluster.load(300, |_, _| {});
+}
+
+#[test]
+fn a_lost_block_is_given_up_once_a_snapshot_above_it_is_certified() {
+    let mut cluster = four();
+    load_up_to(&mut cluster, 300);
+    cluster.losing = Some(|from, message| from == 0 && matches!(message, Message::Fetch { block: None, .. }));
+    cluster.disks[0].lose_records(block_at(250));
+    cluster.run(1_000);
+    assert_eq!(cluster.replica(0).repairs().blocks, 1);
+    load_up_to(&mut cluster, 400);
+    // Those that lose a block below their snapshot serve none below it any more.
+    (1..4).for_each(|index| cluster.disks[index].lose_records(block_at(260)));
+    cluster.run(1_000);
+    cluster.losing = None;
+    cluster.run(5_000);
+    assert!((0..4).all(|index| cluster.notes.contains(&(index, Note::Repaired))), "{:?}", cluster.notes);
+    assert_eq!(cluster.replica(0).repairs(), Repairs::default());
+}
+
+#[test]
+fn holes_below_a_snapshot_that_has_no_quorum_are_filled() {
+    let mut cluster = with_only_an_uncertified_snapshot(200);
+    let lost = [250, 300, 301];
+    lost.into_iter().for_each(|height| cluster.disks[0].lose_records(block_at(height)));
+    cluster.start(0);
+    assert!(cluster.replica(0).status().committed >= 400);
+    cluster.run(5_000);
+    assert!(lost.into_iter().all(|height| !cluster.disks[0].find(block_at(height)).is_empty()));
+    assert_eq!(cluster.replica(0).repairs(), Repairs::default());
+}
+
+#[test]
+fn a_peers_snapshot_stands_in_for_lost_blocks_that_all_have_dropped() {
+    let mut cluster = with_only_an_uncertified_snapshot(400);
+    assert!((0..4).all(|index| cluster.disks[index].find(block_at(100)).is_empty()));
+    cluster.start(0);
+    cluster.run(5_000);
+    let lists =
+        cluster.disks[0].find(|record| matches!(record, Record::Snapshot(own) if own.header.draft.height == 400));
+    assert!(!lists.is_empty() && cluster.restored.is_empty());
+    assert_eq!(cluster.replica(0).repairs(), Repairs::default());
 }
 
 #[test]

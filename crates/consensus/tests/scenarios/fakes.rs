@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use chimera_consensus::Record;
 use chimera_types::*;
 
 #[derive(Default, Clone)]
@@ -14,6 +15,8 @@ pub struct Stored {
     records: Vec<Bytes>,
     first: Position,
     pieces: BTreeMap<Hash, Bytes>,
+    unreadable: BTreeSet<Position>,
+    unreported: Damage,
 }
 
 #[derive(Default, Clone)]
@@ -28,6 +31,19 @@ impl MemoryDisk {
         self.0.borrow_mut().pieces.remove(hash);
     }
 
+    pub fn find(&mut self, is_it: impl Fn(&Record) -> bool) -> Vec<Position> {
+        self.recovered().into_iter().filter(|&at| Record::read(self, at).is_some_and(|record| is_it(&record))).collect()
+    }
+
+    /// The damage is reported once, as by a scrub.
+    pub fn lose_records(&mut self, is_it: impl Fn(&Record) -> bool) {
+        let hit = self.find(is_it);
+        assert!(!hit.is_empty());
+        let mut stored = self.0.borrow_mut();
+        stored.unreported.gaps.extend(hit.iter().map(|&at| at..at + 1));
+        stored.unreadable.extend(hit);
+    }
+
     pub fn bytes(&self) -> usize {
         let stored = self.0.borrow();
         stored.records[stored.first as usize..].iter().map(Bytes::len).sum()
@@ -38,6 +54,9 @@ impl Disk for MemoryDisk {
     fn recovered(&mut self) -> Vec<Position> {
         (self.0.borrow().first..self.0.borrow().records.len() as Position).collect()
     }
+    fn take_damage(&mut self) -> Damage {
+        std::mem::take(&mut self.0.borrow_mut().unreported)
+    }
     fn append(&mut self, record: Bytes) -> Position {
         self.0.borrow_mut().records.push(record);
         self.0.borrow().records.len() as Position - 1
@@ -46,7 +65,8 @@ impl Disk for MemoryDisk {
         true
     }
     fn read(&mut self, position: Position) -> Option<Bytes> {
-        self.0.borrow().records.get(position as usize).filter(|_| position >= self.0.borrow().first).cloned()
+        let Stored { records, first, unreadable, .. } = &*self.0.borrow();
+        records.get(position as usize).filter(|_| position >= *first && !unreadable.contains(&position)).cloned()
     }
     fn drop_before(&mut self, position: Position) {
         self.0.borrow_mut().first = position;
