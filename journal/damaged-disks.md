@@ -46,7 +46,8 @@ then 14 of 1,200. The causes, in the order in which they were found:
 7. Damage took a handover, and the validator then compared a vote with its record for a ledger that it wasn't in, and gave up its standing.
 8. A repaired gap seemed to grow when the segments before it were dropped.
 9. Five more of 12,000 seeds: nobody noticed holes below a snapshot without a quorum, lost blocks were still asked for once a snapshot stood in for
-   them, and the scrub accepted a stale header of the same number.
+   them, and the scrub accepted a stale header of the same number. Two of the next 12,000 were the second of these again. The test for the third
+   showed that the scrub also accepted a stale header with one wrong bit, which a start corrects.
 
 One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
 nearest quorum, and so one validator with false heights kept it from ever becoming ready.
