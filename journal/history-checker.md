@@ -58,7 +58,12 @@ wanted a ledger's feed to show the end of a booking whose last leg there had bee
 
 - On a pool that ever had a closure or a rule, lowest units and refusals for missing units are not judged.
 - `sell_until_ms` and `cancel_until_ms` are not compared with the blocks' times.
-- A hold that is 10 s overdue may have been released by one ledger alone, so from then on its units may be free anywhere.
+- A hold that is 9 s overdue may have been released by one ledger alone, so from then on reads and moves may find its units free.
+
+The first rule for that release counted from when the hold was sent, and let it explain a sale too. A hold that had waited out a stall
+could then be sold again and still read as `held`. The deadline is now the certified one, put on the client's clock by the promptest hold's
+answer. The release must also follow every read that shows the hold as `held`, and it explains no sale in that partition, since every ledger decides
+a sale's block. Likewise, a booking that had lost a leg was at first left out of the checks across partitions, which now go leg by leg.
 
 ## Speed
 

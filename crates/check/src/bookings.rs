@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use crate::expiry::{CLOCK_SLACK_MS, Glimpse, overdue_ms};
+use crate::expiry::{CLOCK_SLACK_MS, Glimpse};
 use crate::history::{History, Read, View};
 use crate::json::{Booking, Kind, Outcome, Status};
 use crate::keys::{Place, Write};
@@ -28,7 +28,12 @@ pub struct Fate {
 
 impl Fate {
     pub fn may_have_ended(&self, place: Place, latest_ms: f64) -> bool {
-        (place > self.live_until && self.fragile_ms <= latest_ms) || self.overdue_ms <= latest_ms
+        self.may_have_ended_in_order(place, latest_ms) || self.overdue_ms <= latest_ms
+    }
+
+    /// Whether it may have ended on all its ledgers.
+    pub fn may_have_ended_in_order(&self, place: Place, latest_ms: f64) -> bool {
+        place > self.live_until && self.fragile_ms <= latest_ms
     }
 }
 
@@ -186,7 +191,7 @@ impl<'a> Stories<'a> {
     fn overdue_ms(&self, partition: Name, key: &'a str) -> f64 {
         let unconfirmed = self.with_original(partition, key).filter(|story| !story.is_confirmed);
         let may_expire = unconfirmed.filter(|story| story.ending.is_none_or(|ending| ending == "expired"));
-        may_expire.filter_map(|story| Some(overdue_ms(&self.writes[story.write?]))).fold(f64::INFINITY, f64::min)
+        may_expire.filter_map(|story| Some(self.writes[story.write?].overdue_ms)).fold(f64::INFINITY, f64::min)
     }
 
     /// A confirm that got no answer may have ended the original of a held replacement.

@@ -19,9 +19,33 @@ pub const CLOCK_SLACK_MS: f64 = 1_000.0;
 /// that expiry only after the merge.
 const SOLO_RELEASE_MS: f64 = 10_000.0;
 
-/// From when a hold may have been released outside the order, by the client's clock.
-pub fn overdue_ms(write: &Write) -> f64 {
-    write.op.hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 + SOLO_RELEASE_MS - CLOCK_SLACK_MS)
+/// Gives each hold the time from which it may have been released outside the order.
+pub fn mark_overdue(history: &History, writes: &mut [Write]) {
+    // A hold's block is no older than its request, so each one bounds how far the partitions' clocks are ahead.
+    let ahead_ms = |write: &Write| Some(block_time_ms(write)? as f64 - write.sent_ms);
+    let most_ahead_ms = writes.iter().filter_map(ahead_ms).fold(f64::INFINITY, f64::min);
+    // No reader shows a hold as held once a ledger may have released it.
+    let mut held_at_ms = HashMap::<(Name, &str), f64>::default();
+    for read in &history.reads {
+        if let View::Booking { key, booking } = &read.view
+            && booking.state.as_str() == "held"
+        {
+            let at_ms = held_at_ms.entry((read.chain.partition, key)).or_insert(read.sent_ms);
+            *at_ms = at_ms.max(read.sent_ms);
+        }
+    }
+    for write in writes {
+        let Some(hold_ms) = write.op.hold_ms else { continue };
+        let made_ms = block_time_ms(write).map_or(write.sent_ms, |time_ms| time_ms as f64 - most_ahead_ms);
+        let overdue_ms = made_ms + hold_ms as f64 + SOLO_RELEASE_MS - CLOCK_SLACK_MS;
+        let held_at_ms = held_at_ms.get(&(write.chain.partition, &*write.op.key));
+        write.overdue_ms = held_at_ms.map_or(overdue_ms, |at_ms| overdue_ms.max(*at_ms));
+    }
+}
+
+/// The time of the block that made a hold.
+fn block_time_ms(write: &Write) -> Option<u64> {
+    Some(write.committed()?.expires_ms?.saturating_sub(write.op.hold_ms?))
 }
 
 /// An answer shows that a hold had expired at a height, or that it still stood unconfirmed.
@@ -56,7 +80,7 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
     let is_overdue = |partition, key, at_ms| {
         let hold = holds.get(&(partition, key));
         let original = hold.and_then(|hold| holds.get(&(partition, hold.op.original()?)));
-        hold.into_iter().chain(original).any(|write| overdue_ms(write) <= at_ms)
+        hold.into_iter().chain(original).any(|write| write.overdue_ms <= at_ms)
     };
     let of_reads = history.reads.iter().filter_map(|read| {
         let View::Booking { key, booking } = &read.view else { return None };
@@ -81,9 +105,8 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     // The bounds on how far the partitions' clocks are ahead of the client's.
     let (mut least_ms, mut most_ms) = (f64::NEG_INFINITY, f64::INFINITY);
     for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
-        let Some((outcome, hold_ms)) = write.committed().zip(write.op.hold_ms) else { continue };
-        let Some(expires_ms) = outcome.expires_ms else { continue };
-        let time_ms = expires_ms.saturating_sub(hold_ms);
+        let Some((time_ms, hold_ms)) = block_time_ms(write).zip(write.op.hold_ms) else { continue };
+        let expires_ms = time_ms + hold_ms;
         deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
         originals.extend(write.op.original().map(|original| ((write.chain.partition, &*write.op.key), original)));
         clocks.entry(write.chain.partition).or_default().insert(write.place.height, time_ms);

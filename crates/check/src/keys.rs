@@ -97,6 +97,8 @@ pub struct Write<'h> {
     pub is_partial: bool,
     /// For a booking: when the first revocation was sent that may cover it, and when one that does was answered.
     pub revoked_ms: [f64; 2],
+    /// For a hold: from when one ledger may have released it outside the order, by the client's clock.
+    pub overdue_ms: f64,
 }
 
 impl<'h> Write<'h> {
@@ -189,6 +191,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         losses: None,
         is_partial: false,
         revoked_ms: [f64::INFINITY; 2],
+        overdue_ms: f64::INFINITY,
         signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),
     }
 }

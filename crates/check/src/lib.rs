@@ -37,6 +37,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut writes = keys::merge_attempts(history, &mut report);
     partial::mark(&mut writes, &mut report);
     control::mark_revoked(&mut writes);
+    expiry::mark_overdue(history, &mut writes);
     control::check(&writes, &mut report);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);

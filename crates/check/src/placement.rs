@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
-use crate::bookings::Fates;
-use crate::json::Kind;
+use crate::bookings::{Fate, Fates};
+use crate::json::{Hold, Kind};
 use crate::keys::Write;
 use crate::name::Name;
 use crate::report::{Promise, Report};
@@ -15,26 +15,22 @@ use crate::stock::Pool;
 
 /// No unit is certainly held in two partitions at one time. This needs no knowledge of stock or of moves.
 pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
-    let mut holders = HashMap::<Pool, Vec<(u16, usize)>>::default();
-    for (number, write) in
-        writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book && write.losses.is_none())
-    {
+    let mut holders = HashMap::<Pool, Vec<(u16, usize, f64)>>::default();
+    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book) {
         for hold in write.committed().iter().flat_map(|outcome| &outcome.holds) {
-            holders.entry((hold.ledger, hold.pool)).or_default().extend(hold.units.iter().map(|unit| (*unit, number)));
+            let until_ms = held_until_ms(writes, write, fates.of[number], hold);
+            if write.known_ms < until_ms {
+                let units = hold.units.iter().map(|unit| (*unit, number, until_ms));
+                holders.entry((hold.ledger, hold.pool)).or_default().extend(units);
+            }
         }
     }
-    let held_until_ms = |number: usize| {
-        let fate = fates.of[number];
-        let ended_by = fate.ended.and_then(|(_, write)| write);
-        ended_by.map_or(fate.fragile_ms, |write| writes[write].sent_ms)
-    };
-    let check = |mut report: Report, ((_, pool), mut holders): (Pool, Vec<(u16, usize)>)| {
-        holders.retain(|(_, number)| writes[*number].known_ms < held_until_ms(*number));
+    let check = |mut report: Report, ((_, pool), mut holders): (Pool, Vec<(u16, usize, f64)>)| {
         holders.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(writes[a.1].known_ms.total_cmp(&writes[b.1].known_ms)));
-        for [(unit, first), (_, second)] in holders.array_windows().filter(|[a, b]| a.0 == b.0) {
+        for [(unit, first, until_ms), (_, second, _)] in holders.array_windows().filter(|[a, b]| a.0 == b.0) {
             let (one, other) = (&writes[*first], &writes[*second]);
             if one.chain != other.chain {
-                report.require(Promise::HeldOnce, held_until_ms(*first) <= other.known_ms, other.line, || {
+                report.require(Promise::HeldOnce, *until_ms <= other.known_ms, other.line, || {
                     let (key, partition, line) = (&one.op.key, one.chain.partition, one.line);
                     format!("unit {unit} of {pool} is also held by {key:?} of line {line}, in {partition}")
                 });
@@ -48,6 +44,15 @@ pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
     })
 }
 
+/// Until when a booking certainly kept this hold.
+fn held_until_ms(writes: &[Write], booking: &Write, fate: Fate, hold: &Hold) -> f64 {
+    let ended_by = fate.ended.and_then(|(_, write)| write);
+    let until_ms = ended_by.map_or(fate.fragile_ms, |write| writes[write].sent_ms);
+    let Some(losses) = &booking.losses else { return until_ms };
+    let cancels = losses.known.iter().filter(|(_, legs, _)| legs.has(hold));
+    cancels.map(|(.., cancel)| writes[*cancel].sent_ms).chain(losses.doubt_ms).fold(until_ms, f64::min)
+}
+
 /// A booking that ends unseen ends on all its ledgers at one place.
 pub fn end_together(writes: &[Write], replays: &[Replay], report: &mut Report) {
     let mut all = HashMap::<usize, Evidence>::default();
@@ -56,7 +61,9 @@ pub fn end_together(writes: &[Write], replays: &[Replay], report: &mut Report) {
         evidence.live_until = evidence.live_until.max(seen.live_until);
         evidence.ended_by = evidence.ended_by.into_iter().chain(seen.ended_by).min();
     }
-    for (booking, evidence) in all.into_iter().filter(|(booking, _)| writes[*booking].losses.is_none()) {
+    // A cancel of some legs that got no answer may have ended it on one ledger only.
+    let is_known = |booking: usize| writes[booking].losses.as_ref().is_none_or(|losses| losses.doubt_ms.is_none());
+    for (booking, evidence) in all.into_iter().filter(|(booking, _)| is_known(*booking)) {
         let (Some((live, line)), Some((ended, other))) = (evidence.live_until, evidence.ended_by) else { continue };
         report.require(Promise::WholeBundles, live < ended, line, || {
             format!("{:?} holds units at {live}, but line {other} shows it ended by {ended}", writes[booking].op.key)

@@ -315,11 +315,14 @@ impl<'a> Side<'a> {
 
     /// The event shows that no booking holds `units`. It breaks `promise` if one certainly does.
     fn see_unheld(&mut self, pool: Name, units: &RoaringBitmap, promise: Promise) {
+        // Every ledger decides a booking's block, so what one of them released alone has by then ended on all.
+        let may_have_ended =
+            if promise == Promise::HeldOnce { Fate::may_have_ended_in_order } else { Fate::may_have_ended };
         let mut clash = None;
         // A shared unit passes to the replacement, which must have ended too.
         for unit in (units & &self.shelves[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
             let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
-            if self.fates[holder].may_have_ended(self.place, self.window.latest_ms) {
+            if may_have_ended(&self.fates[holder], self.place, self.window.latest_ms) {
                 self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));
                 self.release(holder);
             } else {

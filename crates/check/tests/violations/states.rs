@@ -111,3 +111,54 @@ fn a_cancel_of_some_legs_releases_just_those() {
     breaks(Promise::BookingLifecycle, &after(&[drop(3, 0, "released")]));
     breaks(Promise::BookingLifecycle, &after(&[drop(3, 1, "already_cancelled")]));
 }
+
+#[test]
+fn a_hold_that_was_answered_late_is_still_judged() {
+    let slow = during(100, 20_000, hold("a", 1, 2_000));
+    let held = |sent_ms| during(sent_ms, 20_025, read_booking("a", 9, "held", slow["outcome"]["holds"].clone()));
+    let resold = during(20_010, 20_015, book("b", 2, &[0], &[0]));
+    passes(&[slow.clone(), resold.clone()]);
+    breaks(Promise::HeldOnce, &[slow.clone(), resold.clone(), held(20_020)]);
+    breaks(Promise::HeldOnce, &[slow.clone(), resold, held(200)]);
+
+    // The other ledger's solo chain may have been higher, but only before the release.
+    let home = during(20_010, 20_015, move_rooms(2, JOINT, "hotel", 1, &[0]));
+    passes(&[slow.clone(), home.clone(), held(200)]);
+    breaks(Promise::Moves, &[slow.clone(), home, held(20_020)]);
+}
+
+#[test]
+fn a_hold_is_overdue_by_its_certified_deadline() {
+    // This one shows that the partition's clock is 999,900 ms ahead.
+    let prompt = during(100, 105, hold("clock", 1, 60_000));
+    let ends = |expires_ms: u64| {
+        let terms = json!({"op": {"hold_ms": 2_000}, "outcome": {"expires_ms": expires_ms}});
+        let slow = during(200, 20_000, with(book("a", 2, &[1], &[1]), terms));
+        let seats = during(20_020, 20_025, read_seats(4, json!([2, 3]), json!([0, 1])));
+        [prompt.clone(), slow, during(20_010, 20_015, move_rooms(3, JOINT, "hotel", 1, &[1])), seats]
+    };
+    passes(&ends(1_002_200));
+    breaks(Promise::WholeBundles, &ends(1_021_800));
+}
+
+#[test]
+fn the_legs_that_remain_are_held_in_one_partition_and_end_together() {
+    let drop = |leg| with(about("cancel", "a", 2, "released"), json!({"op": {"legs": [leg]}}));
+    let (legs, holds) = (
+        json!([{"ledger": "hotel", "pools": ["room"]}]),
+        json!([{"leg": 0, "ledger": "hotel", "pool": "room", "units": [0]}]),
+    );
+    let at_home = committed(json!({"op": "book", "key": "b", "legs": legs}), 1, json!({"holds": holds}));
+    let broken = |cancel| judge_in(Scope::None, &[book("a", 1, &[0], &[0]), cancel, at_home.clone()]).broken();
+    assert_eq!(broken(drop(1)), [Promise::HeldOnce]);
+    assert_eq!(broken(drop(0)), []);
+    assert_eq!(broken(pending(drop(0))), []);
+
+    let mut three = hold("a", 1, 2_000);
+    three["op"]["legs"].as_array_mut().unwrap().push(legs[0].clone());
+    three["outcome"]["holds"].as_array_mut().unwrap().push(with(holds[0].clone(), json!({"leg": 2, "units": [1]})));
+    let rooms = during(3_000, 3_005, read(3, json!([0, 1, 2, 3]), json!([])));
+    let seats = |free, booked| during(3_010, 3_015, read_seats(3, free, booked));
+    passes(&[three.clone(), drop(2), rooms.clone(), seats(json!([0, 1, 2, 3]), json!([]))]);
+    breaks(Promise::WholeBundles, &[three, drop(2), rooms, seats(json!([1, 2, 3]), json!([0]))]);
+}
