@@ -21,5 +21,5 @@ After that proof, joint ballots get no vote. Carrying on would leave the replica
 prune. The price is that leaked keys of a retired set can end a partition's bundles.
 
 **What went wrong.** My first version took margins from the enclosed sets, so anybody could make unconnected ledgers look
-connected and forge `overlap` assurance. A reviewer found that by reading, minutes after it landed. It also sorted handovers by
+connected and forge `overlap` assurance. Reading the code found that, and no test had. It also sorted handovers by
 height, which a Byzantine partner chooses.
