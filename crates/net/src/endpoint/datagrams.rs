@@ -35,10 +35,12 @@ impl Endpoint {
             let mut datagrams = Datagrams::new(&connection.export_secret()?, connection.dialed);
             if !connection.dialed {
                 datagrams.expect_knock(|id| self.shared.knocks.expect(id, self.mailbox.clone(), token));
-            } else if let Err(error) =
-                datagrams.connect((own.ip(), 0).into(), other, &mut connection.link, &self.poller, token)
-            {
-                tracing::warn!(%error, "cannot open a UDP socket");
+            } else {
+                // The stream's port, unless it is taken. Ports of their own would run out on a machine with many processes.
+                let mut connect = |own| datagrams.connect(own, other, &mut connection.link, &self.poller, token);
+                if let Err(error) = connect(own).or_else(|_| connect((own.ip(), 0).into())) {
+                    tracing::debug!(%error, "cannot open a UDP socket");
+                }
             }
             connection.datagrams = Some(datagrams);
             self.to_write.insert(token);
