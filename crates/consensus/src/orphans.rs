@@ -21,6 +21,8 @@ pub(crate) struct Whole {
     pub entry_hashes: Vec<Hash>,
     pub bytes: usize,
     pub sender: Option<Identity>,
+    /// It came in a proposal, and so wasn't fetched.
+    pub is_proposed: bool,
 }
 
 impl Whole {
@@ -35,7 +37,7 @@ impl Whole {
             true => matches!(entries, [Entry::Extract(extract)] if extract.len() <= EXTRACT_BYTES_MAX),
             false => bytes <= BLOCK_BYTES_MAX && Rules::of(&block.header.draft, &entry_hashes).is_some(),
         };
-        whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes, sender })
+        whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes, sender, is_proposed: false })
     }
 }
 

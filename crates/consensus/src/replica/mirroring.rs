@@ -14,6 +14,7 @@ use crate::{Manifest, Message, Note, Output};
 
 /// Validators keep a block's outcomes for at least this long, at any rate that they sustain.
 const OUTCOMES_KEPT_MS: u64 = 1_500;
+const WITHHELD: &str = "the outcomes are withheld";
 
 /// A follower's snapshot is only its own share of the state, so no quorum is ever on it. It vouches for it itself.
 pub(super) fn self_certified(manifest: Arc<Manifest>) -> Certified {
@@ -76,12 +77,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let is_recent = self.cx.now.wall_ms < header.draft.time_ms.saturating_add(OUTCOMES_KEPT_MS);
             if !applied.has_outcomes && is_recent && applied.entries.iter().any(|entry| self.mempool.contains(entry)) {
                 self.app.discard(&whole.hash);
-                return Err("the outcomes are withheld".into());
+                return Err(WITHHELD.into());
             }
             Ok(applied)
         });
         match applied {
             Ok(Applied { execution, entries, .. }) => self.adopt_block(whole.hash, whole.block, entries, execution),
+            // A correct validator may have dropped them by now. A follower that refused its proposals for that would have to
+            // fetch the next blocks too, as late, and never see an outcome again.
+            Err(problem) if problem == WITHHELD && !whole.is_proposed => {
+                whole.sender.into_iter().for_each(|sender| self.fetching.pass_over(sender));
+                return false;
+            }
             Err(problem) => {
                 whole.sender.into_iter().for_each(|sender| self.turn_from(sender, problem.clone()));
                 return false;

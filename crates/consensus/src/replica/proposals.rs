@@ -47,7 +47,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.relay(&proposal) || !stale {
             self.accept_proposal(&proposal, statement);
         }
-        self.unfinished = Some((from, proposal, whole));
+        self.unfinished = Some((from, proposal, Whole { is_proposed: true, ..whole }));
         if !self.overlay.feeds_others() {
             self.finish_proposal();
         }
