@@ -1,5 +1,7 @@
 # Sending a 1b before it is synced
 
+This was built, and then withdrawn because it broke P7. The last section says why.
+
 ## The problem
 
 A bundle waited for two syncs at every voter, one before each vote. In a trace on the reference layout the first took 3.0 ms at the
@@ -38,3 +40,22 @@ seeds at once: after a blackout, a faulty leader had new blocks decided with tim
 validator that has lost its vote can't tell a real lock from a lie. It is now a last resort, for a block that a peer reports as its lock,
 and only once six views have passed since the restart. A correct leader would have had a fresh block decided by then, if that were
 possible. The price is a stated limit of P7, and a slow recovery when a false signature, a power loss and a silent validator coincide.
+
+## Why every 1b is synced again
+
+One simulator seed in 12,000 met that limit. A faulty leader made blocks with a time 5.5 s old, which the correct validators refused.
+One of them restarted, six views failed, and the blocks were then decided. Logged blocks were never taken as timely: the hole was
+the last resort itself.
+
+| Option | Result |
+|---|---|
+| Log the clock's time with each synced vote | It narrows the times that a lost vote could have had. A liar can still make a block with such a time later. |
+| Drop the last resort, and keep unsynced votes | P7 holds, but a real lock whose voters lost their votes stops the ledger for good. |
+| Put no seal on an unsynced 1b, so that every lock on one has a verified polka | Not tried. It trades the sync for a pairing, and may be the way to get the time back. |
+| **Sync every 1b, and drop the last resort** | Chosen. A voter remembers its votes, so it needs nobody's word. |
+
+The cost is the first column of the table above. It was not measured again. The scenarios are
+`a_false_lock_gets_no_old_block_decided_however_many_views_fail_after_a_restart` and `every_1b_is_in_the_log_though_no_2a_follows`.
+
+A restarted validator still sits out its last rank. Agreement no longer needs that on a sound disk, and taking it out would save a
+change of view when a whole cluster restarts.

@@ -97,9 +97,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !behind {
             self.proposer.on_report(from, &status.sides);
             self.on_witness(from, &status.sides);
-            for (ledger, lock) in status.sides.iter().filter_map(|side| Some((side.set.ledger, side.lock?))) {
-                self.voter.on_reported_lock(&self.chain, ledger, &lock.block);
-            }
         }
         if status.reply {
             self.send_status([from], false);

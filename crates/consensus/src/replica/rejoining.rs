@@ -26,9 +26,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn log_votes(&mut self) -> Position {
-        let position = self.log(Record::Votes(self.voter.record().clone()));
-        self.voter.on_logged(position);
-        position
+        self.log(Record::Votes(self.voter.record().clone()))
     }
 
     pub(super) fn on_witness(&mut self, from: Identity, sides: &[SideStatus]) {

@@ -46,9 +46,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             if old.1 > 0 && view.1 == 0 && self.replaying.is_none() {
                 self.quota.on_joint_term(ledger);
             }
-            if self.replaying.is_none() {
-                self.voter.on_view(ledger);
-            }
             entered.push(ledger);
         }
         if entered.is_empty() {
@@ -88,10 +85,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (watched, fresh) = (leaders(self.cx.ledgers()), leaders(ledgers));
         self.detector.watch(&self.cx, &watched, &fresh);
         if !self.cx.mine().is_empty() {
-            // Everyone must hear of a lock that can't be proven; see `Timeliness::on_reported_lock`.
-            let is_unprovable = |&ledger: &LedgerId| self.voter.votes(ledger).lock > self.chain.polka(ledger);
-            let everyone = self.cx.members.everyone().members().filter(|_| ledgers.iter().any(is_unprovable));
-            self.send_status(everyone.chain(fresh).collect::<Vec<_>>(), false);
+            self.send_status(fresh, false);
         }
         self.subscribe();
         self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));

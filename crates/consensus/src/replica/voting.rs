@@ -88,11 +88,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         mine: &[LedgerId],
         partial_polka: Option<Signed>,
     ) -> Result<Cast, VoteRefusal> {
-        let Replica { voter, cx, chain, app, quota, disk, .. } = self;
+        let Replica { voter, cx, chain, app, quota, .. } = self;
         let vouched = chain.blocks_with_quorums().chain([vote.block]);
         let is_overdrawn = vote.ballot.is_joint() && quota.is_overweight(chain.tree(), vouched);
         let candidate = Candidate { cx, chain, app, vote, mine, is_overdrawn, partial_polka };
-        voter.one_b(&candidate, |position| disk.is_durable(position))
+        voter.one_b(&candidate)
     }
 
     fn checked_partial_polka(&mut self, offer: &Statement, mine: &[LedgerId]) -> Option<Signed> {
@@ -147,11 +147,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn cast(&mut self, vote: Cast) {
-        let (statement, durable) = vote.into_parts();
-        if durable {
-            self.log_votes();
-        }
-        self.post_vote(statement, durable);
+        self.log_votes();
+        self.post_vote(vote.into_statement());
     }
 
     /// Sends the highest votes of a ballot again.
@@ -176,10 +173,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Signs a statement and sends it to the hubs, once the log is synced.
     pub(super) fn send_vote(&mut self, statement: Statement) {
-        self.post_vote(statement, true);
+        self.post_vote(statement);
     }
 
-    fn post_vote(&mut self, statement: Statement, durable: bool) {
+    fn post_vote(&mut self, statement: Statement) {
         let mut hubs = Vec::new();
         for ledger in statement.ballot.ledgers() {
             hubs.extend(&self.overlay.route(ledger).aggregators);
@@ -190,7 +187,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         hubs.dedup();
         for hub in hubs {
             let message = Message::Vote(vote.clone(), self.seals_for(&hub, &vote.statement));
-            self.outbox.emit(Output::Send { to: vec![hub], message, durable });
+            self.outbox.emit(Output::Send { to: vec![hub], message, durable: true });
         }
     }
 

@@ -5,20 +5,16 @@
 //! nobody can prove, and that grows old. Over a third of the ledger voted for it though, and will again. The rest then
 //! follow their *partial polka*. `journal/block-time.md` shows how simpler rules fail.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Header, Height, LedgerId, Quorum, Statement};
 
 use crate::acceptor::Mark;
-use crate::safety::durability::UNSYNCED_MS_MAX;
 use crate::safety::tree::{Node, Tree};
 use crate::{VoteRefusal, WINDOW};
 
 /// More proposals than can be undecided at once.
 const REMEMBERED_MAX: usize = 2 * WINDOW as usize;
-
-/// After so many views, a correct leader would have had a fresh block decided, if no lock were in the way.
-const VIEWS_BEFORE_PRESUMING: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Timeliness {
@@ -26,10 +22,6 @@ pub(crate) struct Timeliness {
     punctual: VecDeque<Hash>,
     /// The blocks under this validator's votes, on each ledger's chain.
     endorsed: BTreeSet<(Height, Hash, LedgerId)>,
-    /// The greatest height and time of a block that an earlier life may have voted for without logging it.
-    presumed: Option<(Height, u64)>,
-    /// How many views each ledger has entered since the start.
-    views: BTreeMap<LedgerId, u32>,
     /// Not yet verified, since most are never needed.
     partial_polkas: VecDeque<Quorum>,
 }
@@ -69,34 +61,6 @@ impl Timeliness {
                 if !self.endorsed.insert((step.height(), step.hash, chain)) {
                     break;
                 }
-            }
-        }
-    }
-
-    /// Takes a vote from the log, and allows for the unsynced ones that may have followed it.
-    pub fn recall(&mut self, tree: &Tree, ledger: LedgerId, vote: Mark) {
-        self.endorse(tree, ledger, vote);
-        let time_ms = tree.get(&vote.block).unwrap_or(tree.root()).draft().time_ms;
-        let (height, until_ms) = self.presumed.unwrap_or_default();
-        self.presumed = Some((
-            height.max(vote.height.saturating_add(WINDOW)),
-            until_ms.max(time_ms.saturating_add(UNSYNCED_MS_MAX)),
-        ));
-    }
-
-    pub fn on_view(&mut self, ledger: LedgerId) {
-        *self.views.entry(ledger).or_default() += 1;
-    }
-
-    /// A peer says that it is locked on a block. The voters behind that lock may all have lost their unsynced votes, and
-    /// then nobody can vouch for its time. As a last resort, one who could have been such a voter takes the peer's word.
-    pub fn on_reported_lock(&mut self, tree: &Tree, ledger: LedgerId, lock: &Hash) {
-        let is_stuck = self.views.get(&ledger).is_some_and(|&views| views >= VIEWS_BEFORE_PRESUMING);
-        let Some((height, until_ms)) = self.presumed.filter(|_| is_stuck) else { return };
-        let could_have_voted = |node: &&Node| node.height() <= height && node.draft().time_ms <= until_ms;
-        for node in tree.chain(ledger, lock).take_while(could_have_voted).take(WINDOW as usize) {
-            if !self.punctual.contains(&node.hash) {
-                remember(&mut self.punctual, node.hash);
             }
         }
     }

@@ -1,8 +1,6 @@
 //! This validator's votes, and the only way to cast one.
 
-use chimera_types::{
-    Application, Ballot, Hash, Header, Height, Kind, LedgerId, Position, Quorum, Rules, SetId, Statement,
-};
+use chimera_types::{Application, Ballot, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, SetId, Statement};
 
 use super::acceptor::{Acceptor, Chains, Ending, Mark, Votes, require};
 use super::certs::Signed;
@@ -29,15 +27,12 @@ pub(crate) struct Candidate<'a, A> {
 
 /// A vote that the rules have allowed and the voter has on record.
 #[must_use]
-pub(crate) struct Cast {
-    statement: Statement,
-    waits_for_sync: bool,
-}
+pub(crate) struct Cast(Statement);
 
 impl Cast {
-    /// The vote, and whether [`Voter::record`] must be logged and synced before it leaves. (Rule 4.)
-    pub fn into_parts(self) -> (Statement, bool) {
-        (self.statement, self.waits_for_sync)
+    /// [`Voter::record`] must be logged and synced before the vote leaves. (Rule 4.)
+    pub fn into_statement(self) -> Statement {
+        self.0
     }
 }
 
@@ -49,12 +44,7 @@ pub(crate) struct Voter {
 
 /// Casting votes.
 impl Voter {
-    /// `is_durable` tells whether the log is synced up to a position.
-    pub fn one_b<A: Application>(
-        &mut self,
-        candidate: &Candidate<A>,
-        is_durable: impl Fn(Position) -> bool,
-    ) -> Result<Cast, VoteRefusal> {
+    pub fn one_b<A: Application>(&mut self, candidate: &Candidate<A>) -> Result<Cast, VoteRefusal> {
         let &Candidate { cx, chain, app, vote, mine, .. } = candidate;
         let node = chain.tree().get(&vote.block).expect("rule 1: a block is executed before a vote");
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
@@ -69,8 +59,7 @@ impl Voter {
         credible.or_else(|doubt| require(candidate.is_followed(), doubt))?;
         require(self.acceptor.one_b(vote, mine, chain), VoteRefusal::WrongSets)?;
         self.endorse(chain);
-        let waits_for_sync = self.durability.on_one_b(vote, node.draft().time_ms, is_durable);
-        Ok(Cast { statement: vote.clone(), waits_for_sync })
+        Ok(Cast(vote.clone()))
     }
 
     /// Rule 3. The signers of `polka`, a quorum of each of its ledgers, must be known to have voted.
@@ -82,7 +71,7 @@ impl Voter {
         let is_checked = chain.tree().get(&polka.block).is_some_and(|node| !node.unchecked);
         (is_checked && mine.iter().all(is_alive) && self.acceptor.two_a(&statement, mine)).then(|| {
             self.endorse(chain);
-            Cast { statement, waits_for_sync: true }
+            Cast(statement)
         })
     }
 
@@ -188,11 +177,6 @@ impl Voter {
         self.acceptor.votes(ledger)
     }
 
-    /// [`Voter::record`] has been appended to the log.
-    pub fn on_logged(&mut self, position: Position) {
-        self.durability.on_logged(position);
-    }
-
     /// Whether this validator has restarted since it voted in a ballot, and so casts no more 1b votes there.
     pub fn is_spent(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
         self.durability.is_spent(ledger, ballot)
@@ -214,7 +198,7 @@ impl Voter {
 
     /// Takes a vote from the log, once the log's blocks have been executed.
     pub fn on_replayed(&mut self, chain: &Chain, ledger: LedgerId, vote: Mark) {
-        self.timeliness.recall(chain.tree(), ledger, vote);
+        self.timeliness.endorse(chain.tree(), ledger, vote);
     }
 
     /// The ledger has decided a window of new blocks without this validator.
@@ -231,14 +215,6 @@ impl Voter {
 impl Voter {
     pub fn on_header(&mut self, cx: &Context, hash: Hash, header: &Header) {
         self.timeliness.on_header(hash, header, cx.now.wall_ms);
-    }
-
-    pub fn on_view(&mut self, ledger: LedgerId) {
-        self.timeliness.on_view(ledger);
-    }
-
-    pub fn on_reported_lock(&mut self, chain: &Chain, ledger: LedgerId, lock: &Hash) {
-        self.timeliness.on_reported_lock(chain.tree(), ledger, lock);
     }
 
     pub fn on_partial_polka(&mut self, unchecked: Quorum) {
@@ -285,7 +261,7 @@ mod tests {
             let (chain, app) = (&self.chain, &Stub::default());
             let candidate =
                 Candidate { cx: &cx, chain, app, vote: &vote, mine: &[A], is_overdrawn: false, partial_polka };
-            self.voter.one_b(&candidate, |_| true).map(drop)
+            self.voter.one_b(&candidate).map(drop)
         }
 
         fn vote(&mut self, term: u32, block: Hash) -> Result<(), VoteRefusal> {

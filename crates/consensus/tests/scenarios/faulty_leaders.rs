@@ -215,15 +215,16 @@ fn a_validator_that_is_needed_after_a_restart_votes_in_a_new_ballot_and_not_in_t
 
 /// A network of the last release was stopped a month ago, and one of its four validators never comes back. Of the others,
 /// one is locked on a block, one has voted for it, and one has never seen it. Both voters went on to vote for a rival.
-/// In the last case the one that isn't locked has lost its vote, which needn't be synced.
+/// In the last case this release made the block, just after its parent.
 #[test]
 fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
-    for (is_provable, is_logged) in [(true, true), (false, true), (false, false)] {
+    for (is_provable, rules, age_ms) in
+        [(true, Rules::V1, 10_000), (false, Rules::V1, 10_000), (false, Rules::LATEST, 2)]
+    {
         let mut cluster = Cluster::base_chain(0..4);
         let (gone, tip, ballot) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot());
         let [locked, voter, _] = [1, 2, 3].map(|step| (gone + step) % 4);
-        let [block, rival] = [if is_logged { 10_000 } else { 2 }, 1]
-            .map(|ms| child(&[(A, &tip)], tip.draft.time_ms + ms, if is_logged { Rules::V1 } else { Rules::LATEST }));
+        let [block, rival] = [age_ms, 1].map(|ms| child(&[(A, &tip)], tip.draft.time_ms + ms, rules));
 
         let statement = Statement { kind: Kind::OneB, ballot, height: block.draft.height, block: block.hash() };
         let sets = cluster.replica(GATEWAY).sets().clone();
@@ -249,7 +250,7 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
                 Record::Votes(borsh::from_slice(&encode(&votes)).unwrap())
             };
             let logged = |header: &Header| Record::Block(Arc::new(Block { header: header.clone(), entries: vec![] }));
-            let mut records = if is_logged || index == locked { vec![logged(&block), votes(mark)] } else { Vec::new() };
+            let mut records = vec![logged(&block), votes(mark)];
             records.extend((index == locked).then(|| Record::Sealed(polka.clone())));
             records.push(Record::Quorum(ticket.clone()));
             records.extend([logged(&rival), votes(Mark { rank: (0, 1, 0), block: rival.hash(), ..mark })]);
@@ -258,9 +259,53 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
         cluster.now += Duration::from_secs(30 * 86_400);
         (0..=GATEWAY).for_each(|index| cluster.start(index));
         cluster.kill(gone);
-        assert!(cluster.commits_within(if is_logged { 60_000 } else { 300_000 }), "{:?}", cluster.notes);
+        assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
         assert_eq!(cluster.decided[&(A, block.draft.height)], block.hash());
     }
+}
+
+/// A lock that nobody can prove relies on its voters remembering that the block was timely.
+#[test]
+fn every_1b_is_in_the_log_though_no_2a_follows() {
+    let mut cluster = disjoint();
+    assert!(cluster.commits_within(1_000));
+    cluster.run(300);
+    cluster.losing = Some(|_, message| matches!(message, Message::Vote(..)));
+    let (leader, block) = (cluster.leader(), joint_child(&cluster.tip(A), cluster.clock().wall_ms));
+    cluster.refusals_of(&[&block]);
+    for index in (0..4).filter(|&index| index != leader) {
+        let disk = &mut cluster.disks[index];
+        let voted = disk.recovered().into_iter().rev().find_map(|position| match Record::read(disk, position)? {
+            Record::Voter { votes, .. } => votes.votes(A).voted,
+            _ => None,
+        });
+        assert_eq!(voted.map(|vote| vote.block), Some(block.hash()));
+    }
+}
+
+/// Everyone has restarted. A liar claims a lock on an old block that nobody voted for, and votes for no other, so views
+/// fail for as long as a correct validator is cut off.
+#[test]
+fn a_false_lock_gets_no_old_block_decided_however_many_views_fail_after_a_restart() {
+    let mut cluster = Cluster::base_chain(0..4);
+    let (absent, tip, ballot) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot());
+    let header = child(&[(A, &tip)], tip.draft.time_ms + 2, Rules::LATEST);
+    let mark = Mark { rank: ballot.rank(A).unwrap(), height: header.draft.height, block: header.hash() };
+    let votes = BTreeMap::from([(A, Votes { voted: Some(mark), lock: Some(mark) })]);
+    let records = [
+        Record::Block(Arc::new(Block { header, entries: vec![] })),
+        Record::Votes(borsh::from_slice(&encode(&votes)).unwrap()),
+    ];
+    records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[(absent + 1) % 4]));
+    cluster.now += Duration::from_secs(60);
+    (0..=GATEWAY).for_each(|index| cluster.start(index));
+    cluster.cut.insert(absent);
+    cluster.submit(Command::Bundle(0));
+    cluster.run(300_000);
+    assert!(cluster.joint_ballot().term > 6);
+    cluster.cut.clear();
+    assert!(cluster.commits_within(120_000), "{:?}", cluster.notes);
+    assert_ne!(cluster.decided[&(A, mark.height)], mark.block);
 }
 
 /// Only one validator saw a ballot's first polka, and locked on it. Its disk then lost the polka, and kept the lock.
