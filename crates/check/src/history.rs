@@ -219,8 +219,10 @@ fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome, account, signe
         op.pools = Box::new([op.pool]);
     }
     let reply = match outcome {
-        // Such a refusal stores nothing, and its key can be used again.
-        Some(outcome) if is_sound && outcome.reason() == "unsettled" => Reply::Error("unsettled"),
+        // Such a refusal stores nothing, and its key can be used again. One that is only pending may still take effect.
+        Some(outcome) if is_sound && outcome.status == Status::Refused && outcome.reason() == "unsettled" => {
+            Reply::Error("unsettled")
+        }
         Some(mut outcome) if is_sound && matches!(outcome.status, Status::Committed | Status::Refused) => {
             if op.all {
                 let hold = |Lot { pool, units }| Hold {

@@ -274,6 +274,13 @@ fn moves_take_just_the_free_units() {
 }
 
 #[test]
+fn a_move_that_waits_for_unsettled_units_may_still_take_effect_unless_it_was_refused() {
+    let moved = move_rooms(1, JOINT, "hotel", 1, &[0]);
+    passes(&[outcome(moved.clone(), json!({"status": "pending", "reason": "unsettled"})), read_home(2, json!([0]))]);
+    breaks(Promise::UnitsConserved, &[refused(moved, "unsettled"), read_home(2, json!([0]))]);
+}
+
+#[test]
 fn units_are_conserved() {
     let moved = move_rooms(1, JOINT, "hotel", 1, &[0]);
     passes(&[during(20, 90, moved.clone()), read_home(2, json!([])), read_home(3, json!([0]))]);
