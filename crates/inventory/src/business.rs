@@ -50,7 +50,10 @@ pub struct Report {
 impl Office<'_> {
     pub fn run(&mut self, author: &Author, commands: &[Command], scratch: &mut Scratch, leaves: &mut Leaves) {
         let rules = self.side.summary.rules;
-        let work = |side: &Side| side.keys.work() + side.pools.work + side.pools.mark().journal / EFFECTS_PER_WORK;
+        // Places in the journal differ among replicas, since a restored one starts at 0. Only distances may be rounded.
+        let start = self.side.pools.mark().journal;
+        let effects = |side: &Side| side.pools.mark().journal - start;
+        let work = |side: &Side| side.keys.work() + side.pools.work + effects(side) / EFFECTS_PER_WORK;
         for Command { key, body } in commands {
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let before = work(self.side);

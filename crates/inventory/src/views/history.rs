@@ -226,7 +226,8 @@ impl Inventory {
         })
         .into();
         let source = Source { height: draft.height, public, secret, batches, sides, book };
-        Making { made: self.make_parts(&source), source }
+        // The book has all of this block's records, and a chunk that was set aside may be another branch's.
+        Making { made: self.make_parts(&source, &BTreeMap::new()), source }
     }
 
     fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
@@ -248,12 +249,13 @@ impl Inventory {
         (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
     }
 
-    fn make_parts(&self, source: &Source) -> Made {
+    /// Records come from the `unpruned` chunks, or else from the book.
+    fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>) -> Made {
         let mut shares = Shares::new(self.network.ledgers_of(self.partition));
         if let Some(book) = &source.book {
             book.pruned.iter().for_each(|&(ordinal, account)| shares.add_pruned(ordinal, account));
             for ordinal in book.appended.clone() {
-                match self.history.unpruned.get(&(ordinal / CHUNK_ITEMS)) {
+                match unpruned.get(&(ordinal / CHUNK_ITEMS)) {
                     Some(chunk) => shares.add(ordinal, chunk.get((ordinal % CHUNK_ITEMS) as usize)),
                     None => shares.add(ordinal, &self.book.state.records.raw(ordinal)),
                 }
@@ -288,7 +290,7 @@ impl Inventory {
     /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
     pub(super) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
         let Kept { source, made, receipts } = self.history.blocks.get(block)?;
-        let remade = made.is_none().then(|| self.make_parts(source));
+        let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned));
         let Made { parts, tree } = made.as_ref().or(remade.as_ref())?;
         let is_shown = |(position, part): &(u32, &Part)| {
             let author = match part.account() {

@@ -1,5 +1,6 @@
 //! The inventory, driven as consensus drives it, with every outcome verified as a client would.
 
+mod agreeing;
 mod authority;
 mod back_office;
 mod booking;
