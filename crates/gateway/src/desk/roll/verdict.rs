@@ -67,10 +67,13 @@ impl<'a> Verdict<'a> {
             Some(Absence::WrongClock)
         } else if seat.is_some_and(|seat| seat.lost) {
             Some(Absence::LostDisk)
-        } else if !seat.is_some_and(|seat| seat.votes && seat.set >= self.set.id) {
+        } else if seat.is_none_or(|seat| seat.set < self.set.id) {
             Some(Absence::CatchingUp)
+        } else if !self.leader.is_some_and(|leader| answer.reaches(&leader)) {
+            // One that was behind when it was cut off stays behind, and the cut is the cause to name.
+            Some(Absence::CutOff)
         } else {
-            (!self.leader.is_some_and(|leader| answer.reaches(&leader))).then_some(Absence::CutOff)
+            seat.filter(|seat| !seat.votes).map(|_| Absence::CatchingUp)
         }
     }
 }
@@ -82,13 +85,14 @@ mod tests {
 
     use super::*;
 
-    /// Validators of equal weight, each with its clock's lead and the one of the first two that it reaches.
+    /// Validators of equal weight, each with its clock's lead and the one of the first two that it reaches. One that
+    /// reaches another has also fallen behind.
     fn absences(validators: &[(i64, usize)]) -> Vec<Option<Absence>> {
         let card = |n: usize| Card::new(n.to_string(), String::new(), String::new(), &Secret::from_seed([n as u8; 32]));
         let members: Vec<_> = (0..validators.len()).map(|n| Validator { card: card(n), weight: 1 }).collect();
         let (id, identity) = (SetId { ledger: 0, epoch: 0 }, |n: usize| members[n].card.identity);
         let answer = |(n, &(lead_ms, reached)): (usize, &(i64, usize))| {
-            let sides = vec![Seat { set: id, votes: true, lost: false }];
+            let sides = vec![Seat { set: id, votes: reached < 2, lost: false }];
             let presence = Presence { sides, reaches: Some(vec![identity(reached)]), ..Presence::default() };
             (identity(n), Answer { presence, lead_ms, doubt_ms: 100 })
         };
@@ -111,5 +115,6 @@ mod tests {
         let cut = Some(Absence::CutOff);
         assert_eq!(absences(&[(0, 0), (0, 1), (0, 1), (0, 1)]), [cut, None, None, None]);
         assert_eq!(absences(&[(0, 0), (0, 1), (0, 0), (0, 1)]), [None, cut, None, cut]);
+        assert_eq!(absences(&[(0, 0), (0, 0), (0, 2)]), [None, None, cut]);
     }
 }
