@@ -150,7 +150,10 @@ impl Fetcher {
         is_absent: impl Fn(&Identity) -> bool,
     ) {
         let unanswered = self.asked.is_some_and(|peer| !detector.heard_within(cx, &peer, FETCH_TIMEOUT));
-        let hint = self.hint.take().filter(|peer| self.sources.is_worth_asking(cx, peer));
+        // A validator that is retired or behind leaves out the parts for keys that were admitted later, and the follower
+        // must then start afresh. So whoever answers first mustn't be the one that it starts from each time.
+        let draws = cx.mirrors && question.root == 0;
+        let hint = self.hint.take().filter(|peer| !draws && self.sources.is_worth_asking(cx, peer));
         let speaker = unanswered.then(|| recent_speaker(cx, detector, self.turn)).flatten();
         let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
@@ -206,6 +209,20 @@ mod tests {
         fetcher.ask(&cx, &mut outbox, &mut detector, question, |_| false);
         assert!(detector.is_silent(&cx, &fetcher.asked.unwrap()));
         assert!(!fetcher.is_due(&cx, &detector, &[(1, block)]));
+    }
+
+    #[test]
+    fn a_follower_that_keeps_starting_afresh_does_not_keep_to_one_validator() {
+        let first_source = |start: u64| {
+            let (mut fetcher, mut cx, block) = (Fetcher::default(), context(0), Hash([1; 32]));
+            (cx.mirrors, cx.config.nonce) = (true, Hash::of("nonce", &start));
+            fetcher.hint(crate::testing::secret(1).identity());
+            let question = Question { target: block, missing: Some(block), executed: None, root: 0 };
+            fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
+            fetcher.asked
+        };
+        let sources: std::collections::BTreeSet<_> = (0..64).map(first_source).collect();
+        assert_eq!(sources.len(), context(0).sets().latest(0).validators.len() - 1);
     }
 
     #[test]

@@ -57,7 +57,9 @@ impl Sources {
             self.unhelpful.clear();
             peers.extend(all.keys());
         }
-        peers[(turn / 2 / sides + usize::from(cx.me.0[0])) % peers.len()]
+        // A follower that starts afresh needs other sources than last time.
+        let first = if cx.mirrors { cx.config.nonce.0[0] } else { cx.me.0[0] };
+        peers[(turn / 2 / sides + usize::from(first)) % peers.len()]
     }
 }
 
