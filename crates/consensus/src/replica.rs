@@ -512,7 +512,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn log(&mut self, record: Record) -> Position {
         let record = match record {
             Record::Votes(votes) => {
-                let polkas = leading::distinct(self.cx.mine().iter().filter_map(|&ledger| self.chain.best(ledger)));
+                let best = self.cx.mine().iter().filter_map(|&ledger| self.chain.best(ledger));
+                let polkas = leading::distinct(best.chain(self.stranded.polkas()));
                 let sealed =
                     leading::distinct(self.cx.ledgers().iter().filter_map(|&ledger| self.chain.unverified(ledger)));
                 Record::Voter { votes, lost: self.lost_ledgers(), polkas, sealed }

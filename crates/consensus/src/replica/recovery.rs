@@ -119,6 +119,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.learn(cert);
             }
         }
+        self.stranded.keep_polkas(survey.polkas.clone());
         self.stranded.keep_votes(
             survey.votes.iter().copied().filter(|(_, vote)| vote.height >= self.chain.tree().root().height()),
         );
@@ -152,6 +153,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn recall_votes(&mut self) {
         for (ledger, vote) in self.stranded.take_votes(|block| self.chain.tree().contains(block)) {
             self.voter.on_replayed(&self.chain, ledger, vote);
+        }
+        self.recall_polkas();
+    }
+
+    /// This log may have the only polka behind its lock, and without that nobody could unlock it. So the polka stays in
+    /// the record of votes until the chain has one as high.
+    fn recall_polkas(&mut self) {
+        let is_needed = |Quorum { statement, .. }: &&Quorum| {
+            let is_unproven = |ledger| self.voter.votes(ledger).lock > self.chain.polka(ledger);
+            statement.height > self.chain.tree().root().height()
+                && statement.ballot.ledgers().any(|l| is_unproven(l) && self.chain.would_raise(statement, l))
+        };
+        let polkas: Vec<_> = self.stranded.polkas().iter().filter(is_needed).cloned().collect();
+        self.stranded.keep_polkas(polkas.clone());
+        for polka in polkas {
+            let is_news = |cert: &Verified| !self.chain.knows(cert.statement(), cert.ledgers());
+            Verified::from_log(self.cx.sets(), polka).filter(is_news).into_iter().for_each(|cert| self.learn(cert));
         }
     }
 

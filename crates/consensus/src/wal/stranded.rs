@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use chimera_types::{Hash, Height, LedgerId, Position};
+use chimera_types::{Hash, Height, LedgerId, Position, Quorum};
 
 use crate::acceptor::Mark;
 
@@ -28,6 +28,8 @@ pub(crate) struct Stranded {
     due: VecDeque<Position>,
     /// Logged votes for blocks that aren't executed.
     votes: Vec<(LedgerId, Mark)>,
+    /// Logged polkas that a lock rests on, and that don't count yet: damage has taken their blocks or their sets.
+    polkas: Vec<Quorum>,
 }
 
 impl Stranded {
@@ -74,6 +76,14 @@ impl Stranded {
     /// The votes whose blocks have been executed.
     pub fn take_votes(&mut self, is_executed: impl Fn(&Hash) -> bool) -> Vec<(LedgerId, Mark)> {
         self.votes.extract_if(.., |(_, vote)| is_executed(&vote.block)).collect()
+    }
+
+    pub fn keep_polkas(&mut self, polkas: Vec<Quorum>) {
+        self.polkas = polkas;
+    }
+
+    pub fn polkas(&self) -> &[Quorum] {
+        &self.polkas
     }
 
     pub fn next_due(&mut self) -> Option<Position> {

@@ -333,3 +333,37 @@ fn a_lock_whose_polka_is_lost_is_decided_though_no_polka_of_its_rank_is_left() {
     assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
     assert_eq!(cluster.decided[&(A, mark.height)], mark.block);
 }
+
+/// The same lock, but the disk has kept the polka and lost the block, and restarts again before a peer supplies that.
+#[test]
+fn the_polka_behind_a_lock_outlasts_restarts_while_its_block_is_lost() {
+    let mut cluster = Cluster::base_chain(0..4);
+    let (gone, tip, ballot) = (cluster.leader(), cluster.tip(A), Ballot { term: 1, ..cluster.joint_ballot() });
+    let [locked, voter] = [1, 2].map(|step| (gone + step) % 4);
+    let header = child(&[(A, &tip)], tip.draft.time_ms + 2, Rules::LATEST);
+    let mark = Mark { rank: (0, 1, 0), height: header.draft.height, block: header.hash() };
+    let wish = Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO };
+    let statement = Statement { kind: Kind::OneB, height: mark.height, block: mark.block, ..wish.clone() };
+    let (certificate, polka) = (cluster.quorum(wish, 0..4), cluster.quorum(statement, [gone, locked, voter]));
+    let decided = Mark { rank: (0, 0, 0), height: tip.draft.height, block: tip.hash() };
+    Record::Block(Arc::new(Block { header, entries: vec![] })).append_to(&mut cluster.disks[voter]);
+    for (index, lock, polkas) in [(locked, mark, vec![polka]), (voter, decided, vec![])] {
+        let votes = BTreeMap::from([(A, Votes { voted: Some(mark), lock: Some(lock) })]);
+        let votes = borsh::from_slice(&encode(&votes)).unwrap();
+        let records =
+            [Record::Quorum(certificate.clone()), Record::Voter { votes, lost: vec![], polkas, sealed: vec![] }];
+        records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[index]));
+    }
+    cluster.now += Duration::from_secs(60);
+    cluster.start(locked);
+    (0..=GATEWAY).for_each(|index| cluster.start(index));
+    cluster.kill(gone);
+    let mut disk = cluster.disks[locked].copy();
+    let has_polka = |record: &Record| match record {
+        Record::Voter { polkas, .. } => polkas.iter().any(|polka| polka.statement.block == mark.block),
+        _ => false,
+    };
+    assert!(disk.find(has_polka).len() >= 3, "each start logs it again");
+    assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
+    assert_eq!(cluster.decided[&(A, mark.height)], mark.block);
+}
