@@ -70,7 +70,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             quota: Quota::new(config.timing.allowance, network.ledgers_of(partition).len()),
             unfinished: None,
             fetching: Default::default(),
-            snapshots: Snapshots::new(survey.highest_snapshot()),
+            snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
             reads: Reads::new(&config.nonce),
             wanted_pieces: Default::default(),
             wal: Wal::new(survey.repaired.clone()),

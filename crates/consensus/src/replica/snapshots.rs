@@ -101,6 +101,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn drop_unused_pieces(&mut self) {
+        if self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger)) {
+            self.snapshots.on_caught_up();
+        }
         if let Some(keep) = self.snapshots.pieces_to_keep() {
             self.disk.keep_pieces(keep);
         }

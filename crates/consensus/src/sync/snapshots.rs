@@ -59,6 +59,8 @@ pub(crate) struct Snapshots {
     /// The highest snapshot in the log at the start. Until a higher one is written, every piece on the disk stays:
     /// damage may have taken the list that names it, and a peer may need this copy.
     inherited: Height,
+    /// The log had gaps, which may have held a still higher list. Then every piece stays until the replica has caught up.
+    lists_may_be_lost: bool,
 }
 
 fn height_of(manifest: &Option<Arc<Manifest>>) -> Height {
@@ -66,8 +68,12 @@ fn height_of(manifest: &Option<Arc<Manifest>>) -> Height {
 }
 
 impl Snapshots {
-    pub fn new(inherited: Height) -> Snapshots {
-        Snapshots { inherited, ..Snapshots::default() }
+    pub fn new(inherited: Height, lists_may_be_lost: bool) -> Snapshots {
+        Snapshots { inherited, lists_may_be_lost, ..Snapshots::default() }
+    }
+
+    pub fn on_caught_up(&mut self) {
+        self.lists_may_be_lost = false;
     }
 
     pub fn is_news(&self, statement: &Statement) -> bool {
@@ -173,7 +179,7 @@ impl Snapshots {
     pub fn pieces_to_keep(&self) -> Option<BTreeSet<Hash>> {
         let certified = self.certified.iter().chain(self.downloading()).map(|snapshot| &snapshot.manifest);
         let manifests = certified.chain(&self.written).chain(&self.previous);
-        (!self.writing && self.written_height() > self.inherited)
+        (!self.writing && !self.lists_may_be_lost && self.written_height() > self.inherited)
             .then(|| manifests.flat_map(|manifest| &manifest.pieces).copied().collect())
     }
 
@@ -248,7 +254,7 @@ mod tests {
 
     #[test]
     fn pieces_from_before_a_start_stay_until_a_higher_snapshot_is_written() {
-        let mut snapshots = Snapshots::new(20);
+        let mut snapshots = Snapshots::new(20, false);
         snapshots.on_restored(&snapshot(10, 1).manifest);
         assert!(snapshots.finish_job(&snapshot(20, 2).manifest) && snapshots.pieces_to_keep().is_none());
         assert!(snapshots.finish_job(&snapshot(30, 3).manifest));
@@ -256,8 +262,17 @@ mod tests {
     }
 
     #[test]
+    fn after_damage_to_the_log_every_piece_stays_until_the_replica_has_caught_up() {
+        let mut snapshots = Snapshots::new(0, true);
+        snapshots.on_restored(&snapshot(10, 1).manifest);
+        assert!(snapshots.finish_job(&snapshot(20, 2).manifest) && snapshots.pieces_to_keep().is_none());
+        snapshots.on_caught_up();
+        assert_eq!(snapshots.pieces_to_keep(), Some([Hash([2; 32])].into()));
+    }
+
+    #[test]
     fn a_wrong_state_is_never_signed_and_one_snapshot_is_tried_only_once() {
-        let (mut snapshots, right) = (Snapshots::new(0), snapshot(10, 1));
+        let (mut snapshots, right) = (Snapshots::new(0, false), snapshot(10, 1));
         snapshots.diverge(10);
         assert!(!snapshots.finish_job(&snapshot(20, 9).manifest));
         assert!(!snapshots.ends_divergence(9) && snapshots.ends_divergence(10));
