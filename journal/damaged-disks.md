@@ -48,6 +48,10 @@ then 14 of 1,200. The causes, in the order in which they were found:
 9. Five more of 12,000 seeds: nobody noticed holes below a snapshot without a quorum, lost blocks were still asked for once a snapshot stood in for
    them, and the scrub accepted a stale header of the same number. Two of the next 12,000 were the second of these again. The test for the third
    showed that the scrub also accepted a stale header with one wrong bit, which a start corrects.
+10. A start that lacked the block or the set of a logged polka wrote its votes again without that polka. One more start lost it for good, and a
+    validator stayed locked on a merge that nobody could prove. The polka now stays in the record of votes until the chain has one as high.
+11. The rule of item 5 knew only the lists that the log still had. Damage took the newest, and installing an older snapshot then seems to have dropped
+    the last good copy of a piece. After a start with gaps, every piece now also stays until the replica has caught up.
 
 One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
 nearest quorum, and so one validator with false heights kept it from ever becoming ready.

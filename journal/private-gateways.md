@@ -30,6 +30,8 @@ So gateways get cheaper only where there are several accounts, and validators pa
 ## What went wrong on the way
 
 - A gateway's own snapshot is unlike any validator's, so no peer can repair it. Simulated gateways waited for a damaged piece for ever. They now start afresh.
+- In two of 12,000 seeds a gateway started afresh without end. A retired validator always answered first, and left out the parts for a key that was admitted
+  after it had stopped. A gateway with nothing now draws its first source. Insisting on those parts would leave it stuck if the key were withdrawn again.
 - A log that was written under one key can't be replayed under another, since it lacks that key's parts. The `rotate` drill found this. A folder now names its keys.
 - The simulator's adversaries made up chains by copying one header's results, which are now different in every block. Their
   chains were silently invalid, and only the count of paths showed it. They now execute each block.
