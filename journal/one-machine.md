@@ -1,0 +1,63 @@
+# One machine, after 0.1.0
+
+**The problem.** The pacemaker, the tempo and the transport were tuned on separate machines, and private gateways weren't measured end to end.
+The aim was that `holiday` on `tessera` at 25,000/s, on one 32-core machine, be no slower than 0.1.0 (207feaa). **It was missed.** The system
+was somewhat slower before private gateways, and is much slower with them.
+
+Each table is from a fresh virtual machine with 32 AMD EPYC cores, with the builds in turn. Times are in ms. *Cores* are those of the validators,
+and *GiB* their memory at the end. *Blocks* are those of the busy partitions in a second. *Timeouts* count log lines of all validators since the
+start, handoffs included, so one change of leader makes about a hundred.
+
+## Before private gateways
+
+`benchmarks/measure --patience-ms 8000 --rate 25000 --seconds 15 --check`. Nothing was missed, and every history passed.
+
+| Build | p50 | p99 | Cores | GiB | Blocks | Timeouts | CPU that the host took |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 207feaa | 336, 277, 306 | 713, 383, 498 | 17.8, 18.4, 17.8 | 11 | 18, 22, 19 | 1,526, 1,227, 1,255 | 9%, 0, 6% |
+| ad7bd2c | 339, 321, 308 | 593, 494, 1,013 | 19.9, 20.1, 20.2 | 12 to 13 | 19 | 959, 283, 685 | 0 |
+
+The ranges overlap only because the host disturbed two runs of 207feaa. The newer build uses two more cores for no more blocks, nearly all on the
+partitions' own threads. In each of its runs one validator also warned that its disk was stuck.
+
+The next runs had 45 validators of equal weight, all in three ledgers, with `--rate 70000 --seconds 10 --reads-per-booking 0 --patience-ms 0`. Their histories weren't checked.
+
+| Build | Committed/s | p50 | Cores | Timeouts |
+|---|--:|--:|--:|--:|
+| 207feaa | 63,900, 69,900, 67,500 | 531, 464, 504 | 18.2, 19.1, 18.8 | 8, 0, 4 |
+| ad7bd2c | 60,900, 59,600, 60,700 | 625, 595, 555 | 19.6, 20.0, 19.7 | 111, 137, 125 |
+
+So the [lower rate](booking-cost.md) is real, but it is a tenth and not a quarter. Nearly all of the timeouts called the leader silent, which takes 150 ms at the least.
+
+One run of ad7bd2c on `tessera` with `localnet up --loss 1`, for 12 s, gave 421 and 898 with nothing missed. It doesn't measure the datagram transport: processes logged 33,409 times
+that they couldn't open a UDP socket, as the address was in use. Since fbc80e0 a dialer's datagrams use the port of its stream.
+
+## With private gateways
+
+The same load for 10 s, unchecked. Both sides were built with 16 code generation units. No run lost CPU to the host.
+
+| Build | p50 | p99 | Committed/s | Cores | GiB | Timeouts |
+|---|--:|--:|--:|--:|--:|--:|
+| 207feaa | 281, 281, 274 | 394, 563, 369 | all | 18.9, 19.1, 18.8 | 9 to 10 | 1,147, 1,708, not kept |
+| a70444b | 759, 1,258 | 1,667, 2,746 | all, 23,450 | 22.5, 23.5 | 26, 24 | 1,393, 295 |
+| a70444b with fewer heartbeats | 536, 678, 555 | 1,210, 3,617, 1,928 | all, 23,100, 24,000 | 21.8, 23.1, 22.5 | 25, 24, 24 | 578, 371, not kept |
+
+The third run of the first and last rows was profiled. The two large partitions fall from 22 blocks a second to between 9 and 12.
+
+## The causes
+
+- **Every validator makes every block's extracts**, since the header commits to them. That adds [about 2 µs](private-gateways.md) to a booking. On separate machines it is a twentieth of
+  a core at this rate. Here over a hundred validators pay it for each booking, which is three cores or more on a machine that was already over 80% busy. The profile shows it as records that are
+  decoded and encoded again just after they were written (`Answer`, `Held`, `Units`), and as the sorting and packing of effects. No line takes more than 1% of the machine.
+- **Every validator keeps up to 48 MB of recent parts and outcomes for each partition**, although only a few feed a gateway. That fits the 15 GiB more.
+  The store is bounded, and these short runs spend much of their time filling it.
+- **Heartbeats wake the standbys.** On one host their blocks are held back so that they wake three times a second, but the leader sends them twenty heartbeats in that second. 0.1.0 had none.
+  The last row above sends a resting standby four. That saved 0.7 and 0.4 cores in the two pairs of runs. The median was lower in both and p99 in one.
+
+The rest of the two cores that were lost before private gateways is unexplained.
+
+## What to try next
+
+- Cut a booking's shares while it is executed, from values that are at hand, instead of reading its record back.
+- Keep recent parts only on validators that have a follower. Outcomes can't be made again, so this needs care when a gateway changes its source.
+- Allow a leader on one host a longer silence, at the price of slower failover there.
