@@ -80,3 +80,7 @@ In the slow round the logs of one partition took 5 to 11 s to open, and a fallba
 
 A failed read of cold records still ends the process, since execution can't wait for a peer. The start that follows repairs the piece.
 A log that loses its last segment, or its last page, looks like an old one.
+
+A segment's salt is only in its header, so one misplaced page there makes every frame unreadable. A `damage` run (seed 779003) did that to the newest segment of two
+validators with 44% of a ledger. Their latest votes were intact, both started as lost, and the ledger stopped. The simulator counts such damage as lost votes, and so keeps
+it within the bound. A second copy of the header, or deriving the salt from the frames' checksums, would mend it.
