@@ -15,6 +15,8 @@ pub const HEARTBEAT: Duration = ms(50);
 pub const STANDBY_HEARTBEAT: Duration = ms(250);
 /// So a standby has a sign of life this often.
 pub const STANDBY_PROMISED: Duration = ms(75);
+/// On one host its proposals are held back, and those few heartbeats are all that it has.
+pub const SHARED_STANDBY_PROMISED: Duration = STANDBY_HEARTBEAT.saturating_add(HEARTBEAT);
 /// Between an idle leader's, and what it promises of them, so that one lost heartbeat doesn't matter.
 pub const IDLE_HEARTBEAT: Duration = ms(500);
 pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);

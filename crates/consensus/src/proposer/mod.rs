@@ -10,7 +10,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Statement};
+use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
 
 pub(crate) use self::opening::{Opening, Tip, can_inherit};
 use self::tempo::Tempo;
@@ -62,8 +62,9 @@ pub(crate) struct Lead {
     settled_early_at: Duration,
     /// The steps to the term that it has named for its handoff, and when.
     handoff: Option<(u32, Duration)>,
-    /// When the standbys last got a heartbeat.
+    /// When the standbys last got a heartbeat, and whom it let rest.
     standbys_beat_at: Duration,
+    told_to_rest: Signers,
     planner: Planner,
     tempo: Tempo,
     window: Window,
@@ -189,18 +190,26 @@ impl Lead {
     }
 
     /// The members who are sent a heartbeat. While all is well, a standby that has just been sent a proposal needs few.
+    /// On one host it gets few anyway, once it knows that it rests: its blocks are held back so that it seldom wakes.
     pub fn audience(&mut self, cx: &Context, heartbeat: &Heartbeat) -> Vec<Identity> {
         let Some(placement) = cx.members.placement_of(&heartbeat.ballot.sets) else { return Vec::new() };
         let (route, now) = (&heartbeat.route, cx.now.monotonic);
-        let flowing = now < self.built_at + HEARTBEAT / 2 && self.last.is_some_and(|last| last.more);
-        let routine = flowing
+        let is_assured = if placement.on_one_host {
+            route.resting == self.told_to_rest
+        } else {
+            now < self.built_at + HEARTBEAT / 2
+        };
+        let routine = is_assured
+            && self.last.is_some_and(|last| last.more)
             && !heartbeat.stalled
             && heartbeat.handoff.is_none()
             && now < self.standbys_beat_at + STANDBY_HEARTBEAT;
-        self.standbys_beat_at = if routine { self.standbys_beat_at } else { now };
+        if !routine {
+            (self.standbys_beat_at, self.told_to_rest) = (now, route.resting.clone());
+        }
         let members = placement.regions.iter().flat_map(|region| {
-            let spared =
-                move |member: &&Identity| routine && has_tree(placement, region) && route.lets_rest(placement, member);
+            let spares = routine && (placement.on_one_host || has_tree(placement, region));
+            let spared = move |member: &&Identity| spares && route.lets_rest(placement, member);
             region.members.iter().filter(move |member| !spared(member))
         });
         members.copied().collect()
@@ -277,6 +286,7 @@ impl Proposer {
                     settled_early_at: Duration::ZERO,
                     handoff: None,
                     standbys_beat_at: Duration::ZERO,
+                    told_to_rest: Signers::default(),
                     planner,
                     window: Window::default(),
                     first: 0,

@@ -7,7 +7,10 @@ use chimera_types::{Application, Ballot, Disk, Height, Identity, Kind, LedgerId,
 use super::Replica;
 use super::proposals::QUORUMS_PER_PROPOSAL_MAX;
 use crate::acceptor::{Chains, Mark};
-use crate::durations::{HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, STANDBY_PROMISED};
+use crate::durations::{
+    HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, SHARED_STANDBY_PROMISED,
+    STANDBY_PROMISED,
+};
 use crate::overlay::{Holdings, Progress};
 use crate::{Heartbeat, Lack, Message, Route};
 
@@ -114,6 +117,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&self.cx.me).is_some());
         let (interval, promised) = match heartbeat.route.lets_rest(placement, &self.cx.me) {
             _ if heartbeat.idle => (IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED),
+            true if placement.on_one_host => (SHARED_STANDBY_PROMISED, SHARED_STANDBY_PROMISED),
             true => (STANDBY_PROMISED, STANDBY_PROMISED),
             false => (HEARTBEAT, HEARTBEAT),
         };
