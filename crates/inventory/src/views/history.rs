@@ -3,7 +3,7 @@
 //! Only recent blocks keep their parts and outcomes. An older one keeps its public part, and its other parts are made
 //! again from the book's own records.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, LedgerId, 
 
 use super::deadlines::Changes;
 use super::extract::{self, BookNews, Extract, Holder, Keys, Part, Party, Public, SideNews};
+use super::recent::{Recent, Retired};
 use super::shares::{self, Shares, Sparse};
 use super::speaks_for;
 use super::standings::{self, Listed};
@@ -27,13 +28,14 @@ use crate::side::{Authority, Side, SideMark};
 use crate::storage::{CHUNK_ITEMS, Chunk};
 use crate::sweep::Pruned;
 
-/// Recent blocks keep this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
+/// Recent blocks keep at most this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
 /// seconds at 25,000 bundles a second.
 const RECENT_BYTES_PER_HOT_CHUNK: usize = 300_000;
 
 /// What it takes to make a block's extracts.
 struct Source {
     height: Height,
+    time_ms: u64,
     public: Bytes,
     secret: Hash,
     batches: Vec<(Author, Placed)>,
@@ -82,10 +84,7 @@ struct Kept {
 #[derive(Default)]
 pub struct History {
     blocks: BTreeMap<Hash, Kept>,
-    /// The pruned blocks that still have their parts and outcomes, oldest first: each with its size, and whether the book
-    /// has its records.
-    recent: VecDeque<(Hash, usize, bool)>,
-    recent_bytes: usize,
+    recent: Recent,
     /// Chunks as they were before they were pruned, while some block here has records in them.
     unpruned: BTreeMap<u64, Chunk>,
     forgotten: Height,
@@ -124,23 +123,17 @@ impl History {
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
     pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
-        let Some(Kept { made: Some(made), receipts, .. }) = self.blocks.get(&block) else { return };
+        let Some(Kept { source, made: Some(made), receipts }) = self.blocks.get(&block) else { return };
         let parts: usize = made.parts.iter().map(|part| size_of::<Part>() + 2 * size_of::<Hash>() + part.size()).sum();
         let bytes = parts + receipts.as_ref().map_or(0, |receipts| receipts.size());
-        self.recent.push_back((block, bytes, committed));
-        self.recent_bytes += bytes;
-        while self.recent_bytes > hot_chunks * RECENT_BYTES_PER_HOT_CHUNK && self.age_one() {}
-    }
-
-    /// Drops what can be made again or done without of the oldest recent block, if there is one.
-    fn age_one(&mut self) -> bool {
-        let Some((block, bytes, committed)) = self.recent.pop_front() else { return false };
-        self.recent_bytes -= bytes;
-        if let Some(kept) = self.blocks.get_mut(&block) {
-            kept.receipts = None;
-            kept.made.take_if(|_| committed || kept.source.book.is_none());
+        self.recent.push(Retired { block, time_ms: source.time_ms, bytes, committed });
+        while let Some(oldest) = self.recent.pop_excess(hot_chunks * RECENT_BYTES_PER_HOT_CHUNK) {
+            // Only what can be made again or done without is dropped.
+            if let Some(kept) = self.blocks.get_mut(&oldest.block) {
+                kept.receipts = None;
+                kept.made.take_if(|_| oldest.committed || kept.source.book.is_none());
+            }
         }
-        true
     }
 
     pub fn forget(&mut self, up_to: Height) {
@@ -225,7 +218,7 @@ impl Inventory {
             is_snapshot: false,
         })
         .into();
-        let source = Source { height: draft.height, public, secret, batches, sides, book };
+        let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
         // The book has all of this block's records, and a chunk that was set aside may be another branch's.
         Making { made: self.make_parts(&source, &BTreeMap::new()), source }
     }
@@ -290,6 +283,7 @@ impl Inventory {
     /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
     pub(super) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
         let Kept { source, made, receipts } = self.history.blocks.get(block)?;
+        self.history.recent.on_extract(source.time_ms);
         let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned));
         let Made { parts, tree } = made.as_ref().or(remade.as_ref())?;
         let is_shown = |(position, part): &(u32, &Part)| {

@@ -10,6 +10,7 @@ mod export;
 mod extract;
 mod history;
 mod mirror;
+mod recent;
 mod restore;
 mod shares;
 mod standings;
