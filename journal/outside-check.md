@@ -1,0 +1,130 @@
+# An outside check of the promises
+
+A model that wrote none of the code listed the promises, recorded what clients sent and got back while nodes failed, and checked
+each record. It also reviewed every change to an existing fault test since 0.1.0 (207feaa). All runs were on `small`, on one
+machine with 32 cores that other builds and simulations kept busy.
+
+## The promises
+
+| | Promise | Judged here by |
+|---|---|---|
+| P1 | A certified bundle stays on every ledger, through crashes of any or all processes. | both checkers |
+| P2 | No reader sees some legs of a bundle and not others. | both |
+| P3 | No unit is held by two committed bundles, in one partition or two. | both |
+| P4 | A read shows a prefix of the order and includes its tokens. A `latest` read is linearizable. | both |
+| P5 | Base chains keep committing while a ledger is cut off or overlap is lacking. | `chimera faults` |
+| P6 | A ledger doesn't fork, and can bring its free units home whatever a partner does. | `chimera faults`, for a dark partner only |
+| P7 | No validator or account can stop another account's bookings or move the end of its holds. | one scripted case of a costly booking; faulty validators are left to the simulator |
+| P8 | A marketplace is sent nothing of another's bookings beyond availability. | a search of gateways' disks, and their reads |
+| API | Keys, refusals, lowest units, holds, moves, searches, feeds, retirement, caps, rotation and `overlap` answers are [as documented](../docs/guarantees.md#promises). | `chimera check` |
+| Disks | An old, empty or damaged disk is caught up or repaired before it votes or answers. | both, and scripted cases |
+| Progress | Each step of a fault run takes under 30 s. | `chimera faults` |
+
+## Method
+
+Besides `chimera faults`, `bench` and `check`, there was a second client and checker of about 220 lines of Python, written from
+`docs/api.md` alone. Its 40 writers book, cancel and move scarce units in two partitions, and its 16 readers favour the process
+that was just hit. It kills all validators or all processes at once, pauses and cuts off a minority or half of the core, darkens a
+ledger, and restarts validators and gateways on old and empty disks, also together with a kill of all validators. It then kills
+everything, repeats 1,000 keys, and reads every booking, and every pool at every validator. Each read must equal a replay of the
+answers up to its height. Four lies are planted in each record, and all must be found. It has no BLS code, so a sample of 3% of
+the certificates goes through `chimera verify`.
+
+There were also 28 scripts that each reproduce one fault of 0.1.0: eight of disks and twenty of answers, keys and clients.
+
+## The last runs
+
+No run gave a wrong answer. **Three fault runs failed to make progress on 46dc246, and their causes are not mended.** The load
+average was 125 to 230 while they failed.
+
+| Run on 46dc246 | Result |
+|---|---|
+| `faults --wan --loss 1 --wide` (779001) | **Failed.** After two of the four core validators were killed and came back, the partition of all three ledgers had a gap of 35 s and went through ten terms. So starvation is eased but not cured. |
+| `faults --wide --faults damage,wipe,rollback,kill-all` (779003) | **Failed**, and not through load. A bad page hit the header of the newest log file on two validators, which costs the whole file with its latest votes. They hold 44% of rail, which stopped in `air+rail` for the remaining 200 s. That fault is meant to stay within what the network repairs by itself, so it will fail again now and then. |
+| `faults --wan --loss 1 --wide --drills` (779002) | **Failed**: the last `validators set` of `lose-overlap` changed nothing. The runner shows only standard error, which was empty. Probably the command refused for fear of losing the quorum. |
+| `faults` (779004), `faults --wan` (779011) | Passed, at a lower load. |
+| `bench` and `check`: `holiday`, `rush`, `hot-city`, `moves` and `churn`, for 15 s each at 1,500 a second, with two marketplaces, WAN delay and 1% loss | Passed, 620,000 lines. |
+| The second checker, with WAN delay and 1% loss | Passed: 9,711 bundles and 30,000 reads. |
+| The second checker, with neither | Passed: 18,217 bundles and 40,000 reads. |
+| P8 | A gateway with only its account's key has none of its rival's booking keys on its disk, and shows none in reads. |
+| The scripts | 26 passed, and two don't build. |
+
+Two commits followed, on standbys' heartbeats and on the outcomes that validators keep. They address none of those failures, so the
+passes below, with new seeds and at a lower load, don't cancel them.
+
+| Run on 19e6058 | Result |
+|---|---|
+| `faults`: `--wan --loss 1 --wide` (780001), the same with `--drills` (780002), `--wide --faults damage,wipe,rollback,kill-all` (780003) | Passed, 380,000 lines. |
+| `bench` and `check`, as above | Passed, 620,000 lines. |
+| The second checker, with WAN delay and 1% loss | Passed: 9,723 bundles and 29,000 reads. |
+| The scripts | 23 passed, and two don't build. The three of the Python and TypeScript clients weren't repeated. |
+
+## Earlier runs, and what they found
+
+| Commit | Run | Result |
+|---|---|---|
+| 337f312 | `faults`: `--wan --loss 1 --wide` (seed 771001), `--wide --faults damage,wipe,rollback,kill-all` (771003), no flags (771004) | **All three failed** the 30 s limit, at a load average of up to 290. No wrong answers. |
+| 337f312 | `faults --wan --wide --drills` (771002) | **Failed**: `validators set` ended with an error in `lose-overlap`. No wrong answers. |
+| 337f312, 0.1.0 | `faults --wan` (771011), side by side | **337f312 failed**, with no bundle for 33.6 s after `kill-all`. 0.1.0 passed, with 5.5 s. |
+| 337f312 | `bench` and `check`, five workloads | Passed, 680,000 lines. |
+| 337f312 | The scripts | 23 passed, and two don't build. Three were started together and spoiled each other's build of the clients; one at a time they passed, on a later commit. |
+| 337f312, 2afba03 | The second checker, with WAN delay and 1% loss | Passed, with 8,202 and 9,741 bundles. |
+| ad7bd2c | `faults --wan --loss 1 --wide --drills` (772002) | Passed. |
+| efef195 | `faults --loss 1 --wide --faults damage,wipe,rollback,kill-all` (774003) | Passed. |
+| efef195 | `faults --wan --loss 1 --wide` (774001) | **Failed** with 320 violations, all false. |
+| 58c7804 | Seeds 771003, 771004 and 771011 again, after the fix below, at a load of 190 to 297 | Passed. The longest gap was 31.7 s, in 771004. In 771011 it was 12.0 s, as for 0.1.0 beside it. |
+
+**Starved validators never settled on a leader.** The first guess was that the machine was just too busy, and the run beside 0.1.0
+disproved that. Threads lagged by over a second, yet each new leader was called silent within 0.7 s, because the margin ignored
+long stalls. 9025990 lengthens it.
+
+**The checker took a `pending` answer for an error.** A move that was answered `pending` with the reason `unsettled` committed
+0.9 s later, as the API allows. The checker assumed that it had changed nothing. With the reason taken off the two such lines, the
+same history has no violation. 18d3aee mends the checker, which now passes that history unchanged.
+
+**The tools for trying several marketplaces give no privacy.** `localnet up --marketplaces` and `deploy/generate.sh` give every
+gateway every operator's key, so each stores its rivals' booking keys. P8 was therefore checked on a gateway with those keys taken
+out of its config, after a restart of the network. Without that restart it went on being sent them, as `docs/privacy.md` warns.
+
+## Changes to existing tests
+
+No limit on time or events in an existing test was raised. The simulator's seeds give other runs after any change of the code, so they can't be compared.
+
+### Looser
+
+| Where | Change | Judgement |
+|---|---|---|
+| `check`, holds | A hold counted as possibly released from 9 s after its deadline, measured from when it was first *sent*. | **Wrongly looser.** A planted double sale that 0.1.0 reports passed. Mended in a70444b, and now caught. |
+| `check`, cancels of some legs | Such bookings were left out of the comparison between partitions. | **A hole** in a new feature: a planted double sale passed. Mended in a70444b, and now caught. |
+| `check`, `unsettled` | Any answer with that reason counted as having no effect. | Wrong for `pending` ones, and gave false alarms. Since 18d3aee only refusals count so. |
+| `check`, other cases | It doesn't judge lowest units for legs that share a pool or on pools with closures or rules, the units that a move says it left, or the last height of a feed's page that ends in a solo move. Retired pools don't count against a cap. | Each follows a documented change of the API. |
+| Simulator, 0ec6f72 | During an outage, a move that is put off as `unsettled` need not be answered. | Follows the API. It must be answered after the merge, and free units must still come home. The new guard is coarse: any unsettled joint block excuses it, even an empty one. |
+| Simulator, ecd7329 | That guard skips a put-off revocation of one booking, and revocations need no answer during an outage or with a rogue partner. | A new operation, which needs every ledger. No check of 0.1.0 is lost. |
+| Simulator, holds and caps | A lapsed hold may read as expired and its units may be moved. Retired pools may stop counting against a cap at once. | Documented. New checks forbid confirming such a hold, and require that its units come home. |
+| Simulator, damaged logs | Damage need no longer cost a validator its standing. | Replaced by an exact check: it does so if and only if its latest votes may be missing. |
+| Simulator, gateways | Booking reads go unchecked where a replica says that it doesn't cover the account. Gateways are no longer offered a forged past, and their snapshots aren't compared. | **Partly looser.** The first takes the word of the code under test. Comparing their feeds with validators' makes up for some of it. |
+| Simulator, the mix | There are 19 draws of adversaries for 15, and moves and withdrawals are 7% of orders for 10%. | Each old case is a little rarer in a seed, and none is gone. |
+| `faulty_leaders.rs`, a locked tail | The case of a sent 1b that is missing from the log now has it logged, with 60 s for 300. | Sound only because every 1b is synced again. |
+
+### As strict, or stricter
+
+| Where | Change |
+|---|---|
+| `modelcheck`, the probe replica | It has a vote key of its own, one more way to be given blocks, and 30 ms in which to fetch them. Any way that yields a vote counts, so the model allows more votes than before. |
+| `modelcheck`, `start_together` | Peers report the replica's latest set in place of epoch 0, so it still votes after a handover. Old scenarios and their expectations are unchanged. |
+| `setup.rs` | The old command must now be refused, and another that adds the same validator must succeed. |
+| `faults.rs`, `chimera faults` | There are 13 rounds for 12, and a test of six more drills. The limits are the same. Damage comes last, so a seed gives another order. Certificates are checked against the whole request. |
+| `hostile.rs`, `delivery.rs` | Only the wire's version, header length and greeting changed. |
+| `forgeries.rs`, `long_solo.rs`, `gluttony.rs` | Markers come from members or give way to bundles, since others' are now refused. The assertions are the same. |
+| `partner.rs`, `waste.rs`, `guards.rs`, the fakes | Helpers and signatures changed, and no assertion. |
+| The checker's own tests | Three sound histories had to become more exact to pass. The inventory test builds its stock without a CSV file. |
+| Simulator, the rest | It has one more clock skew, checks of block times, merges and disclosure, and more faults. Forged imports start from one in 32 of validators' decisions, for one in 8 of the fewer gateways'. |
+
+Peers on one machine use datagrams only when loss is injected. So the fault tests in `chimera/tests/faults.rs`, which inject
+none, run over TCP alone. The runs above with `--loss 1` cover datagrams.
+
+## Not checked
+
+Real power cuts, separate machines, `tessera`, Byzantine processes, and closures, rules, revocations and cancels of some legs under
+faults on real processes. Two scripts, which forge certificates with one ledger's keys or with retired keys, couldn't be built,
+since they need a `blst` library with LTO bitcode and the local build has none.
