@@ -44,20 +44,38 @@ The same load for 10 s, unchecked. Both sides were built with 16 code generation
 
 The third run of the first and last rows was profiled. The two large partitions fall from 22 blocks a second to between 9 and 12.
 
+## After two changes
+
+Since 7454977 a resting standby on one host gets four heartbeats a second. Since 19e6058 only a validator that feeds a gateway keeps 48 MB of recent outcomes, and the
+others keep 3 MB or 1.5 s. These runs have both changes, on ab6ea6c, and the command of the first table. Every history passed.
+
+| Build | CPU that the host took | p50 | p99 | Committed/s | Missed | GiB | Timeouts |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 207feaa | 8% | 308 | 475 | 25,000 | 0 | 11 | 1,572 |
+| Both changes | 14% | 2,976 | missed | 18,850 | 18,963 | 19 | 1,194 |
+| 207feaa | 38% | 1,428 | 4,854 | 23,500 | 0 | 12 | 2,927 |
+| Both changes | 37% | 8,667 | missed | 10,400 | 136,869 | 14 | 2,009 |
+| 207feaa | 32% | 1,333 | 4,538 | 24,900 | 0 | 12 | 2,065 |
+| Both changes | 17% | 3,342 | missed | 17,550 | 28,828 | 18 | 1,275 |
+| Both changes, 15,000/s for 12 s, unchecked | 15% | 589 | 1,859 | 15,000 | 0 | 16 | 880 |
+
+All that was missed was turned away as overload. The host was crowded, so these runs don't show what the changes gain: memory was lower, but fewer bookings had been made.
+They do show that 207feaa keeps up with a third of its CPU gone, and that the newer build doesn't with a seventh gone. This build has no run on a quiet host.
+
 ## The causes
 
 - **Every validator makes every block's extracts**, since the header commits to them. That adds [about 2 µs](private-gateways.md) to a booking. On separate machines it is a twentieth of
-  a core at this rate. Here over a hundred validators pay it for each booking, which is three cores or more on a machine that was already over 80% busy. The profile shows it as records that are
-  decoded and encoded again just after they were written (`Answer`, `Held`, `Units`), and as the sorting and packing of effects. No line takes more than 1% of the machine.
-- **Every validator keeps up to 48 MB of recent parts and outcomes for each partition**, although only a few feed a gateway. That fits the 15 GiB more.
-  The store is bounded, and these short runs spend much of their time filling it.
-- **Heartbeats wake the standbys.** On one host their blocks are held back so that they wake three times a second, but the leader sends them twenty heartbeats in that second. 0.1.0 had none.
-  The last row above sends a resting standby four. That saved 0.7 and 0.4 cores in the two pairs of runs. The median was lower in both and p99 in one.
+  a core at most at this rate. Here over a hundred validators pay it for each booking, and they use about three cores more, on a machine that was already over 80% busy. The profile shows it as records that are
+  decoded and encoded again just after they were written (`Answer`, `Held`, `Units`), and as the sorting and packing of effects. None of those lines takes over 1% of the machine.
+- **Every validator kept up to 48 MB of recent parts and outcomes for each partition**, although only a few feed a gateway. That fits the 15 GiB more.
+  The store is bounded, and the runs of 10 s spent much of their time filling it.
+- **Heartbeats woke the standbys.** On one host their blocks are held back so that they wake three times a second, but the leader sent them twenty heartbeats in that second. 0.1.0 had none.
+  Sending a resting standby four saved 0.7 and 0.4 cores in the two pairs of runs of a70444b. The median was lower in both and p99 in one.
+  The price is that a standby on one host notices a silent leader up to 225 ms later. Failover there wasn't timed again.
 
 The rest of the two cores that were lost before private gateways is unexplained.
 
 ## What to try next
 
 - Cut a booking's shares while it is executed, from values that are at hand, instead of reading its record back.
-- Keep recent parts only on validators that have a follower. Outcomes can't be made again, so this needs care when a gateway changes its source.
 - Allow a leader on one host a longer silence, at the price of slower failover there.
