@@ -49,6 +49,8 @@ pub struct Timing {
     /// The bytes that each ledger of a shared partition may make a replica hold by working solo. It must be the same on
     /// every replica too.
     pub allowance: u64,
+    /// All of the partition's validators in the genesis share one host, and so its cores and its disk.
+    pub on_one_host: bool,
 }
 
 impl Timing {
@@ -70,7 +72,7 @@ impl Timing {
         let read_interval = block_interval.unwrap_or(by_size(SHARED_INTERVAL_PER_VALIDATOR));
         let block_interval = block_interval.unwrap_or(usual);
         let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
-        Timing { block_interval, read_interval, timeout, ..least }
+        Timing { block_interval, read_interval, timeout, on_one_host: shared, ..least }
     }
 }
 
@@ -82,6 +84,7 @@ impl Default for Timing {
             timeout: Duration::from_millis(500),
             window: WINDOW,
             allowance: 512 << 20,
+            on_one_host: false,
         }
     }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use chimera_consensus::{Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
-use chimera_store::{Durability, Store};
+use chimera_store::{Durability, OsDirectory, Store};
 use chimera_types::{Hash, Identity, PartitionId, encode};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
@@ -63,7 +63,8 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         true => launcher.data.store(partition)?,
         false => launcher.data.mirror_store(partition, &roles)?,
     };
-    let store = Store::open(&path, durability)?;
+    let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
+    let store = Store::open_in(Arc::new(OsDirectory::open(&path)?.with_zeros_ahead(!timing.on_one_host)), durability)?;
     let seed = random()?;
     let inventory = chimera_inventory::Config {
         seed: std::array::from_fn(|i| seed[i]),
@@ -76,7 +77,6 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         true => Inventory::new(network.clone(), partition, inventory),
         false => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
-    let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let config = chimera_consensus::Config {
         network,
         partition,

@@ -32,7 +32,7 @@ pub use directory::{Access, Directory, File};
 pub use error::StoreError;
 pub use format::{RECORD_BYTES_MAX, place_of};
 pub use memory::MemoryDirectory;
-pub use os::create_durably;
+pub use os::{OsDirectory, create_durably};
 pub use pieces::Pieces;
 pub use scrub::Scrub;
 pub use store::{Durability, Store, Ticket};

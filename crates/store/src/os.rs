@@ -3,6 +3,7 @@
 use std::fs::{self, DirBuilder, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
@@ -14,12 +15,16 @@ use crate::{Access, Directory, File, StoreError};
 
 /// A write of the log never waits behind more than this of one piece.
 const BULK_WRITE_BYTES: usize = 128 << 10;
+const ZEROS_AHEAD_BYTES: u64 = 256 << 10;
+/// On Linux, rustix's own `DSYNC` is `O_SYNC`, which syncs the file's times as well.
+const DATA_SYNC: OFlags = OFlags::from_bits_retain(libc::O_DSYNC.cast_unsigned());
 const WRITING: OFlags = OFlags::RDWR.union(OFlags::CREATE);
 
 pub struct OsDirectory {
     path: PathBuf,
     /// Locked for as long as the store is open.
     handle: fs::File,
+    zeros_ahead: bool,
 }
 
 impl OsDirectory {
@@ -30,10 +35,17 @@ impl OsDirectory {
         create_durably(&path).map_err(failed)?;
         let handle = fs::File::open(&path).map_err(failed)?;
         match handle.try_lock() {
-            Ok(()) => Ok(OsDirectory { path, handle }),
+            Ok(()) => Ok(OsDirectory { path, handle, zeros_ahead: false }),
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: directory() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
+    }
+
+    /// Fills a new log file with zeros a little ahead of its records. A page that was written before needs no entry in the
+    /// file system's journal, so it syncs three times as fast. That doubles the bytes until files are recycled, so leave
+    /// it off for a disk that a whole network shares; see `journal/log.md`.
+    pub fn with_zeros_ahead(self, zeros_ahead: bool) -> OsDirectory {
+        OsDirectory { zeros_ahead, ..self }
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
@@ -74,19 +86,19 @@ impl Directory for OsDirectory {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
-        // On Linux, rustix turns `DSYNC` into `O_SYNC`, which syncs the file's times as well.
-        let direct = if access == Access::Direct { self.open_direct(name, WRITING | OFlags::DSYNC)? } else { None };
+        let direct = if access == Access::Direct { self.open_direct(name, WRITING | DATA_SYNC)? } else { None };
         let syncs_itself = direct.is_some();
         let flags = if access == Access::Read { OFlags::RDONLY } else { WRITING };
         let file = direct.map_or_else(|| self.open_with(name, flags), Ok)?;
-        Ok(Box::new(OsFile { file, syncs_itself }))
+        Ok(Box::new(OsFile { file, syncs_itself, zeros_ahead: syncs_itself && self.zeros_ahead, blank: 0..0 }))
     }
 
     /// Goes around the page cache. Filling that costs more than the rest of a snapshot, and delays every process.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let direct = self.open_direct(name, WRITING)?;
         let file = direct.map_or_else(|| self.open_with(name, WRITING), Ok)?;
-        let (mut file, mut memory) = (OsFile { file, syncs_itself: false }, Vec::new());
+        let (mut file, mut memory) =
+            (OsFile { file, syncs_itself: false, zeros_ahead: false, blank: 0..0 }, Vec::new());
         file.reserve(bytes.len().max(1) as u64)?;
         for (offset, part) in (0..).step_by(BULK_WRITE_BYTES).zip(bytes.chunks(BULK_WRITE_BYTES)) {
             let pages = pages_in(&mut memory, part.len());
@@ -133,6 +145,17 @@ impl Directory for OsDirectory {
 struct OsFile {
     file: fs::File,
     syncs_itself: bool,
+    zeros_ahead: bool,
+    /// What is reserved and still to be filled with zeros. It lies beyond all that was written through this handle.
+    blank: Range<u64>,
+}
+
+/// Where a recycled file's written pages end. Without an answer, all of them are filled again.
+fn first_hole(_file: &fs::File) -> u64 {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::seek(_file, rustix::fs::SeekFrom::Hole(0)).unwrap_or(0);
+    #[cfg(not(target_os = "linux"))]
+    0
 }
 
 impl File for OsFile {
@@ -153,10 +176,21 @@ impl File for OsFile {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        let end = offset + bytes.len() as u64;
+        if end <= self.blank.start || self.blank.is_empty() {
+            return self.file.write_all_at(bytes, offset);
+        }
+        self.blank.start = (end + ZEROS_AHEAD_BYTES).min(self.blank.end).max(end);
+        let mut memory = Vec::new();
+        let pages = pages_in(&mut memory, (self.blank.start - offset) as usize);
+        pages[..bytes.len()].copy_from_slice(bytes);
+        self.file.write_all_at(pages, offset)
     }
 
     fn reserve(&mut self, length: u64) -> io::Result<()> {
+        if self.zeros_ahead {
+            self.blank = first_hole(&self.file)..length;
+        }
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
             Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INTR) => Ok(()),
             reserved => Ok(reserved?),
@@ -165,5 +199,32 @@ impl File for OsFile {
 
     fn sync(&mut self) -> io::Result<()> {
         if self.syncs_itself { Ok(()) } else { self.file.sync_data() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::PAGE_BYTES;
+
+    #[test]
+    fn zeros_run_ahead_of_the_records_and_stop_at_what_is_reserved() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, page) = (folder.path().join("log"), PAGE_BYTES as u64);
+        let file = fs::File::options().read(true).write(true).create_new(true).open(&path).unwrap();
+        let mut log = OsFile { file, syncs_itself: false, zeros_ahead: true, blank: 0..0 };
+        let length = 2 * ZEROS_AHEAD_BYTES + 8 * page;
+        log.reserve(length).unwrap();
+        log.write_at(0, &[1; PAGE_BYTES]).unwrap();
+        assert_eq!(log.blank, page + ZEROS_AHEAD_BYTES..length);
+
+        // Each write repeats the last page, and the final ones go beyond the reservation.
+        for number in 1..length / page + 2 {
+            let pages = [[number as u8; PAGE_BYTES], [number as u8 + 1; PAGE_BYTES]];
+            log.write_at((number - 1) * page, pages.as_flattened()).unwrap();
+        }
+        let written = fs::read(&path).unwrap();
+        assert_eq!(written.len() as u64, length + 2 * page);
+        assert!(written.chunks(PAGE_BYTES).zip(1..).all(|(page, number)| page == [number; PAGE_BYTES]));
     }
 }
