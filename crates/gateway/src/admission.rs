@@ -1,4 +1,4 @@
-//! Bounds what is in flight. The HTTP side asks here before it hands an operation to a desk, so a refusal costs the
+//! Bounds what is in flight. The HTTP side asks here before it hands an operation to a partition, so a refusal costs the
 //! partition's thread nothing.
 
 use std::sync::Arc;
@@ -30,11 +30,26 @@ pub struct Gate {
     refused: AtomicBool,
 }
 
+/// The gates of one party, the account or a ledger, in one partition.
+pub struct Gates {
+    pub writes: Arc<Gate>,
+    /// Only the account uses it.
+    pub bulky_writes: Arc<Gate>,
+    pub reads: Arc<Gate>,
+}
+
 /// An operation's share of a gate, until it is dropped.
 pub struct Permit {
     gate: Arc<Gate>,
     work: u64,
     bytes: u64,
+}
+
+impl Default for Gates {
+    fn default() -> Gates {
+        let (writes, reads) = Default::default();
+        Gates { writes, bulky_writes: Gate::with_room(BULKY_WORK_IN_FLIGHT_MAX).into(), reads }
+    }
 }
 
 impl Default for Gate {

@@ -1,29 +1,36 @@
 //! Chimera's HTTP API, and the two processes that serve it: the gateway and the validator.
 //!
-//! A request is parsed and admitted on the HTTP side (`http`), and crosses as a job to the `desk` on its partition's
-//! thread. The desk signs writes in batches and holds reads until they may be answered. Answers return through a
-//! mailbox (`reply`), and become JSON on the HTTP side again.
+//! A request is parsed and admitted in `http`, and the `router` takes it to the `service` on its partition's thread.
+//! There the `batcher` signs writes in batches, and `queries` holds reads until they may be answered. Answers return
+//! through a mailbox (`reply`), and become JSON in `http` again.
 
+// Each group imports only from those above it.
 pub mod admission;
-mod authority;
 mod config;
-mod console;
-mod desk;
-mod drain;
-mod health;
-mod http;
-mod inbox;
-mod job;
+mod errors;
 mod log;
-mod metrics;
-mod office;
-mod process;
 mod reply;
 pub mod status;
-mod tokens;
+
+mod shared;
+
+mod troubles;
+mod view;
+
+mod batcher;
+mod queries;
+
+mod workflows;
+
+mod router;
+
+mod http;
+mod service;
+
+mod process;
 
 pub use config::*;
 pub use http::lines;
+pub use http::tokens::Tokens;
 pub use log::Log;
 pub use process::*;
-pub use tokens::Tokens;

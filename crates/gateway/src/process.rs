@@ -12,16 +12,17 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::authority::Authority;
-use crate::desk::Desk;
-use crate::drain::Phase;
+use crate::config::{ApiConfig, GatewayConfig, ValidatorConfig};
+use crate::http::api::Api;
 use crate::http::listen::{self, Listener};
+use crate::http::metrics::Metrics;
+use crate::http::routes;
 use crate::http::seats::Seats;
-use crate::http::{Api, routes};
-use crate::metrics::Metrics;
-use crate::office::Office;
-use crate::tokens::Keyring;
-use crate::{ApiConfig, GatewayConfig, ValidatorConfig, health};
+use crate::http::tokens::Keyring;
+use crate::router::Router;
+use crate::service::Service;
+use crate::shared::{Authority, Phase, Shared, probe_disk};
+use crate::troubles;
 
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
@@ -38,7 +39,7 @@ pub struct Server {
     workers: Vec<Runtime>,
     node: Node<()>,
     address: SocketAddr,
-    office: Arc<Office>,
+    router: Arc<Router>,
     seats: Arc<Seats>,
 }
 
@@ -49,13 +50,13 @@ impl Server {
         ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
         let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
         let workers = std::thread::available_parallelism().map_or(1, usize::from).min(GATEWAY_WORKERS_MAX);
-        Server::start(&config.node, role, &config.api, workers, Office::new(network, authority)?)
+        Server::start(&config.node, role, &config.api, workers, Shared::new(network, authority)?)
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {
         let network = read_genesis(&config.node.genesis)?;
         let authority = Authority::of_validator(config, &network);
-        Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Office::new(network, authority)?)
+        Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Shared::new(network, authority)?)
     }
 
     fn start(
@@ -63,10 +64,10 @@ impl Server {
         role: Role,
         api: &ApiConfig,
         workers: usize,
-        office: Office,
+        shared: Shared,
     ) -> Result<Server> {
-        let office = Arc::new(office);
-        let keyring = Keyring::open(&api.tokens, office.network.clone())?;
+        let shared = Arc::new(shared);
+        let keyring = Keyring::open(&api.tokens, shared.network())?;
         let tls = api.tls.as_ref().map(listen::acceptor).transpose()?;
         let worker = |_| Builder::new_multi_thread().worker_threads(1).thread_name("api").enable_all().build();
         let workers: Vec<_> =
@@ -78,22 +79,29 @@ impl Server {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
         }
 
-        let shared = office.clone();
+        let router = Arc::new(Router::new(shared.clone()));
+        let served = router.clone();
         let data_dir = &node.data_dir;
-        let node = Node::start(node, role, move |partition, replica: &mut _| Desk::new(&shared, partition, replica))?;
-        office.connect(node.handle());
-        health::probe_disk(Arc::downgrade(&office), data_dir)?;
-        workers[0].spawn(health::log_changes(office.clone()));
+        let node =
+            Node::start(node, role, move |partition, replica: &mut _| Service::new(&served, partition, replica))?;
+        shared.connect(node.handle());
+        probe_disk(Arc::downgrade(&shared.health), data_dir)?;
+        workers[0].spawn(troubles::log_changes(shared.clone()));
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);
-        let router = routes::router(Arc::new(Api { office: office.clone(), keyring, metrics, registry }));
+        let routes = routes::router(Arc::new(Api {
+            shared: shared.clone(),
+            router: router.clone(),
+            keyring,
+            metrics,
+            registry,
+        }));
         let handles = workers.iter().map(|worker| worker.handle().clone()).collect();
         let seats = Seats::new();
-        workers[0]
-            .spawn(Listener { tls, router, seats: seats.clone(), office: office.clone() }.serve(listener, handles));
+        workers[0].spawn(Listener { tls, router: routes, seats: seats.clone(), shared }.serve(listener, handles));
         tracing::info!(%address, "serving the API");
-        Ok(Server { workers, node, address, office, seats })
+        Ok(Server { workers, node, address, router, seats })
     }
 
     /// Where the API listens.
@@ -106,7 +114,7 @@ impl Server {
     pub fn run(self) -> Result<()> {
         let _entered = self.workers[0].enter();
         let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let (node, office, seats) = (self.node.handle(), self.office.clone(), self.seats.clone());
+        let (node, router, seats) = (self.node.handle(), self.router.clone(), self.seats.clone());
         self.workers[0].spawn(async move {
             let mut signalled = async || {
                 tokio::select! {
@@ -117,7 +125,7 @@ impl Server {
             signalled().await;
             tokio::select! {
                 () = signalled() => {}
-                () = drain(&office, &seats) => {}
+                () = drain(&router, &seats) => {}
             }
             node.stop();
         });
@@ -126,12 +134,12 @@ impl Server {
 }
 
 /// Returns once others lead in this validator's place and every client has its answers, or each has had its time.
-async fn drain(office: &Office, seats: &Seats) {
+async fn drain(router: &Router, seats: &Seats) {
     tracing::info!("stopping: answering what was accepted");
-    let leads = || office.running().into_iter().any(|partition| office.door(partition).leads.load(Relaxed));
-    office.drain.enter(Phase::Draining);
+    let leads = || router.running().into_iter().any(|partition| router.route(partition).leads.load(Relaxed));
+    router.shared().drain.enter(Phase::Draining);
     tokio::join!(wait_while(leads, HANDOFF_MAX), wait_while(|| seats.has_clients(), DRAIN_MAX));
-    office.drain.enter(Phase::Closing);
+    router.shared().drain.enter(Phase::Closing);
     wait_while(|| seats.has_clients(), CLOSE_MAX).await;
 }
 

@@ -1,4 +1,4 @@
-//! The way back from a desk to a client. Answers cross threads in batches, and become JSON only on arrival.
+//! The way back from a partition to a client. Answers cross threads in batches, and become JSON only on arrival.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -6,14 +6,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use chimera_inventory::Receipts;
-use chimera_ops::{Assurance, OpError, Outcome, Place, PoolNames, Salt, Tally};
-use chimera_types::{Height, Proof};
+use chimera_ops::wire::Key;
+use chimera_ops::{Assurance, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
+use chimera_types::{Height, LedgerId, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-
-use crate::desk::Source;
-use crate::job::Write;
-use crate::metrics::Class;
 
 /// A client with this many bytes of answers waiting gets no more reads, whose answers can be far larger than they are.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -46,6 +43,47 @@ pub enum Answer {
     Certified(Certified),
     /// A pool's free, booked and pending units.
     Counts([u32; 3], Source),
+}
+
+/// The blocks that an answer came from.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub partition: PartitionId,
+    pub ledger: Option<LedgerId>,
+    pub height: Height,
+    pub committed: Height,
+}
+
+impl Source {
+    /// An answer that says nothing yet but where it is from.
+    pub fn outcome(self, network: &Network) -> Outcome {
+        let Source { partition, ledger, height, committed } = self;
+        // The committed block is named too, since its verdicts are part of the answer.
+        let side = (height > committed).then_some(Place { partition, ledger, height });
+        let token = Token::new(network, side.into_iter().chain([Place { partition, ledger: None, height: committed }]));
+        Outcome { status: Status::Ok, height: Some(height), token: Some(token), ..Outcome::default() }
+    }
+}
+
+/// The kinds of operation that are counted apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Book,
+    Amend,
+    Operator,
+    Read,
+    Unparsed,
+}
+
+impl Class {
+    pub fn of(op: &Operation) -> Class {
+        match op {
+            Operation::Book(_) => Class::Book,
+            Operation::Cancel(_) | Operation::Confirm(_) => Class::Amend,
+            _ if op.is_read() => Class::Read,
+            _ => Class::Operator,
+        }
+    }
 }
 
 /// Which request an answer is for.
@@ -98,23 +136,13 @@ impl SharedProof {
     }
 }
 
-impl Certified {
-    /// For the command at this position of the batch at that position in the block.
-    pub fn new(
-        write: &mut Write,
-        assurance: Assurance,
-        (receipts, entry, command): (&Arc<Receipts>, usize, usize),
-        proof: &Arc<SharedProof>,
-    ) -> Certified {
-        let (names, salt, sealed) = (std::mem::take(&mut write.names), write.salt, write.sealed);
-        let (receipts, proof) = (receipts.clone(), proof.clone());
-        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new() }
-    }
-}
-
 impl Answer {
     pub fn error(key: Option<&str>, error: OpError) -> Answer {
         Outcome::error(key, error).into()
+    }
+
+    pub fn pending(network: &Network, partition: PartitionId, key: &Key) -> Answer {
+        Outcome::pending(&key.to_string(), network.partition_name(partition)).into()
     }
 
     fn estimated_bytes(&self) -> usize {

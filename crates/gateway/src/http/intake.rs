@@ -1,4 +1,4 @@
-//! From a client's JSON to a job for a desk: parsing, permission and admission.
+//! From a client's JSON to a job for a partition: parsing, permission and admission.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -6,46 +6,51 @@ use std::time::Instant;
 
 use chimera_ops::limits::{OPERATION_BYTES_MAX, PAGE_DEFAULT};
 use chimera_ops::{ErrorCode, Feed, ListBookings, OpError, Operation, PoolNames, Request, Search, ledger_named};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, Network, PartitionId};
 
-use super::Api;
+use super::api::Api;
+use super::tokens::Roles;
 use crate::admission::{BULKY_WORK_MIN, Gate};
-use crate::desk::Read;
-use crate::job::{self, Job, Query, Task, Write};
-use crate::metrics::Class;
-use crate::office::Office;
-use crate::reply::{Answer, Label, Mailbox, Outbox, Reply};
-use crate::tokens::Roles;
+use crate::batcher::Write;
+use crate::errors::{self, unauthorized};
+use crate::queries::{Query, Read};
+use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
+use crate::router::{Job, Router};
+use crate::shared::Shared;
+use crate::workflows::Workflow;
 
 /// The work of reading one pool or booking.
 const READ_WORK: u64 = 5;
 
 /// Takes some requests of one client, and hands them over together.
 pub struct Intake<'a> {
-    office: &'a Office,
+    shared: &'a Shared,
+    router: &'a Router,
+    network: Arc<Network>,
     roles: &'a Roles,
     mailbox: &'a Arc<Mailbox>,
     received: Instant,
-    trays: &'a mut Trays,
+    scratch: &'a mut Scratch,
 }
 
 /// Where an intake sorts its requests. A stream keeps them for their room.
 #[derive(Default)]
-pub struct Trays {
-    by_partition: Vec<Tray>,
+pub struct Scratch {
+    by_partition: Vec<Bucket>,
     outbox: Outbox,
 }
 
 #[derive(Default)]
-struct Tray {
+struct Bucket {
     jobs: Vec<Job>,
-    glances: Vec<Query>,
+    inline_reads: Vec<Query<Workflow>>,
 }
 
 impl<'a> Intake<'a> {
-    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>, trays: &'a mut Trays) -> Intake<'a> {
-        trays.by_partition.resize_with(api.office.network.partitions().len(), Tray::default);
-        Intake { office: &api.office, roles, mailbox, received: Instant::now(), trays }
+    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
+        let network = api.shared.network();
+        scratch.by_partition.resize_with(network.partitions().len(), Bucket::default);
+        Intake { shared: &api.shared, router: &api.router, network, roles, mailbox, received: Instant::now(), scratch }
     }
 
     pub fn take(&mut self, line: u64, json: &[u8]) {
@@ -54,7 +59,7 @@ impl<'a> Intake<'a> {
             Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
         };
         let class = Class::of(&request.op);
-        if let Err(error) = self.office.drain.admit() {
+        if let Err(error) = self.shared.drain.admit() {
             return self.refuse(line, class, request.op.key(), error);
         }
         let (reply, bytes) = (self.reply(line, class), json.len() as u64);
@@ -73,24 +78,24 @@ impl<'a> Intake<'a> {
     }
 
     pub fn refuse(&mut self, line: u64, class: Class, key: Option<&str>, error: OpError) {
-        self.trays.outbox.post(self.reply(line, class), Answer::error(key, error));
+        self.scratch.outbox.post(self.reply(line, class), Answer::error(key, error));
     }
 
     pub fn dispatch(self) {
-        let Trays { by_partition, outbox } = self.trays;
-        for (partition, Tray { jobs, glances }) in (0..).zip(by_partition) {
-            if !glances.is_empty() {
-                self.office.glance(partition, glances, jobs, outbox);
+        let Scratch { by_partition, outbox } = self.scratch;
+        for (partition, Bucket { jobs, inline_reads }) in (0..).zip(by_partition) {
+            if !inline_reads.is_empty() {
+                self.router.read_inline((&self.network, partition), inline_reads, jobs, outbox);
             }
             if !jobs.is_empty() {
-                self.office.send(partition, jobs, outbox);
+                self.router.send(partition, jobs, outbox);
             }
         }
         outbox.flush();
     }
 
-    fn tray(&mut self, partition: PartitionId) -> &mut Tray {
-        &mut self.trays.by_partition[usize::from(partition)]
+    fn bucket(&mut self, partition: PartitionId) -> &mut Bucket {
+        &mut self.scratch.by_partition[usize::from(partition)]
     }
 
     fn reply(&self, line: u64, class: Class) -> Reply {
@@ -98,7 +103,7 @@ impl<'a> Intake<'a> {
     }
 
     fn write(&mut self, request: &Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
-        let Office { network, authority, .. } = self.office;
+        let (network, authority) = (&*self.network, &self.shared.authority);
         let (wait_ms, assurance, op) = (request.wait_ms(), request.assurance.unwrap_or_default(), &request.op);
         let partition = op.partition(network)?;
         let operator = self.ledger(op.operator())?;
@@ -114,7 +119,7 @@ impl<'a> Intake<'a> {
         let gate = self.gate(partition, operator, op);
         // Under overload most are refused, and hashing their names first would only add to it.
         if gate.as_ref().is_ok_and(|gate| gate.refuses()) {
-            return Err(job::overloaded());
+            return Err(errors::overloaded());
         }
         let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
         let command = op.compile(network, salt)?;
@@ -122,11 +127,11 @@ impl<'a> Intake<'a> {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
 
-        let permit = gate?.admit(command.body.work(), bytes).ok_or_else(job::overloaded)?;
+        let permit = gate?.admit(command.body.work(), bytes).ok_or_else(errors::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let write =
             Write { command, names, salt, operator, assurance, wait_ms, sealed, put_off_at: None, reply, permit };
-        self.tray(partition).jobs.push(Job::Write(Box::new(write)));
+        self.bucket(partition).jobs.push(Job::Write(Box::new(write)));
         Ok(())
     }
 
@@ -137,16 +142,16 @@ impl<'a> Intake<'a> {
         operator: Option<LedgerId>,
         op: &Operation,
     ) -> Result<&'a Arc<Gate>, OpError> {
-        if operator.is_none() && self.office.door(partition).solo.load(Relaxed) {
-            return Err(job::solo());
+        if operator.is_none() && self.router.route(partition).solo.load(Relaxed) {
+            return Err(errors::solo());
         }
-        let counter = self.office.counter(partition, operator)?;
+        let gates = self.router.gates(partition, operator)?;
         let bulky = matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN);
-        Ok(if bulky { &counter.bulky_writes } else { &counter.writes })
+        Ok(if bulky { &gates.bulky_writes } else { &gates.writes })
     }
 
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
-        let partition = request.op.partition(&self.office.network)?;
+        let partition = request.op.partition(&self.network)?;
         let (side, items) = match &request.op {
             Operation::ReadPool(read) => (Some(&read.ledger), 1),
             Operation::Search(Search { ledger, pools, limit, .. }) if !pools.is_empty() => {
@@ -163,47 +168,42 @@ impl<'a> Intake<'a> {
             op if op.operator_role().is_some() => self.require(self.ledger(op.operator_role())?)?,
             Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_) => {
                 self.require(None)?;
-                self.office.authority.account.as_ref().ok_or_else(|| unauthorized("this node serves no account"))?;
+                self.shared.authority.account.as_ref().ok_or_else(|| unauthorized("this node serves no account"))?;
             }
             _ if *self.roles == Roles::default() => return Err(unauthorized("the token is no longer valid")),
             _ => {}
         }
-        let mut places = request.places(&self.office.network)?;
+        let mut places = request.places(&self.network)?;
         places.retain(|place| place.partition == partition);
 
-        let gate = &self.office.counter(partition, side)?.reads;
-        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(job::overloaded)?;
+        let gate = &self.router.gates(partition, side)?.reads;
+        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let wait_ms = request.wait_ms();
         let read = Read::new(request.op, side, request.consistency.unwrap_or_default(), places);
-        let (is_glance, tray) = (read.is_glance(), self.tray(partition));
-        let query = Query { task: Task::Read(read), wait_ms, reply, permit };
-        if is_glance {
-            tray.glances.push(query)
+        let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
+        let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
+        if is_inline {
+            bucket.inline_reads.push(query)
         } else {
-            tray.jobs.push(Job::Query(query))
+            bucket.jobs.push(Job::Query(query))
         }
         Ok(())
     }
 
     fn ledger(&self, name: Option<&str>) -> Result<Option<LedgerId>, OpError> {
-        name.map(|name| ledger_named(&self.office.network, "ledger", name)).transpose()
+        name.map(|name| ledger_named(&self.network, "ledger", name)).transpose()
     }
 
     /// Checks that the token is that of a ledger's operator, or for `None` the account's.
     fn require(&self, operator: Option<LedgerId>) -> Result<(), OpError> {
         match operator {
             None if !self.roles.account => Err(unauthorized("this takes an account's token")),
-            Some(ledger) if !self.roles.operator_of.contains(&ledger) => Err(unauthorized(format!(
-                "this takes the token of {}'s operator",
-                self.office.network.ledger(ledger).name
-            ))),
+            Some(ledger) if !self.roles.operator_of.contains(&ledger) => {
+                Err(unauthorized(format!("this takes the token of {}'s operator", self.network.ledger(ledger).name)))
+            }
             _ => Ok(()),
         }
     }
-}
-
-pub fn unauthorized(message: impl Into<String>) -> OpError {
-    OpError::new(ErrorCode::Unauthorized, message)
 }
 
 /// The key of an operation that is invalid in some other way.

@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::seats::{Seat, Seats};
 use crate::config::Tls;
-use crate::office::Office;
+use crate::shared::Shared;
 
 const HTTP2_STREAMS_MAX: u32 = 1_024;
 /// A connection's window is that of all its streams, so that one which isn't being read holds up no other.
@@ -67,14 +67,14 @@ pub struct Listener {
     pub tls: Option<TlsAcceptor>,
     pub router: Router,
     pub seats: Arc<Seats>,
-    pub office: Arc<Office>,
+    pub shared: Arc<Shared>,
 }
 
 impl Listener {
     /// Gives each connection to the worker that has the fewest, for good: tasks that move between threads cost more in
     /// wake-ups and cold caches than the balance is worth.
     pub async fn serve(self, listener: TcpListener, workers: Vec<Handle>) {
-        let (shared, workers) = (Arc::new(self), workers.into_iter().map(Arc::new).collect::<Vec<_>>());
+        let (this, workers) = (Arc::new(self), workers.into_iter().map(Arc::new).collect::<Vec<_>>());
         loop {
             let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
                 Ok(socket) => socket,
@@ -84,13 +84,13 @@ impl Listener {
                     continue;
                 }
             };
-            let seat = shared.seats.take().await;
+            let seat = this.seats.take().await;
             let Some(worker) = workers.iter().min_by_key(|worker| Arc::strong_count(worker)) else { return };
-            let (shared, load) = (shared.clone(), worker.clone());
+            let (this, load) = (this.clone(), worker.clone());
             worker.spawn(async move {
                 tokio::select! {
                     () = seat.evicted() => {}
-                    ended = shared.greet(socket, &seat) => if let Err(error) = ended {
+                    ended = this.greet(socket, &seat) => if let Err(error) = ended {
                         tracing::debug!(%error, "a client's connection failed");
                     },
                 }
@@ -134,9 +134,9 @@ impl Listener {
         let socket = Lent { socket: Some(socket), lender: Some(lender) };
         let mut connection = Box::pin(http.serve_connection(TokioIo::new(socket), service));
         // One that comes while the process drains has a moment for its request, so that `/readyz` can say why.
-        let grace = if self.office.drain.admit().is_ok() { Duration::ZERO } else { LINGER_MAX };
+        let grace = if self.shared.drain.admit().is_ok() { Duration::ZERO } else { LINGER_MAX };
         let drained = async {
-            self.office.drain.begun().await;
+            self.shared.drain.begun().await;
             tokio::time::sleep(grace).await;
         };
         tokio::select! {

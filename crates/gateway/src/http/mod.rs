@@ -1,24 +1,14 @@
 //! The HTTP side: it parses requests and writes answers, so that the partitions' threads do neither.
 
+pub mod api;
+mod console;
 mod intake;
 pub mod lines;
 pub mod listen;
+pub mod metrics;
 mod render;
 pub mod routes;
 pub mod seats;
+mod status;
 mod stream;
-
-use std::sync::Arc;
-
-use prometheus_client::registry::Registry;
-
-use crate::metrics::Metrics;
-use crate::office::Office;
-use crate::tokens::Keyring;
-
-pub struct Api {
-    pub office: Arc<Office>,
-    pub keyring: Keyring,
-    pub metrics: Metrics,
-    pub registry: Registry,
-}
+pub mod tokens;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use chimera_ops::{Outcome, Tally, Token};
-use chimera_types::Hash;
+use chimera_types::{Hash, Network};
 
-use super::Api;
+use super::api::Api;
 use crate::reply::{Answer, Certified, Letter, SharedProof};
 
 /// A stream that shares proofs refers only to the last this many that it carried.
@@ -29,16 +29,22 @@ impl Renderer {
     }
 
     /// Appends one line, and returns the outcome's HTTP status.
-    pub fn write(&mut self, Letter { label, answer }: Letter, now: Instant, json: &mut Vec<u8>) -> u16 {
+    pub fn write(
+        &mut self,
+        Letter { label, answer }: Letter,
+        network: &Network,
+        now: Instant,
+        json: &mut Vec<u8>,
+    ) -> u16 {
         let (mut outcome, proof) = match answer {
             Answer::Ready(outcome) => (*outcome, None),
             Answer::Certified(certified) => {
                 self.api.metrics.time_stages(label.received, &certified, now);
-                (self.outcome(&certified), Some(certified.proof))
+                (Renderer::outcome(&certified, network), Some(certified.proof))
             }
             Answer::Counts(counts, source) => {
                 let [free, booked, pending] = counts.map(|count| Some(Tally::Count(count)));
-                (Outcome { free, booked, pending, ..source.outcome(&self.api.office.network) }, None)
+                (Outcome { free, booked, pending, ..source.outcome(network) }, None)
             }
         };
         outcome.line = self.numbered.then_some(label.line);
@@ -66,10 +72,10 @@ impl Renderer {
     }
 
     /// The outcome, with all of its certificate but the proof.
-    fn outcome(&self, certified: &Certified) -> Outcome {
+    fn outcome(certified: &Certified, network: &Network) -> Outcome {
         let Certified { names, salt, assurance, receipts, entry, command, arrivals, .. } = certified;
-        let receipt = receipts.receipt(*entry, *command).expect("the desk saw that the entry had effect");
-        let mut outcome = receipt.outcome_with(&self.api.office.network, names, *salt, *assurance, None);
+        let receipt = receipts.receipt(*entry, *command).expect("the batcher saw that the entry had effect");
+        let mut outcome = receipt.outcome_with(network, names, *salt, *assurance, None);
         outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
         outcome
     }

@@ -19,14 +19,17 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::intake::{Intake, Trays, unauthorized};
+use super::api::Api;
+use super::intake::{Intake, Scratch};
+use super::metrics::exposition;
 use super::render::Renderer;
 use super::seats::Seat;
-use super::{Api, stream};
-use crate::metrics::{Class, exposition};
-use crate::reply::Mailbox;
-use crate::status::{self, Status, TroubleKind};
-use crate::tokens::{Credential, Roles};
+use super::tokens::{Credential, Roles};
+use super::{console, status, stream};
+use crate::errors::unauthorized;
+use crate::reply::{Class, Mailbox};
+use crate::status::{Status, TroubleKind};
+use crate::troubles::troubles;
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
 const JSON: &str = "application/json";
@@ -55,7 +58,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
 
 pub fn router(api: Arc<Api>) -> Router {
     let missing = async || respond(404, error_json(OpError::new(ErrorCode::Invalid, "there is no such route")));
-    Router::from(documented()).fallback(missing).with_state(api).merge(crate::console::router())
+    Router::from(documented()).fallback(missing).with_state(api).merge(console::router())
 }
 
 /// A request that failed before it became an operation.
@@ -107,7 +110,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let advice = "send a token of this node as `Authorization: Bearer TOKEN`";
         let caller = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
         // Each new connection would make the process wait a little longer.
-        api.office.drain.admit().map_err(Failure)?;
+        api.shared.drain.admit().map_err(Failure)?;
         match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).is_some_and(|seat| seat.admit_client()) {
             true => Ok(caller),
             false => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
@@ -131,8 +134,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
     let body = tokio::time::timeout(BODY_WAIT_MAX, Limited::new(body, OPERATION_BYTES_MAX).collect()).await;
-    let (mailbox, mut trays) = (Arc::<Mailbox>::default(), Trays::default());
-    let mut intake = Intake::new(&api, &caller.roles, &mailbox, &mut trays);
+    let (mailbox, mut scratch) = (Arc::<Mailbox>::default(), Scratch::default());
+    let mut intake = Intake::new(&api, &caller.roles, &mailbox, &mut scratch);
     match body {
         Ok(Ok(body)) => intake.take(0, &body.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
@@ -149,7 +152,7 @@ async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Res
         mailbox.arrival().await;
         if let Some(letter) = mailbox.take().pop() {
             let mut json = Vec::new();
-            let status = Renderer::for_one(api).write(letter, Instant::now(), &mut json);
+            let status = Renderer::for_one(api.clone()).write(letter, &api.shared.network(), Instant::now(), &mut json);
             return respond(status, json);
         }
     }
@@ -190,7 +193,7 @@ async fn operate_many(
     (status = 401, description = "`unauthorized`", body = Outcome),
 ))]
 async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
-    Json(status::gather(&api.office, true).await)
+    Json(status::gather(&api.router, true).await)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -209,8 +212,8 @@ struct Me {
     (status = 401, description = "`unauthorized`", body = Outcome),
 ))]
 async fn get_me(State(api): State<Arc<Api>>, Caller { roles, .. }: Caller) -> Json<Me> {
-    let operates = roles.operator_of.iter().map(|&ledger| api.office.network.ledger(ledger).name.clone());
-    Json(Me { account: api.office.authority.account.clone(), books: roles.account, operates: operates.collect() })
+    let operates = roles.operator_of.iter().map(|&ledger| api.shared.network().ledger(ledger).name.clone());
+    Json(Me { account: api.shared.authority.account.clone(), books: roles.account, operates: operates.collect() })
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -232,10 +235,10 @@ async fn get_sets(
     _: Caller,
     options: Result<Query<SetsOptions>, QueryRejection>,
 ) -> Result<Json<SetHistory>, Failure> {
-    let named = |name: String| api.office.network.partition_named(&name);
+    let named = |name: String| api.shared.network().partition_named(&name);
     let unknown = || Failure(OpError::invalid("partition", "there is no such partition"));
     let only = options?.0.partition.map(|name| named(name).ok_or_else(unknown)).transpose()?;
-    status::handovers(&api.office, only).await.map(Json).map_err(Failure)
+    status::handovers(&api.router, only).await.map(Json).map_err(Failure)
 }
 
 /// Whether the process is alive.
@@ -250,13 +253,13 @@ async fn healthz() -> &'static str {
     (status = 503, description = "Why it is not", body = String),
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
-    let troubles = crate::health::troubles(&api.office);
-    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables(api.office.role())) {
+    let troubles = troubles(&api.shared);
+    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables(api.shared.role())) {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
     }
-    let running = api.office.running();
-    let behind = running.iter().filter(|&&partition| api.office.counter(partition, None).is_err());
-    let names: Vec<_> = behind.map(|&partition| api.office.network.partition_name(partition)).collect();
+    let (running, network) = (api.router.running(), api.shared.network());
+    let behind = running.iter().filter(|&&partition| !api.router.route(partition).is_ready(None));
+    let names: Vec<_> = behind.map(|&partition| network.partition_name(partition)).collect();
     match (running.is_empty(), names.is_empty()) {
         (false, true) => (StatusCode::OK, "ready\n".into()),
         (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "replicating no partition yet\n".into()),
@@ -273,8 +276,8 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
 ))]
 async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
     // If every validator called the roll at every scrape, each would have to connect to all the others.
-    let status = status::gather(&api.office, api.office.authority.is_gateway()).await;
-    let text = exposition(&api.registry, &status, &api.office);
+    let status = status::gather(&api.router, api.shared.authority.is_gateway()).await;
+    let text = exposition(&api.registry, &status, &api.shared);
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
 }
 

@@ -1,5 +1,5 @@
 //! Shares out the API's connections, so that clients can use up neither the process's files nor the room for its
-//! health checks. A *stranger* is a connection on which no valid token has come yet.
+//! health checks. A connection is *anonymous* until a valid token comes on it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 const CLIENTS_MAX: usize = 8_192;
 /// The connections that clients with a token can never take.
-const STRANGERS_MIN: usize = 256;
+const ANONYMOUS_MIN: usize = 256;
 
 pub struct Seats {
     free: Arc<Semaphore>,
@@ -26,7 +26,7 @@ pub struct Seats {
 struct State {
     arrivals: u64,
     /// By order of arrival.
-    strangers: BTreeMap<u64, Arc<Signals>>,
+    anonymous: BTreeMap<u64, Arc<Signals>>,
     clients: BTreeMap<u64, Arc<Signals>>,
 }
 
@@ -51,8 +51,8 @@ impl Seats {
     /// Half of the process's files are left for its logs and peers.
     pub fn new() -> Arc<Seats> {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let total = (files / 2).min(CLIENTS_MAX + STRANGERS_MIN);
-        let clients_max = total - STRANGERS_MIN.min(total / 4);
+        let total = (files / 2).min(CLIENTS_MAX + ANONYMOUS_MIN);
+        let clients_max = total - ANONYMOUS_MIN.min(total / 4);
         if clients_max < CLIENTS_MAX {
             tracing::info!(files, connections = clients_max, "the limit on open files limits the API's connections");
         }
@@ -60,10 +60,10 @@ impl Seats {
         Arc::new(Seats { free, clients_max, opened: Instant::now(), state: Mutex::default() })
     }
 
-    /// Closes the oldest stranger's connection if there is no other room.
+    /// Closes the oldest anonymous connection if there is no other room.
     pub async fn take(self: &Arc<Self>) -> Arc<Seat> {
         if self.free.available_permits() == 0
-            && let Some((_, oldest)) = self.state.lock().strangers.pop_first()
+            && let Some((_, oldest)) = self.state.lock().anonymous.pop_first()
         {
             oldest.evicted.notify_one();
         }
@@ -71,7 +71,7 @@ impl Seats {
         let (mut state, signals) = (self.state.lock(), Arc::<Signals>::default());
         state.arrivals += 1;
         let number = state.arrivals;
-        state.strangers.insert(number, signals.clone());
+        state.anonymous.insert(number, signals.clone());
         Arc::new(Seat { seats: self.clone(), number, signals, _permit })
     }
 
@@ -90,7 +90,7 @@ impl Seat {
         }
         let mut state = self.seats.state.lock();
         if state.clients.len() < self.seats.clients_max {
-            if let Some(signals) = state.strangers.remove(&self.number) {
+            if let Some(signals) = state.anonymous.remove(&self.number) {
                 signals.is_client.store(true, Relaxed);
                 state.clients.insert(self.number, signals);
             }
@@ -119,7 +119,7 @@ impl Seat {
 impl Drop for Seat {
     fn drop(&mut self) {
         let mut state = self.seats.state.lock();
-        state.strangers.remove(&self.number);
+        state.anonymous.remove(&self.number);
         state.clients.remove(&self.number);
     }
 }

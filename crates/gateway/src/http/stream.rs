@@ -1,4 +1,4 @@
-//! `/v1/stream`: one task for each stream reads lines, hands them to the desks in batches, and writes the answers.
+//! `/v1/stream`: one task for each stream reads lines, hands them to the partitions in batches, and writes the answers.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,12 +11,12 @@ use futures_util::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::Api;
-use super::intake::{Intake, Trays};
+use super::api::Api;
+use super::intake::{Intake, Scratch};
 use super::lines::{Line, Lines};
 use super::render::Renderer;
+use super::tokens::Credential;
 use crate::reply::{Letter, Mailbox};
-use crate::tokens::Credential;
 
 /// A stream is not read while it has this many lines unanswered, or this many bytes of answers that the client
 /// hasn't taken.
@@ -36,7 +36,7 @@ struct Stream {
     mailbox: Arc<Mailbox>,
     renderer: Renderer,
     lines: Lines,
-    trays: Trays,
+    scratch: Scratch,
     received: u64,
     answered: u64,
     unparsed: Bytes,
@@ -53,7 +53,7 @@ pub fn open(api: Arc<Api>, credential: Credential, input: Body, share_proofs: bo
         credential,
         mailbox: Arc::default(),
         lines: Lines::new(OPERATION_BYTES_MAX),
-        trays: Trays::default(),
+        scratch: Scratch::default(),
         received: 0,
         answered: 0,
         unparsed: Bytes::new(),
@@ -69,8 +69,8 @@ impl Stream {
         let (mailbox, mut ended, mut drained_at) = (self.mailbox.clone(), false, Instant::now());
         let mut watchdog = tokio::time::interval(STALL_MAX / 4);
         watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let office = self.api.office.clone();
-        let mut drain = std::pin::pin!(office.drain.begun());
+        let shared = self.api.shared.clone();
+        let mut drain = std::pin::pin!(shared.drain.begun());
         while !(ended && self.unparsed.is_empty() && self.answered == self.received && self.unsent.is_empty()) {
             if self.unsent.is_empty() {
                 drained_at = Instant::now();
@@ -121,7 +121,7 @@ impl Stream {
         let slice = self.unparsed.split_to(self.unparsed.len().min(SLICE_BYTES_MAX));
         // Asking again for each slice makes a revoked token useless on streams that are already open.
         let roles = self.api.keyring.roles(&self.credential).unwrap_or_default();
-        let mut intake = Intake::new(&self.api, &roles, &self.mailbox, &mut self.trays);
+        let mut intake = Intake::new(&self.api, &roles, &self.mailbox, &mut self.scratch);
         self.lines.feed(&slice, |line| {
             match line {
                 Line::Whole(json) => intake.take(self.received, json),
@@ -134,12 +134,13 @@ impl Stream {
 
     fn render_slice(&mut self) {
         let (now, end) = (Instant::now().into_std(), self.unsent.len() + SLICE_BYTES_MAX);
+        let network = self.api.shared.network();
         self.unsent.reserve(SLICE_BYTES_MAX.min(ANSWER_BYTES * self.unrendered.len()));
         while self.unsent.len() < end
             && let Some(letter) = self.unrendered.next()
         {
             self.answered += 1;
-            self.renderer.write(letter, now, &mut self.unsent);
+            self.renderer.write(letter, &network, now, &mut self.unsent);
         }
     }
 }

@@ -8,14 +8,15 @@ mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_node::roll::{Attendance, Call, Presence, RollCall};
-use chimera_types::{Identity, LedgerId, SetId, ValidatorSet};
+use chimera_node::roll::{Call, Presence, RollCall};
+use chimera_types::{Identity, LedgerId, SetId};
 
-use self::attendant::{Attendant, seats};
+use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::verdict::{Answer, Verdict};
-use super::Context;
-use crate::health::Findings;
+use crate::router::Roll;
+use crate::shared::Findings;
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
+use crate::view::Context;
 
 const POLL_MS: u64 = 20;
 /// After this long the silent are called again, and those who don't reach their leader are asked about others.
@@ -25,15 +26,10 @@ const SILENCE_WAIT_MS: u64 = 1_000;
 const REACH_WAIT_MS: u64 = 1_500;
 /// How long from its start a roll call's result is used.
 const ROLL_LIFE_MS: u64 = 3_000;
-const LEADERS_PER_LEDGER: usize = 3;
 
-const WATCH_INTERVAL_MS: u64 = 2_000;
 /// A doubt about the quorum must outlast a change of leader, which is no time for everyone to dial everyone.
 const DOUBT_MIN_MS: u64 = 3 * WATCH_INTERVAL_MS;
 const DOUBTFUL_ROLL_GAP_MS: u64 = 10_000;
-
-/// Why each validator of each ledger can't vote, if it can't.
-pub type Roll = BTreeMap<(LedgerId, Identity), Option<Absence>>;
 
 #[derive(Default)]
 struct Round {
@@ -62,12 +58,6 @@ pub(super) struct Roster {
     pub findings: Findings,
 }
 
-fn attendance(set: &ValidatorSet, is_present: impl Fn(&Identity) -> bool) -> Attendance {
-    let (present, missing): (Vec<_>, Vec<_>) = set.validators.iter().partition(|v| is_present(&v.card.identity));
-    let [here, away] = [&present, &missing].map(|part| part.iter().map(|v| u64::from(v.weight)).sum::<u64>());
-    Attendance { spare_weight: here as i64 - chimera_trust::quorum(here + away) as i64, missing: missing.len() as u32 }
-}
-
 fn members<'a>(context: &'a Context) -> impl Iterator<Item = Identity> + 'a {
     let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
     sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity)
@@ -81,7 +71,7 @@ fn leaders(context: &Context) -> impl Iterator<Item = (LedgerId, Identity)> + us
 fn watches(ledger: LedgerId, context: &Context) -> bool {
     let is_member = |me| context.replica.sets().latest(ledger).weight_of(&me) > 0;
     context.ledgers() == [ledger]
-        && (context.office.authority.is_gateway() || context.office.identity().is_some_and(is_member))
+        && (context.shared.authority.is_gateway() || context.shared.identity().is_some_and(is_member))
 }
 
 impl Round {
@@ -112,11 +102,11 @@ impl Roster {
 
     fn on_presence(&mut self, from: Identity, presence: Presence, context: &Context) {
         let Some(round_trip_ms) = context.now_ms.checked_sub(presence.sent_ms) else { return };
-        if Some(from) != context.office.identity() {
-            context.office.health.note_answer();
+        if Some(from) != context.shared.identity() {
+            context.shared.health.note_answer();
         }
         if presence.caller_has_twin {
-            context.office.health.note_twin();
+            context.shared.health.note_twin();
         }
         let doubt_ms = round_trip_ms / 2;
         let lead_ms = presence.wall_ms.wrapping_sub(context.wall_ms).wrapping_add(doubt_ms) as i64;
@@ -138,7 +128,7 @@ impl Roster {
 
     fn call(&self, to: Vec<Identity>, leaders: Vec<Identity>, context: &mut Context) {
         if !to.is_empty() {
-            let health = &context.office.health;
+            let health = &context.shared.health;
             let votes = seats(context).iter().any(|seat| seat.votes)
                 && !health.disk_is_stuck()
                 && self.findings.clock_error_ms.is_none();
@@ -215,11 +205,11 @@ impl Roster {
     /// Judges the answers to the last turn's calls, and makes the next.
     fn watch(&mut self, context: &mut Context) {
         let Some((ledger, leader)) = leaders(context).next() else { return };
-        let (now_ms, me, watches) = (context.now_ms, context.office.identity(), watches(ledger, context));
+        let (now_ms, me, watches) = (context.now_ms, context.shared.identity(), watches(ledger, context));
         self.heard.retain(|_, answer| now_ms < answer.presence.sent_ms + 3 * WATCH_INTERVAL_MS / 2);
         if !watches {
             self.findings = Findings::default();
-            if !context.office.authority.is_gateway() {
+            if !context.shared.authority.is_gateway() {
                 return;
             }
         }

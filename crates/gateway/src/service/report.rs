@@ -1,32 +1,19 @@
 //! What one partition contributes to the status.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Instant;
 
-use chimera_consensus::PartitionStatus;
-use chimera_inventory::Counts;
-use chimera_types::{CLOCK_TOLERANCE_MS, LedgerId, PartitionId, Secret, Sets, ValidatorSet};
+use chimera_types::{CLOCK_TOLERANCE_MS, Secret};
 use tokio::sync::oneshot;
 
-use super::Context;
-use super::lane::Lane;
-use super::roll::{Roll, Roster};
-use crate::health::Vitals;
+use super::roll::Roster;
+use crate::batcher::Batcher;
+use crate::router::{Report, Roll, Route};
+use crate::shared::Vitals;
+use crate::view::Context;
 
 const ROLL_CALL_POLL_MS: u64 = 20;
 /// Further requests for a report get none.
 const WAITING_MAX: usize = 1_024;
-
-pub struct Report {
-    pub status: PartitionStatus,
-    pub sets: Sets,
-    pub ready: bool,
-    pub oldest_pending_ms: Option<u64>,
-    pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
-    /// Empty without a roll call.
-    pub reachable: Roll,
-}
 
 #[derive(Default)]
 pub(super) struct Reporter {
@@ -35,13 +22,6 @@ pub(super) struct Reporter {
     /// The last write that the log had finished, and since when others have waited behind it.
     unwritten: Option<(u64, Instant)>,
     next_poll_ms: u64,
-}
-
-impl Report {
-    /// The set of each of the partition's ledgers.
-    pub fn serving(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
-        self.sets.ledgers().iter().map(|&ledger| self.sets.latest(ledger))
-    }
 }
 
 impl Reporter {
@@ -56,7 +36,7 @@ impl Reporter {
         (!self.waiting.is_empty()).then_some(self.next_poll_ms)
     }
 
-    pub fn turn(&mut self, lanes: &[Lane], roster: &mut Roster, context: &mut Context) {
+    pub fn turn(&mut self, route: &Route, batchers: &[Batcher], roster: &mut Roster, context: &mut Context) {
         if self.deadline_ms().is_none_or(|due_ms| context.now_ms < due_ms) {
             return;
         }
@@ -65,7 +45,7 @@ impl Reporter {
         for (sender, roll_call) in self.waiting.extract_if(.., |(_, roll_call)| !*roll_call || roll.is_some()) {
             let reachable = roll.as_ref().filter(|_| roll_call).cloned().unwrap_or_default();
             // The client may have left.
-            let _ = sender.send(report(lanes, reachable, context));
+            let _ = sender.send(report(route, batchers, reachable, context));
         }
     }
 
@@ -82,23 +62,23 @@ impl Reporter {
             findings: roster.findings,
             unwritten_since: self.unwritten.map(|(_, since)| since),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),
-            account_is_refused: context.vantage().is_ready(None)
-                && context.office.authority.signers.get(&None).is_some_and(refused),
+            account_is_refused: context.view().is_ready(None)
+                && context.shared.authority.signers.get(&None).is_some_and(refused),
             repairs: replica.repairs(),
             is_on_dropped_fork: context.ledgers().iter().any(|&ledger| replica.is_on_dropped_fork(ledger)),
         };
-        context.office.health.update(context.partition, Some(vitals));
+        context.shared.health.update(context.partition, Some(vitals));
     }
 }
 
-fn report(lanes: &[Lane], reachable: Roll, context: &Context) -> Report {
+fn report(route: &Route, batchers: &[Batcher], reachable: Roll, context: &Context) -> Report {
     let ends =
-        context.ledgers().iter().flat_map(|&ledger| context.vantage().peers(ledger).map(move |peer| (ledger, peer)));
-    let oldest_ms = lanes.iter().filter_map(Lane::oldest_sealed_ms).min();
+        context.ledgers().iter().flat_map(|&ledger| context.view().peers(ledger).map(move |peer| (ledger, peer)));
+    let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
-        ready: context.office.counter(context.partition, None).is_ok(),
+        ready: route.is_ready(None),
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
         channels: ends.map(|(ledger, peer)| ((ledger, peer), context.replica.app().channel(ledger, peer))).collect(),
         reachable,

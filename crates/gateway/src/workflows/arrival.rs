@@ -3,16 +3,16 @@
 
 use chimera_ops::wire::Key;
 use chimera_ops::{OpKind, Place, Sent};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, Network, PartitionId};
 
-use super::{Step, Vantage};
-use crate::job::Task;
+use crate::queries::Step;
 use crate::reply::{Answer, Certified};
+use crate::view::ReadView;
 
-/// A certified write, which visits each of its destinations' desks in turn.
+/// A certified write, which visits each of its destinations in turn.
 pub struct Arrival {
-    pub source: PartitionId,
-    pub key: Key,
+    source: PartitionId,
+    key: Key,
     certified: Certified,
     ledger: LedgerId,
     awaited: Vec<Sent>,
@@ -22,7 +22,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(source: PartitionId, ledger: LedgerId, key: Key, certified: Certified) -> Box<Arrival> {
+    pub(super) fn new(source: PartitionId, ledger: LedgerId, key: Key, certified: Certified) -> Box<Arrival> {
         let receipt = certified.receipts.receipt(certified.entry, certified.command);
         let leaf = receipt.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason.is_none());
         let revokes = leaf.as_ref().and_then(|leaf| leaf.notes).is_some_and(|notes| notes.op == OpKind::Revoke);
@@ -31,18 +31,22 @@ impl Arrival {
         Box::new(Arrival { source, key, certified, ledger, awaited, revokes, orders: None })
     }
 
-    pub(super) fn step(mut self: Box<Self>, vantage: Vantage) -> Step {
-        let (app, partition, ledger) = (vantage.replica.app(), vantage.partition, Some(self.ledger));
+    pub(super) fn give_up(&self, network: &Network) -> Answer {
+        Answer::pending(network, self.source, &self.key)
+    }
+
+    pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Box<Arrival>> {
+        let (app, partition, ledger) = (view.replica.app(), view.partition, Some(self.ledger));
         while let Some(&Sent { to, count }) = self.awaited.last() {
             if to != partition {
-                return Step::Forward(to, Task::Arrival(self));
+                return Step::Forward(to, self);
             }
             if app.channel(self.ledger, self.source).received < count {
-                return Step::Wait(Task::Arrival(self));
+                return Step::Wait(self);
             }
             let (ordered, done) = app.revocations(self.ledger);
             if self.revokes && done < *self.orders.get_or_insert(ordered) {
-                return Step::Wait(Task::Arrival(self));
+                return Step::Wait(self);
             }
             self.orders = None;
             let place = Place { partition, ledger, height: app.height(ledger) };

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use chimera_consensus::Standing;
 use chimera_node::roll::{Attendance, Call, Presence, RollCall, Seat};
-use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX};
+use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX, ValidatorSet};
 
 use super::verdict::Answer;
-use super::{Context, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance};
+use crate::view::Context;
 
+pub(super) const LEADERS_PER_LEDGER: usize = 3;
+pub(super) const WATCH_INTERVAL_MS: u64 = 2_000;
 /// How long another validator counts as reached after a call that it answered.
 const REACH_LIFE_MS: u64 = 1_500;
 const PROBE_GAP_MS: u64 = 200;
@@ -35,9 +37,15 @@ pub struct Attendant {
     count_due_ms: u64,
 }
 
+pub(super) fn attendance(set: &ValidatorSet, is_present: impl Fn(&Identity) -> bool) -> Attendance {
+    let (present, missing): (Vec<_>, Vec<_>) = set.validators.iter().partition(|v| is_present(&v.card.identity));
+    let [here, away] = [&present, &missing].map(|part| part.iter().map(|v| u64::from(v.weight)).sum::<u64>());
+    Attendance { spare_weight: here as i64 - chimera_trust::quorum(here + away) as i64, missing: missing.len() as u32 }
+}
+
 /// How this process stands toward each of the partition's ledgers.
 pub(super) fn seats(context: &Context) -> Vec<Seat> {
-    let (replica, lagging) = (&*context.replica, context.vantage().is_lagging());
+    let (replica, lagging) = (&*context.replica, context.is_lagging);
     let seat = |side: chimera_consensus::LedgerStatus| {
         let handover = replica.sets().handover(side.set).map_or(0, |handover| handover.header.draft.height);
         let votes = side.standing == Some(Standing::Ready) && side.ready && side.decided >= handover && !lagging;
@@ -66,14 +74,14 @@ impl Attendant {
         call.leaders.truncate(LEADERS_PER_LEDGER * LEDGERS_PER_PARTITION_MAX);
         call.leaders.retain(|leader| context.replica.is_validator(leader));
         let is_reached = |leader: &Identity| {
-            Some(*leader) == context.office.identity()
+            Some(*leader) == context.shared.identity()
                 || heard.get(leader).is_some_and(|answer| now_ms < answer.presence.sent_ms + REACH_LIFE_MS)
         };
         let (reached, mut unreached): (Vec<_>, Vec<_>) = call.leaders.into_iter().partition(is_reached);
         let presence = Presence {
             sent_ms: call.sent_ms,
             wall_ms: context.wall_ms,
-            disk_is_stuck: context.office.health.disk_is_stuck(),
+            disk_is_stuck: context.shared.health.disk_is_stuck(),
             sides: seats(context),
             reaches: names_leaders.then_some(reached),
             knows_caller,

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use chimera_ops::{ErrorCode, Operation, Outcome, Status};
+use chimera_ops::{ErrorCode, Outcome, Status};
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -11,37 +11,16 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-use crate::office::Office;
-use crate::reply::Certified;
+use crate::reply::{Certified, Class};
+use crate::shared::Shared;
 use crate::status::{self, Mode, TroubleKind};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
 const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
 
-/// The kinds of operation that are counted apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Class {
-    Book,
-    Amend,
-    Operator,
-    Read,
-    Unparsed,
-}
-
 const CLASS_NAMES: [&str; 5] = ["book", "amend", "operator", "read", "unparsed"];
 const RESULT_NAMES: [&str; 8] =
     ["committed", "refused", "pending", "ok", "overloaded", "partition_unavailable", "behind", "rejected"];
-
-impl Class {
-    pub fn of(op: &Operation) -> Class {
-        match op {
-            Operation::Book(_) => Class::Book,
-            Operation::Cancel(_) | Operation::Confirm(_) => Class::Amend,
-            _ if op.is_read() => Class::Read,
-            _ => Class::Operator,
-        }
-    }
-}
 
 /// Every series is made at the start, so that counting an outcome needs no look-up.
 pub struct Metrics {
@@ -99,7 +78,7 @@ impl Metrics {
 }
 
 /// The text of `/metrics`: the registry's series, and gauges from the status.
-pub fn exposition(registry: &Registry, status: &status::Status, office: &Office) -> Result<String, std::fmt::Error> {
+pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared) -> Result<String, std::fmt::Error> {
     type Labels = Vec<(&'static str, String)>;
     let mut gauges = Registry::with_prefix("chimera_status");
     let mut family = |name: &str, help: &str| {
@@ -135,9 +114,10 @@ pub fn exposition(registry: &Registry, status: &status::Status, office: &Office)
         let name = serde_json::to_value(kind).map_err(|_| std::fmt::Error)?;
         trouble(&[("kind", name.as_str().unwrap_or_default())], has(kind).into());
     }
+    let network = shared.network();
     // Without a roll call, as on a validator, the leaders' counts serve.
-    for (ledger, counted) in office.health.attendance().into_iter().filter(|_| !has(TroubleKind::CutOff)) {
-        let labels = [("ledger", office.network.ledger(ledger).name.as_str())];
+    for (ledger, counted) in shared.health.attendance().into_iter().filter(|_| !has(TroubleKind::CutOff)) {
+        let labels = [("ledger", network.ledger(ledger).name.as_str())];
         spare(&labels, counted.spare_weight as f64);
         missing(&labels, counted.missing.into());
     }

@@ -1,7 +1,7 @@
 //! Adds to a page of a search what is free in the ledger's other partitions.
 //!
 //! Each partition is counted at its own moment. A unit shows twice only if it moved in between, and then some
-//! partition has received more transfers than their source had sent. In that case the survey waits for the source to
+//! partition has received more transfers than their source had sent. In that case the search waits for the source to
 //! catch up, and starts over. If that fails, or a partition can't be counted here, the page goes out without.
 
 use std::collections::BTreeMap;
@@ -10,14 +10,14 @@ use chimera_inventory::{Counts, View};
 use chimera_ops::{Consistency, Outcome};
 use chimera_types::{LedgerId, PartitionId};
 
-use super::{Read, Step, Vantage};
-use crate::job::Task;
+use crate::queries::{Read, Step};
+use crate::view::ReadView;
 
 const RESTARTS_MAX: u8 = 4;
-/// How long a survey waits for a source to catch up.
+/// How long a search waits for a source to catch up.
 pub const CATCH_UP_WAIT_MS: u64 = 250;
 
-pub struct Survey {
+pub struct Search {
     read: Read,
     ledger: LedgerId,
     home: PartitionId,
@@ -30,6 +30,12 @@ pub struct Survey {
     lag: Option<Lag>,
 }
 
+pub enum Stage {
+    Counting(Box<Search>),
+    /// It reads its page again.
+    Restarted(Read),
+}
+
 /// `source` was counted before it had sent `to` this many transfers.
 #[derive(Clone, Copy)]
 struct Lag {
@@ -38,33 +44,33 @@ struct Lag {
     count: u64,
 }
 
-impl Survey {
-    pub(super) fn begin(read: Read, ledger: LedgerId, view: View, page: Outcome, vantage: Vantage) -> Step {
-        let (home, unvisited) = (vantage.partition, vantage.peers(ledger).collect());
+impl Search {
+    pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
+        let (home, unvisited) = (view.partition, view.peers(ledger).collect());
         let (channels, free) = Default::default();
-        let mut survey = Box::new(Survey { read, ledger, home, page, unvisited, channels, free, lag: None });
-        survey.note_channels(view, vantage);
-        survey.go_on()
+        let mut search = Box::new(Search { read, ledger, home, page, unvisited, channels, free, lag: None });
+        search.note_channels(state, view);
+        search.go_on()
     }
 
-    pub(super) fn step(mut self: Box<Self>, vantage: Vantage) -> Step {
-        let (app, ledger) = (vantage.replica.app(), self.ledger);
+    pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Stage> {
+        let (app, ledger) = (view.replica.app(), self.ledger);
         match self.lag {
-            None if !vantage.is_ready(Some(ledger)) || vantage.is_lagging() => Step::Answer(self.give_up().into()),
+            None if !view.is_ready(Some(ledger)) || view.is_lagging => Step::Answer(self.give_up().into()),
             None => {
                 let pools = self.page.pools.iter().flatten();
                 let free =
                     pools.map(|pool| app.read_pool(View::Decided, ledger, &pool.pool).free.len() as u32).collect();
-                self.free.insert(vantage.office.network.partition_name(vantage.partition).into(), free);
-                self.note_channels(View::Decided, vantage);
+                self.free.insert(view.network.partition_name(view.partition).into(), free);
+                self.note_channels(View::Decided, view);
                 self.go_on()
             }
             Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => {
                 self.read.restarts += 1;
-                Step::Forward(self.home, Task::Read(self.read))
+                Step::Forward(self.home, Stage::Restarted(self.read))
             }
             Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.give_up().into()),
-            Some(_) => Step::Wait(Task::Survey(self)),
+            Some(_) => Step::Wait(Stage::Counting(self)),
         }
     }
 
@@ -73,22 +79,22 @@ impl Survey {
         self.page
     }
 
-    fn note_channels(&mut self, view: View, vantage: Vantage) {
-        for peer in vantage.peers(self.ledger) {
-            self.channels.insert((vantage.partition, peer), vantage.replica.app().channel_in(view, self.ledger, peer));
+    fn note_channels(&mut self, state: View, view: ReadView) {
+        for peer in view.peers(self.ledger) {
+            self.channels.insert((view.partition, peer), view.replica.app().channel_in(state, self.ledger, peer));
         }
     }
 
-    fn go_on(mut self: Box<Self>) -> Step {
+    fn go_on(mut self: Box<Self>) -> Step<Stage> {
         if let Some(next) = self.unvisited.pop() {
-            return Step::Forward(next, Task::Survey(self));
+            return Step::Forward(next, Stage::Counting(self));
         }
         self.lag = self.channels.iter().find_map(|(&(to, source), counts)| {
             let sent = self.channels.get(&(source, to)).map_or(0, |counts| counts.sent);
             (counts.received > sent).then_some(Lag { source, to, count: counts.received })
         });
         match self.lag {
-            Some(lag) if self.read.restarts < RESTARTS_MAX => return Step::Forward(lag.source, Task::Survey(self)),
+            Some(lag) if self.read.restarts < RESTARTS_MAX => return Step::Forward(lag.source, Stage::Counting(self)),
             Some(_) => {}
             None => {
                 for (index, pool) in self.page.pools.iter_mut().flatten().enumerate() {

@@ -1,8 +1,8 @@
-//! Jobs on their way to a desk. Waking its thread costs more than most jobs do, so a busy desk fetches them itself.
+//! Jobs on their way to a partition. Waking its thread costs more than most jobs do, so a busy service fetches them itself.
 
 use parking_lot::Mutex;
 
-use crate::job::Job;
+use super::job::Job;
 
 /// Admission keeps it far below this.
 const JOBS_MAX: usize = 1 << 19;
@@ -13,12 +13,12 @@ pub struct Inbox(Mutex<Contents>);
 #[derive(Default)]
 struct Contents {
     jobs: Vec<Job>,
-    /// The desk will look before it seals a batch or asks for a read barrier, and soon in any case.
+    /// The service will look before it seals a batch or asks for a read barrier, and soon in any case.
     watched: bool,
 }
 
 impl Inbox {
-    /// Takes all of `jobs`, or none if it is full. Returns whether the desk must be woken.
+    /// Takes all of `jobs`, or none if it is full. Returns whether the service must be woken.
     pub fn put(&self, jobs: &mut Vec<Job>) -> bool {
         let urgent = jobs.iter().any(Job::is_urgent);
         let mut contents = self.0.lock();
@@ -33,7 +33,7 @@ impl Inbox {
         std::mem::swap(&mut self.0.lock().jobs, empty);
     }
 
-    /// Says whether the desk is watching. Returns whether jobs have come that counted on it, and it isn't.
+    /// Says whether the service is watching. Returns whether jobs have come that counted on it, and it isn't.
     pub fn watch(&self, watched: bool) -> bool {
         let mut contents = self.0.lock();
         contents.watched = watched;

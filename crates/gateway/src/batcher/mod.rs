@@ -1,5 +1,7 @@
 //! One author's writes in one partition, from the queue through signed batches to their certificates.
 
+mod write;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -7,27 +9,28 @@ use std::time::Instant;
 
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
-use chimera_ops::wire::Body;
-use chimera_ops::{Assurance, Author, BatchSigner, BookingState, ErrorCode, OpError, Reason};
+use chimera_ops::wire::{Body, Key};
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
-use super::{Arrival, Context};
-use crate::admission::{Gate, Throttle};
-use crate::job::{self, Query, Task, Write};
-use crate::reply::{Answer, Certified, SharedProof};
+pub use self::write::Write;
+use crate::admission::{Gate, Permit, Throttle};
+use crate::errors;
+use crate::reply::{Answer, Certified, Reply, SharedProof};
+use crate::view::Context;
 
 /// The least time between two batches is a share of that between two blocks, within this range. Each batch costs the
 /// leader a signature's check and every validator 140 bytes, which pays only while blocks are frequent. A write that comes
 /// after a longer pause leaves at once.
 const SEAL_INTERVAL_MS: RangeInclusive<u64> = 2..=5;
 const BATCHES_PER_BLOCK: u64 = 5;
-/// How often a lane with writes in flight looks at all of them.
+/// How often a batcher with writes in flight looks at all of them.
 const REVIEW_INTERVAL_MS: u64 = 50;
 
-/// Once a write is in a lane, its `wait_ms` counts from the desk's time 0.
+/// Once a write is in a batcher, its `wait_ms` counts from the service's time 0.
 type Writes = Vec<Box<Write>>;
 
-pub(super) struct Lane {
+pub struct Batcher {
     author: Author,
     identity: Identity,
     signer: BatchSigner,
@@ -45,6 +48,18 @@ pub(super) struct Lane {
     /// The last batch had company, so more is likely to come before the next may leave.
     busy: bool,
     next_review_ms: u64,
+    unanswered: Vec<Unanswered>,
+}
+
+/// An operator's write that is certified. Its client waits on, for its effects in other partitions.
+pub struct Unanswered {
+    pub ledger: LedgerId,
+    pub key: Key,
+    pub certified: Certified,
+    /// The time that is left.
+    pub wait_ms: u64,
+    pub reply: Reply,
+    pub permit: Permit,
 }
 
 struct Batch {
@@ -66,15 +81,15 @@ struct Placement {
     entries: Vec<(usize, Hash)>,
 }
 
-impl Lane {
+impl Batcher {
     pub fn new(
         network: &Arc<Network>,
         partition: PartitionId,
         author: Author,
         secret: Secret,
         gate: Arc<Gate>,
-    ) -> Lane {
-        Lane {
+    ) -> Batcher {
+        Batcher {
             identity: secret.identity(),
             signer: BatchSigner::new(network.clone(), partition, author.clone(), secret),
             author,
@@ -88,6 +103,7 @@ impl Lane {
             block_times_ms: [0; _],
             busy: false,
             next_review_ms: 0,
+            unanswered: Vec::new(),
         }
     }
 
@@ -98,12 +114,12 @@ impl Lane {
     pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
         let app = context.replica.app();
         // A refusal would use up the key. A repeated key goes through, to get its first outcome.
-        if context.common.lacks_overlap && self.is_new_booking(&write, context) {
-            return fail(vec![write], &job::lacks_overlap(), context);
+        if context.lacks_overlap && self.is_new_booking(&write, context) {
+            return fail(vec![write], &errors::lacks_overlap(), context);
         }
         // It would hold up the others in its batch, and its permit would be missed by those for other channels.
         if let Some(peer) = self.operator().and_then(|ledger| app.congested_for(ledger, &write.command.body)) {
-            return fail(vec![write], &congested(context.office.network.partition_name(peer)), context);
+            return fail(vec![write], &errors::congested(context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
         self.queued.push(write);
@@ -136,6 +152,10 @@ impl Lane {
         seal.into_iter().chain((!self.batches.is_empty()).then_some(self.next_review_ms)).min()
     }
 
+    pub fn take_unanswered(&mut self) -> impl Iterator<Item = Unanswered> {
+        self.unanswered.drain(..)
+    }
+
     pub fn oldest_sealed_ms(&self) -> Option<u64> {
         self.batches.values().map(|batch| batch.sealed_ms).min()
     }
@@ -149,14 +169,14 @@ impl Lane {
     fn seal(&mut self, context: &mut Context) {
         let (mut rest, sealed_ms) = (std::mem::take(&mut self.queued), context.now_ms);
         if !context.replica.app().may_sign(&self.author, &self.identity) {
-            return fail(rest, &key_not_accepted(), context);
+            return fail(rest, &errors::key_not_accepted(), context);
         }
         if self.operator().is_none() && !context.replica.is_joint() {
-            return fail(rest, &job::solo(), context);
+            return fail(rest, &errors::solo(), context);
         }
         if matches!(&self.author, Author::Account(account) if context.replica.app().is_account_full(account)) {
             let new = rest.extract_if(.., |write| self.is_new_booking(write, context)).collect();
-            fail(new, &job::account_full(), context);
+            fail(new, &errors::account_full(), context);
         }
         self.next_seal_ms = sealed_ms + self.seal_interval_ms();
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
@@ -180,8 +200,8 @@ impl Lane {
                     self.batches
                         .insert(hash, Batch { number, writes, era, sealed_ms, expires_ms, on_chains, abandoned });
                 }
-                Err(Refusal::Overloaded) => fail(writes, &job::overloaded(), context),
-                Err(Refusal::Rejected(_)) => fail(writes, &key_not_accepted(), context),
+                Err(Refusal::Overloaded) => fail(writes, &errors::overloaded(), context),
+                Err(Refusal::Rejected(_)) => fail(writes, &errors::key_not_accepted(), context),
             }
         }
     }
@@ -258,7 +278,7 @@ impl Lane {
         if draft.links.len() < context.ledgers().len() {
             let doomed = |batch: &Batch| batch.era < draft.height && !batch.on_chains.contains(&ledger);
             for (_, batch) in self.batches.extract_if(.., |_, batch| doomed(batch)) {
-                fail(batch.writes, &job::solo(), context);
+                fail(batch.writes, &errors::solo(), context);
             }
         }
     }
@@ -302,14 +322,14 @@ impl Lane {
                 }
                 self.throttle.finish(write.permit.work());
                 let Some(reply) = write.reply.take() else { continue };
-                let certified = Certified::new(&mut write, Assurance::Full, (&receipts, entry, command), proof);
+                let certified = write.certify(Assurance::Full, (&receipts, entry, command), proof);
                 let Some(ledger) = write.operator else {
                     context.answer(reply, Answer::Certified(certified));
                     continue;
                 };
-                let task = Task::Arrival(Arrival::new(context.partition, ledger, write.command.key, certified));
                 let wait_ms = write.wait_ms.saturating_sub(context.now_ms);
-                context.forward(context.partition, Query { task, wait_ms, reply, permit: write.permit });
+                let (key, permit) = (write.command.key, write.permit);
+                self.unanswered.push(Unanswered { ledger, key, certified, wait_ms, reply, permit });
             }
         }
     }
@@ -326,19 +346,11 @@ impl Lane {
                     && receipts.put_off(*entry, command).is_none()
                     && let Some(reply) = write.reply.take()
                 {
-                    let certified = Certified::new(write, Assurance::Overlap, (receipts, *entry, command), proof);
+                    let certified = write.certify(Assurance::Overlap, (receipts, *entry, command), proof);
                     context.answer(reply, Answer::Certified(certified));
                 }
             }
         }
-    }
-}
-
-impl Write {
-    /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.
-    fn is_worth_resending(&self, reason: Reason, context: &Context) -> bool {
-        let may_pass = reason == Reason::Busy || (reason == Reason::Unsettled && context.replica.is_joint());
-        may_pass && self.reply.is_some() && context.now_ms < self.wait_ms
     }
 }
 
@@ -348,20 +360,12 @@ impl Batch {
         self.expires_ms = u64::MAX;
         for write in &mut self.writes {
             if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= now_ms) {
-                context.answer(reply, job::pending(&context.office.network, context.partition, &write.command.key));
+                context.answer(reply, Answer::pending(context.network, context.partition, &write.command.key));
             } else if write.reply.is_some() {
                 self.expires_ms = self.expires_ms.min(write.wait_ms);
             }
         }
     }
-}
-
-fn key_not_accepted() -> OpError {
-    OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
-}
-
-fn congested(peer: &str) -> OpError {
-    OpError::new(ErrorCode::Overloaded, format!("{peer} has yet to take in too much of what was sent to it before"))
 }
 
 fn fail(writes: Writes, error: &OpError, context: &mut Context) {

@@ -1,41 +1,95 @@
 //! The queries that wait on one partition: first for a read barrier, then for its state.
 
+mod read;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, Network, PartitionId};
 
-use super::survey::CATCH_UP_WAIT_MS;
-use super::{Context, Step};
-use crate::job::{self, Query, Task};
-use crate::reply::Answer;
+pub use self::read::{Progress, Read};
+use crate::admission::Permit;
+use crate::errors;
+use crate::reply::{Answer, Reply};
+use crate::view::{Context, ReadView};
 
 /// Queries time out up to this late, so that many short waits cost one pass.
 const EXPIRY_INTERVAL_MS: u64 = 10;
 /// The work of the queries that one turn runs, which is a thousand pools. Consensus gets its turn before the rest.
 const WORK_PER_TURN_MAX: u64 = 5_000;
 
-struct Waiting {
+/// Anything that only waits for partitions' state.
+pub trait Task: Sized {
+    /// The read that it begins with, which may need a barrier.
+    fn as_read(&self) -> Option<&Read>;
+
+    /// Takes it as far as it goes here. A `patient` one still has time to wait.
+    fn step(self, reply: &Reply, patient: bool, view: ReadView) -> Step<Self>;
+
+    /// How long it may wait for this partition to advance, if that is less than its client does.
+    fn wait_max_ms(&self) -> Option<u64>;
+
+    /// The best answer there is without going further.
+    fn give_up(self, network: &Network, error: OpError) -> Answer;
+}
+
+pub enum Step<T> {
+    Answer(Answer),
+    /// Goes on in that partition's queue.
+    Forward(PartitionId, T),
+    /// Tries again when the partition has advanced.
+    Wait(T),
+}
+
+pub struct Query<T> {
+    pub task: T,
+    /// The time that is left.
+    pub wait_ms: u64,
+    pub reply: Reply,
+    pub permit: Permit,
+}
+
+struct Waiting<T> {
     deadline_ms: u64,
-    query: Query,
+    query: Query<T>,
 }
 
-#[derive(Default)]
-pub struct Queries {
+/// The reads that wait for the barrier with this number.
+type Group<T> = (u64, Vec<Waiting<T>>);
+
+pub struct Queries<T> {
     /// By side, or `None` for the book, and oldest first.
-    barriers: BTreeMap<Option<LedgerId>, VecDeque<(u64, Vec<Waiting>)>>,
+    barriers: BTreeMap<Option<LedgerId>, VecDeque<Group<T>>>,
     /// These need not queue behind the reads that a barrier has just let through.
-    express: VecDeque<Waiting>,
-    runnable: VecDeque<Waiting>,
-    blocked: Vec<Waiting>,
+    express: VecDeque<Waiting<T>>,
+    runnable: VecDeque<Waiting<T>>,
+    blocked: Vec<Waiting<T>>,
     next_expiry_ms: Option<u64>,
+    forwarded: Vec<(PartitionId, Query<T>)>,
 }
 
-impl Queries {
-    pub fn enqueue(&mut self, query: Query, context: &mut Context) {
+impl<T> Step<T> {
+    pub fn map<U>(self, wrap: impl FnOnce(T) -> U) -> Step<U> {
+        match self {
+            Step::Answer(answer) => Step::Answer(answer),
+            Step::Forward(partition, task) => Step::Forward(partition, wrap(task)),
+            Step::Wait(task) => Step::Wait(wrap(task)),
+        }
+    }
+}
+
+impl<T> Default for Queries<T> {
+    fn default() -> Queries<T> {
+        let (barriers, express, runnable, blocked, next_expiry_ms, forwarded) = Default::default();
+        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded }
+    }
+}
+
+impl<T: Task> Queries<T> {
+    pub fn enqueue(&mut self, query: Query<T>, context: &mut Context) {
         let waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
-        match &waiting.query.task {
-            Task::Read(read) if read.needs_barrier() || !context.vantage().is_ready(read.side) => {
+        match waiting.query.task.as_read() {
+            Some(read) if read.needs_barrier() || !context.view().is_ready(read.side) => {
                 self.expire_by(waiting.deadline_ms);
                 let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(read.side).or_default());
                 match groups.back_mut() {
@@ -48,7 +102,7 @@ impl Queries {
     }
 
     /// Those that still wait, once the partition has stopped.
-    pub fn into_queries(self) -> impl Iterator<Item = Query> {
+    pub fn into_queries(self) -> impl Iterator<Item = Query<T>> {
         let at_barriers = self.barriers.into_values().flatten().flat_map(|(_, group)| group);
         at_barriers.chain(self.express).chain(self.runnable).chain(self.blocked).map(|waiting| waiting.query)
     }
@@ -68,6 +122,12 @@ impl Queries {
         }
     }
 
+    /// Removes the queries that go on in one partition, if any do.
+    pub fn take_forwarded(&mut self) -> Option<(PartitionId, impl Iterator<Item = Query<T>>)> {
+        let &(partition, _) = self.forwarded.first()?;
+        Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, query)| query)))
+    }
+
     pub fn deadline_ms(&self) -> Option<u64> {
         if self.express.is_empty() && self.runnable.is_empty() { self.next_expiry_ms } else { Some(0) }
     }
@@ -85,7 +145,7 @@ impl Queries {
         }
     }
 
-    fn run_some(&mut self, next: fn(&mut Queries) -> Option<Waiting>, context: &mut Context) {
+    fn run_some(&mut self, next: fn(&mut Self) -> Option<Waiting<T>>, context: &mut Context) {
         let mut work = 0;
         while work < WORK_PER_TURN_MAX
             && let Some(waiting) = next(self)
@@ -95,25 +155,22 @@ impl Queries {
         }
     }
 
-    fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting, context: &mut Context) {
+    fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {
         let patient = context.now_ms < deadline_ms;
-        match context.vantage().advance(query.task, &query.reply, patient) {
+        match query.task.step(&query.reply, patient, context.view()) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {
-                context.answer(query.reply, task.give_up(&context.office.network, job::behind()))
+                context.answer(query.reply, task.give_up(context.network, errors::behind()))
             }
             Step::Wait(task) => {
-                let deadline_ms = match task {
-                    Task::Survey(_) => deadline_ms.min(context.now_ms + CATCH_UP_WAIT_MS),
-                    _ => deadline_ms,
-                };
+                let deadline_ms = task.wait_max_ms().map_or(deadline_ms, |ms| deadline_ms.min(context.now_ms + ms));
                 query.task = task;
                 self.expire_by(deadline_ms);
                 self.blocked.push(Waiting { deadline_ms, query });
             }
             Step::Forward(partition, task) => {
                 (query.task, query.wait_ms) = (task, deadline_ms.saturating_sub(context.now_ms));
-                context.forward(partition, query);
+                self.forwarded.push((partition, query));
             }
         }
     }
@@ -125,7 +182,7 @@ impl Queries {
     /// Fails the reads whose barrier is late, and gives the other late queries a last try.
     fn expire(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
-        let late = |waiting: &mut Waiting| waiting.deadline_ms <= now_ms;
+        let late = |waiting: &mut Waiting<T>| waiting.deadline_ms <= now_ms;
         self.runnable.extend(self.blocked.extract_if(.., late));
         let error =
             OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms");

@@ -22,20 +22,20 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and text.
 const FILES: [(&str, &str, &str); 14] = [
-    ("/console/", "text/html; charset=utf-8", include_str!("../console/page/index.html")),
-    ("/console/style.css", "text/css; charset=utf-8", include_str!("../console/page/style.css")),
-    ("/console/icon.svg", "image/svg+xml", include_str!("../console/page/icon.svg")),
-    ("/console/api.js", SCRIPT, include_str!("../console/page/api.js")),
-    ("/console/booking.js", SCRIPT, include_str!("../console/page/booking.js")),
-    ("/console/bookings.js", SCRIPT, include_str!("../console/page/bookings.js")),
-    ("/console/certificate.js", SCRIPT, include_str!("../console/page/certificate.js")),
-    ("/console/dom.js", SCRIPT, include_str!("../console/page/dom.js")),
-    ("/console/inventory.js", SCRIPT, include_str!("../console/page/inventory.js")),
-    ("/console/main.js", SCRIPT, include_str!("../console/page/main.js")),
-    ("/console/network.js", SCRIPT, include_str!("../console/page/network.js")),
-    ("/console/tools.js", SCRIPT, include_str!("../console/page/tools.js")),
-    ("/console/traffic.js", SCRIPT, include_str!("../console/page/traffic.js")),
-    ("/console/words.js", SCRIPT, include_str!("../console/page/words.js")),
+    ("/console/", "text/html; charset=utf-8", include_str!("../../console/page/index.html")),
+    ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/page/style.css")),
+    ("/console/icon.svg", "image/svg+xml", include_str!("../../console/page/icon.svg")),
+    ("/console/api.js", SCRIPT, include_str!("../../console/page/api.js")),
+    ("/console/booking.js", SCRIPT, include_str!("../../console/page/booking.js")),
+    ("/console/bookings.js", SCRIPT, include_str!("../../console/page/bookings.js")),
+    ("/console/certificate.js", SCRIPT, include_str!("../../console/page/certificate.js")),
+    ("/console/dom.js", SCRIPT, include_str!("../../console/page/dom.js")),
+    ("/console/inventory.js", SCRIPT, include_str!("../../console/page/inventory.js")),
+    ("/console/main.js", SCRIPT, include_str!("../../console/page/main.js")),
+    ("/console/network.js", SCRIPT, include_str!("../../console/page/network.js")),
+    ("/console/tools.js", SCRIPT, include_str!("../../console/page/tools.js")),
+    ("/console/traffic.js", SCRIPT, include_str!("../../console/page/traffic.js")),
+    ("/console/words.js", SCRIPT, include_str!("../../console/page/words.js")),
 ];
 
 pub fn router() -> Router {

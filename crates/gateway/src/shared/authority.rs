@@ -7,7 +7,7 @@ use chimera_node::read_key;
 use chimera_ops::{Author, TravelerKey};
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Secret};
 
-use crate::{GatewayConfig, ValidatorConfig};
+use crate::config::{GatewayConfig, ValidatorConfig};
 
 #[derive(Default)]
 pub struct Authority {

@@ -1,12 +1,9 @@
 //! The answer to `GET /v1/status`.
 
-mod gather;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Height, ValidatorSet};
-pub(crate) use gather::{gather, handovers};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,4 +1,4 @@
-//! Asks each desk for its report, and works out the status from them.
+//! Asks each partition for its report, and works out the status from them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,22 +9,20 @@ use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, Validat
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::*;
-use crate::desk::{Report, Roll};
-use crate::health;
-use crate::job::Job;
-use crate::office::Office;
 use crate::reply::Outbox;
+use crate::router::{Job, Report, Roll, Router};
+use crate::status::*;
+use crate::troubles;
 
 const REPORT_WAIT_MAX: Duration = Duration::from_secs(3);
 const PENDING_WARNING_MS: u64 = 5_000;
 
 type Reports = BTreeMap<PartitionId, Report>;
 
-async fn reports(office: &Office, partitions: &[PartitionId], roll_call: bool) -> Reports {
+async fn reports(router: &Router, partitions: &[PartitionId], roll_call: bool) -> Reports {
     let ask = |&partition| {
         let (sender, report) = oneshot::channel();
-        office.send(partition, &mut vec![Job::Report { sender, roll_call }], &mut Outbox::default());
+        router.send(partition, &mut vec![Job::Report { sender, roll_call }], &mut Outbox::default());
         (partition, report)
     };
     let (asked, deadline) = (partitions.iter().map(ask).collect::<Vec<_>>(), Instant::now() + REPORT_WAIT_MAX);
@@ -37,35 +35,35 @@ async fn reports(office: &Office, partitions: &[PartitionId], roll_call: bool) -
     reports
 }
 
-pub async fn handovers(office: &Office, only: Option<PartitionId>) -> Result<SetHistory, OpError> {
-    let partitions = only.map_or_else(|| office.running(), |partition| vec![partition]);
-    let reports = reports(office, &partitions, false).await;
+pub async fn handovers(router: &Router, only: Option<PartitionId>) -> Result<SetHistory, OpError> {
+    let partitions = only.map_or_else(|| router.running(), |partition| vec![partition]);
+    let reports = reports(router, &partitions, false).await;
     let history = |&partition| match reports.get(&partition) {
-        Some(report) => Ok((office.network.partition_name(partition).into(), report.sets.history())),
-        None => Err(office.not_ready(partition)),
+        Some(report) => Ok((router.shared().network().partition_name(partition).into(), report.sets.history())),
+        None => Err(router.not_ready(partition)),
     };
     Ok(SetHistory { partitions: partitions.iter().map(history).collect::<Result<_, _>>()? })
 }
 
-pub async fn gather(office: &Office, roll_call: bool) -> Status {
-    let running = office.running();
-    let reports = reports(office, &running, roll_call).await;
-    let mut troubles = health::troubles(office);
+pub async fn gather(router: &Router, roll_call: bool) -> Status {
+    let (running, network) = (router.running(), router.shared().network());
+    let reports = reports(router, &running, roll_call).await;
+    let mut troubles = troubles::troubles(router.shared());
     if roll_call && !reports.is_empty() {
         troubles.retain(|trouble| trouble.kind != TroubleKind::CutOff);
-        troubles.extend(hears_nobody(office, &reports).then(health::cut_off));
+        troubles.extend(hears_nobody(router, &reports).then(troubles::cut_off));
     }
     let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
-    let picture = Picture::new(&office.network, &reports, is_cut_off);
+    let picture = Picture::new(&network, &reports, is_cut_off);
     let caught_up = !running.is_empty() && running.iter().all(|id| reports.get(id).is_some_and(|report| report.ready));
-    let connected = office.connected();
+    let connected = router.connected();
     let mut status = Status {
-        role: office.role(),
+        role: router.shared().role(),
         version: chimera_node::VERSION.into(),
         peer_versions: connected.versions(),
         peers_without_udp: connected.without_udp(),
-        ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables(office.role())),
-        partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, office)).collect(),
+        ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables(router.shared().role())),
+        partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, router)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
         moves: picture.moves(),
         handovers: picture.handovers(),
@@ -74,14 +72,14 @@ pub async fn gather(office: &Office, roll_call: bool) -> Status {
         warnings: Vec::new(),
     };
     let silent = running.iter().filter(|id| !reports.contains_key(id));
-    let busy = silent.map(|&id| format!("{} is too busy on this node to report", office.network.partition_name(id)));
+    let busy = silent.map(|&id| format!("{} is too busy on this node to report", network.partition_name(id)));
     status.warnings = busy.chain(warnings(&status)).collect();
     status
 }
 
 /// Whether this node needs other validators, and none has answered its roll calls.
-fn hears_nobody(office: &Office, reports: &Reports) -> bool {
-    let me = office.identity();
+fn hears_nobody(router: &Router, reports: &Reports) -> bool {
+    let me = router.shared().identity();
     let is_quorum_alone = |set: &Arc<ValidatorSet>| me.is_some_and(|me| u64::from(set.weight_of(&me)) >= quorum(set));
     let mut seats = reports.values().flat_map(|report| &report.reachable);
     !seats.any(|((_, validator), absence)| Some(*validator) != me && *absence != Some(Absence::Silent))
@@ -132,7 +130,7 @@ impl<'a> Picture<'a> {
         self.network.ledger(ledger).name.clone()
     }
 
-    fn partition(&self, id: PartitionId, report: &Report, office: &Office) -> PartitionStatus {
+    fn partition(&self, id: PartitionId, report: &Report, router: &Router) -> PartitionStatus {
         let pairs = report.serving().flat_map(|own| report.serving().map(move |other| (own, other)));
         let margin = |(own, other): (&Arc<ValidatorSet>, &Arc<ValidatorSet>)| Margin {
             ledger: self.name(own.id.ledger),
@@ -156,12 +154,7 @@ impl<'a> Picture<'a> {
             ready: report.ready,
             margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
             sides,
-            in_flight: office
-                .door(id)
-                .counters
-                .values()
-                .map(|counter| counter.writes.in_flight() + counter.bulky_writes.in_flight())
-                .sum(),
+            in_flight: router.route(id).writes_in_flight(),
             oldest_pending_ms: report.oldest_pending_ms,
         }
     }

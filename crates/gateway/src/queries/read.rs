@@ -6,21 +6,20 @@ use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules, Status, Tally,
-    Token, Units,
+    Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Places, PoolRules, Tally, Units,
 };
-use chimera_types::{Height, LedgerId, Network, PartitionId};
+use chimera_types::{Height, LedgerId};
 
-use super::{Step, Survey, Vantage};
-use crate::job::{self, Task};
-use crate::reply::Answer;
+use crate::errors;
+use crate::reply::{Answer, Source};
+use crate::view::ReadView;
 
 pub struct Read {
     subject: Subject,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     pub consistency: Consistency,
-    /// How often a search has started over; see [`Survey`].
+    /// How often a search has started over.
     pub restarts: u8,
     /// It has passed its barrier, and only looks further.
     is_fresh: bool,
@@ -39,26 +38,6 @@ enum Subject {
     Other(Box<Operation>),
 }
 
-/// The blocks that an answer came from.
-#[derive(Clone, Copy)]
-pub struct Source {
-    partition: PartitionId,
-    ledger: Option<LedgerId>,
-    height: Height,
-    committed: Height,
-}
-
-impl Source {
-    /// An answer that says nothing yet but where it is from.
-    pub fn outcome(self, network: &Network) -> Outcome {
-        let Source { partition, ledger, height, committed } = self;
-        // The committed block is named too, since its verdicts are part of the answer.
-        let side = (height > committed).then_some(Place { partition, ledger, height });
-        let token = Token::new(network, side.into_iter().chain([Place { partition, ledger: None, height: committed }]));
-        Outcome { status: Status::Ok, height: Some(height), token: Some(token), ..Outcome::default() }
-    }
-}
-
 /// The heights at which a read found part of its answer awaiting a verdict.
 #[derive(Clone, Copy)]
 struct Undecided {
@@ -69,9 +48,15 @@ struct Undecided {
     committed: Height,
 }
 
-/// Queues the task anew, so that the partition's other work gets its turn.
-fn again(task: Task, partition: PartitionId) -> Step {
-    Step::Forward(partition, task)
+/// How far a read has come.
+pub enum Progress {
+    Answer(Answer),
+    /// It tries again when the partition has advanced.
+    Wait(Read),
+    /// It goes on after the partition's other work has had its turn.
+    Yield(Read),
+    /// A search has found this page of a ledger's pools, in that state.
+    Page(Read, LedgerId, View, Box<Outcome>),
 }
 
 impl Read {
@@ -89,60 +74,60 @@ impl Read {
     }
 
     /// Whether it is local, and short enough to keep the partition's thread waiting.
-    pub fn is_glance(&self) -> bool {
+    pub fn is_inline(&self) -> bool {
         self.consistency == Consistency::Local && matches!(self.subject, Subject::Pool { .. })
     }
 
-    pub(super) fn step(mut self, patient: bool, vantage: Vantage) -> Step {
-        let (app, partition) = (vantage.replica.app(), vantage.partition);
-        if !vantage.is_ready(self.side) || (self.consistency == Consistency::Local && vantage.is_lagging()) {
-            return Step::Answer(Answer::error(None, job::behind()));
+    pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
+        let (app, partition) = (view.replica.app(), view.partition);
+        if !view.is_ready(self.side) || (self.consistency == Consistency::Local && view.is_lagging) {
+            return Progress::Answer(Answer::error(None, errors::behind()));
         }
-        if self.owner(vantage).is_some_and(|owner| !app.covers(&owner)) {
+        if self.owner(view).is_some_and(|owner| !app.covers(&owner)) {
             let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
-            return Step::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
+            return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
         }
         let committed = app.height(None);
         let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.committed == committed);
         if unchanged || !self.after.iter().all(|place| app.has_reached(place)) {
-            return Step::Wait(Task::Read(self));
+            return Progress::Wait(self);
         }
-        let (view, ledger) = match self.undecided {
+        let (state, ledger) = match self.undecided {
             Some(undecided) if undecided.side <= committed => (View::Committed, None),
             _ => (View::Decided, self.side),
         };
         let source = Source { partition, ledger, height: app.height(ledger), committed };
-        let (answer, awaits_verdict) = self.look(view, source, vantage);
+        let (answer, awaits_verdict) = self.look(state, source, view);
         if patient && self.consistency == Consistency::Latest && awaits_verdict {
             let side = self.undecided.map_or(source.height, |undecided| undecided.side);
             self.undecided = Some(Undecided { side, committed });
-            return Step::Wait(Task::Read(self));
+            return Progress::Wait(self);
         }
-        if patient && let Some(step) = self.look_further(&answer, vantage) {
-            return step(Task::Read(self), partition);
+        if patient && let Some(step) = self.look_further(&answer, view) {
+            return step(self);
         }
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
-                Survey::begin(self, ledger, view, *page, vantage)
+                Progress::Page(self, ledger, state, page)
             }
-            (answer, _) => Step::Answer(answer),
+            (answer, _) => Progress::Answer(answer),
         }
     }
 
     /// Moves the cursor past an empty page that the client would rather not get, and says how the read goes on.
-    fn look_further(&mut self, answer: &Answer, vantage: Vantage) -> Option<fn(Task, PartitionId) -> Step> {
+    fn look_further(&mut self, answer: &Answer, view: ReadView) -> Option<fn(Read) -> Progress> {
         let (Subject::Other(op), Answer::Ready(page)) = (&mut self.subject, answer) else { return None };
-        let step: fn(Task, PartitionId) -> Step = match &mut **op {
+        let step: fn(Read) -> Progress = match &mut **op {
             Operation::Feed(feed) if feed.follow => {
                 page.changes.as_ref().filter(|changes| changes.is_empty() && page.moves.iter().all(Vec::is_empty))?;
                 feed.cursor.clone_from(&page.next);
-                if page.more == Some(true) { again } else { |task, _| Step::Wait(task) }
+                if page.more == Some(true) { Progress::Yield } else { Progress::Wait }
             }
             Operation::ListBookings(list) => {
                 page.bookings.as_ref().filter(|bookings| bookings.is_empty())?;
                 list.cursor = Some(page.next.clone()?);
-                list.start(&vantage.office.network).ok().filter(|(next, _)| *next == vantage.partition)?;
-                again
+                list.start(view.network).ok().filter(|(next, _)| *next == view.partition)?;
+                Progress::Yield
             }
             _ => return None,
         };
@@ -151,23 +136,23 @@ impl Read {
     }
 
     /// Whose records it reads, if anybody's.
-    fn owner(&self, vantage: Vantage) -> Option<Author> {
+    fn owner(&self, view: ReadView) -> Option<Author> {
         let Subject::Other(op) = &self.subject else { return None };
         match (op.operator_role(), &**op) {
-            (Some(name), _) => vantage.office.network.ledger_named(name).map(Author::Operator),
+            (Some(name), _) => view.network.ledger_named(name).map(Author::Operator),
             (None, Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_)) => {
-                vantage.office.authority.account.clone().map(Author::Account)
+                view.shared.authority.account.clone().map(Author::Account)
             }
             _ => None,
         }
     }
 
     /// The answer, and whether some of it awaits a verdict.
-    fn look(&self, view: View, source: Source, vantage: Vantage) -> (Answer, bool) {
+    fn look(&self, state: View, source: Source, view: ReadView) -> (Answer, bool) {
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
                 let PoolView { free, booked, pending, closed, rules, .. } =
-                    vantage.replica.app().read_pool_by_digest(view.at(self.begun_ms), ledger, digest);
+                    view.replica.app().read_pool_by_digest(state.at(self.begun_ms), ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
                 if *counts && closed.is_empty() && rules.is_none() {
@@ -179,12 +164,12 @@ impl Read {
                 let [free, booked, pending] = units.map(tally).map(Some);
                 let closed = (!closed.is_empty()).then(|| tally(closed));
                 (
-                    Outcome { free, booked, pending, closed, rules, ..source.outcome(&vantage.office.network) }.into(),
+                    Outcome { free, booked, pending, closed, rules, ..source.outcome(view.network) }.into(),
                     awaits_verdict,
                 )
             }
             (Subject::Other(op), _) => {
-                let outcome = self.fill(source, op, view, vantage);
+                let outcome = self.fill(source, op, state, view);
                 let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
                     || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending)
                     || outcome.bookings.iter().flatten().any(|listed| listed.details.state == BookingState::Pending);
@@ -194,10 +179,10 @@ impl Read {
         }
     }
 
-    fn fill(&self, source: Source, op: &Operation, view: View, vantage: Vantage) -> Outcome {
-        let mut outcome = source.outcome(&vantage.office.network);
-        let (app, account) = (vantage.replica.app(), vantage.office.authority.account.as_deref().unwrap_or_default());
-        let network = &vantage.office.network;
+    fn fill(&self, source: Source, op: &Operation, state: View, view: ReadView) -> Outcome {
+        let mut outcome = source.outcome(view.network);
+        let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref().unwrap_or_default());
+        let network = view.network;
         let operator = op.operator_role().and_then(|name| network.ledger_named(name));
         match (op, self.side) {
             (Operation::ListBookings(list), _)
@@ -208,8 +193,8 @@ impl Read {
                 let page =
                     app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, self.begun_ms);
                 (outcome.bookings, outcome.next) =
-                    (Some(page.bookings), list.cursor_after(network, vantage.partition, page.next));
-                outcome.partition = Some(network.partition_name(vantage.partition).into());
+                    (Some(page.bookings), list.cursor_after(network, view.partition, page.next));
+                outcome.partition = Some(network.partition_name(view.partition).into());
             }
             (Operation::ReadAccount(read), _) => {
                 let name = read.account.as_deref().unwrap_or(account);
@@ -219,7 +204,7 @@ impl Read {
                 }
             }
             (Operation::Search(search), Some(ledger)) => {
-                let page = app.search(view.at(self.begun_ms), ledger, search);
+                let page = app.search(state.at(self.begun_ms), ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
             }
             (Operation::ReadBooking(read), _) => {
@@ -238,7 +223,7 @@ impl Read {
                 let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
                 // A solo ledger's moves are in blocks above the committed one.
                 if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
-                    outcome = Source { ledger, height: last.height, ..source }.outcome(&vantage.office.network);
+                    outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);
                 }
                 if page.is_cursor_pruned {
                     let message =

@@ -1,0 +1,60 @@
+//! One write, from its admission to its outcome.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use chimera_inventory::Receipts;
+use chimera_ops::wire::Command;
+use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt};
+use chimera_types::{Height, LedgerId};
+
+use crate::admission::Permit;
+use crate::reply::{Answer, Certified, Reply, SharedProof};
+use crate::view::Context;
+
+pub struct Write {
+    pub command: Command,
+    pub names: PoolNames,
+    pub salt: Option<Salt>,
+    /// Whose own business this is. `None` is the account's.
+    pub operator: Option<LedgerId>,
+    pub assurance: Assurance,
+    pub wait_ms: u64,
+    /// When its batch left for the leader.
+    pub sealed: Option<Instant>,
+    /// The height of the block that first put it off. Anybody who has that batch can send it again.
+    pub put_off_at: Option<Height>,
+    /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
+    pub reply: Option<Reply>,
+    pub permit: Permit,
+}
+
+impl Write {
+    /// One that was put off is `pending` instead, since it may yet take effect.
+    pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
+        let key = self.command.key.to_string();
+        let answer = match self.put_off_at {
+            Some(_) => Outcome { key: Some(key), ..Outcome::default() }.into(),
+            None => Answer::error(Some(&key), error),
+        };
+        Some((self.reply?, answer))
+    }
+
+    /// Its outcome is that of the command at this position of the batch at that position in the block.
+    pub(super) fn certify(
+        &mut self,
+        assurance: Assurance,
+        (receipts, entry, command): (&Arc<Receipts>, usize, usize),
+        proof: &Arc<SharedProof>,
+    ) -> Certified {
+        let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
+        let (receipts, proof) = (receipts.clone(), proof.clone());
+        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new() }
+    }
+
+    /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.
+    pub(super) fn is_worth_resending(&self, reason: Reason, context: &Context) -> bool {
+        let may_pass = reason == Reason::Busy || (reason == Reason::Unsettled && context.replica.is_joint());
+        may_pass && self.reply.is_some() && context.now_ms < self.wait_ms
+    }
+}

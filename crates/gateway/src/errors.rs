@@ -1,0 +1,36 @@
+//! The errors that the API gives in its own words.
+
+use chimera_ops::{ErrorCode, OpError};
+
+pub fn overloaded() -> OpError {
+    OpError::new(ErrorCode::Overloaded, "too much is in flight in this partition; try again shortly")
+}
+
+pub fn behind() -> OpError {
+    OpError::new(ErrorCode::Behind, "this node is catching up with the partition")
+}
+
+pub fn solo() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
+}
+
+pub fn account_full() -> OpError {
+    let message = "the account is suspended or has used up its room, so the ledgers keep no more of its keys";
+    OpError::new(ErrorCode::AccountFull, message)
+}
+
+pub fn lacks_overlap() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "a ledger of this partition requires more overlap than it has")
+}
+
+pub fn key_not_accepted() -> OpError {
+    OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
+}
+
+pub fn congested(peer: &str) -> OpError {
+    OpError::new(ErrorCode::Overloaded, format!("{peer} has yet to take in too much of what was sent to it before"))
+}
+
+pub fn unauthorized(message: impl Into<String>) -> OpError {
+    OpError::new(ErrorCode::Unauthorized, message)
+}

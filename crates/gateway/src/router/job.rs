@@ -1,0 +1,67 @@
+//! What the HTTP side, or another partition, hands to a partition's service.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_consensus::PartitionStatus;
+use chimera_inventory::Counts;
+use chimera_ops::OpError;
+use chimera_types::{Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
+use tokio::sync::oneshot;
+
+use crate::batcher::Write;
+use crate::queries::{Query, Task};
+use crate::reply::{Answer, Reply};
+use crate::status::Absence;
+use crate::workflows::Workflow;
+
+pub enum Job {
+    Write(Box<Write>),
+    Query(Query<Workflow>),
+    /// A roll call asks every validator, to see who is reachable.
+    Report {
+        sender: oneshot::Sender<Report>,
+        roll_call: bool,
+    },
+}
+
+/// Why each validator of each ledger can't vote, if it can't.
+pub type Roll = BTreeMap<(LedgerId, Identity), Option<Absence>>;
+
+/// What one partition contributes to the status.
+pub struct Report {
+    pub status: PartitionStatus,
+    pub sets: Sets,
+    pub ready: bool,
+    pub oldest_pending_ms: Option<u64>,
+    pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
+    /// Empty without a roll call.
+    pub reachable: Roll,
+}
+
+impl Report {
+    /// The set of each of the partition's ledgers.
+    pub fn serving(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
+        self.sets.ledgers().iter().map(|&ledger| self.sets.latest(ledger))
+    }
+}
+
+impl Job {
+    /// Whether it could be done at once. The others wait for the next batch or read barrier anyway.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Job::Write(write) => write.operator.is_some(),
+            Job::Query(Query { task: Workflow::Read(read), .. }) => !read.needs_barrier(),
+            _ => true,
+        }
+    }
+
+    /// The answer for a job that `partition` did not take.
+    pub fn turn_away(self, network: &Network, error: OpError) -> Option<(Reply, Answer)> {
+        match self {
+            Job::Write(write) => write.fail(error),
+            Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
+            Job::Report { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Takes jobs to the partitions' services, and knows which of them are ready.
+
+mod inbox;
+mod job;
+mod route;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use chimera_node::{Connected, Handle, Refused};
+use chimera_ops::{ErrorCode, OpError};
+use chimera_types::{LedgerId, Network, PartitionId};
+use parking_lot::Mutex;
+
+pub use self::job::{Job, Report, Roll};
+pub use self::route::Route;
+use crate::admission::Gates;
+use crate::queries::{Query, Step, Task};
+use crate::reply::Outbox;
+use crate::shared::Shared;
+use crate::view::ReadView;
+use crate::workflows::Workflow;
+use crate::{errors, troubles};
+
+pub struct Router {
+    shared: Arc<Shared>,
+    /// By partition. It only grows, so looking one up takes no lock.
+    routes: boxcar::Vec<Route>,
+    growing: Mutex<()>,
+}
+
+impl Router {
+    pub fn new(shared: Arc<Shared>) -> Router {
+        let router = Router { shared, routes: boxcar::Vec::new(), growing: Mutex::new(()) };
+        router.grow(router.shared.network());
+        router
+    }
+
+    /// Serves `network` from now on, if it has further partitions. Those that are known must keep their ids.
+    pub fn grow(&self, network: Arc<Network>) {
+        let _alone = self.growing.lock();
+        let mut added = network.partitions().skip(self.routes.count()).peekable();
+        if added.peek().is_some() {
+            for partition in added {
+                self.routes.push(Route::new(network.ledgers_of(partition)));
+            }
+            self.shared.publish(network);
+        }
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    pub fn route(&self, partition: PartitionId) -> &Route {
+        &self.routes[usize::from(partition)]
+    }
+
+    /// A party's gates in the partition, if that is ready for it.
+    pub fn gates(&self, partition: PartitionId, party: Option<LedgerId>) -> Result<&Gates, OpError> {
+        let party = self.route(partition).parties.get(&party).filter(|party| party.ready.load(Relaxed));
+        party.map(|party| &party.gates).ok_or_else(|| self.not_ready(partition))
+    }
+
+    pub fn connected(&self) -> Connected {
+        self.shared.node().map(|node| node.connected().clone()).unwrap_or_default()
+    }
+
+    pub fn running(&self) -> Vec<PartitionId> {
+        let running = self.shared.node().into_iter().flat_map(Handle::running);
+        running.filter(|&partition| !self.route(partition).closed.load(Relaxed)).collect()
+    }
+
+    /// Hands jobs to a partition's service, or else answers them.
+    pub fn send(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
+        let inbox = &self.route(partition).inbox;
+        let must_wake = inbox.put(jobs);
+        self.turn_away(jobs, errors::overloaded, outbox);
+        if must_wake && self.shared.node().is_none_or(|node| node.send(partition, ()) == Err(Refused::NotRunning(()))) {
+            inbox.take(jobs);
+            self.turn_away(jobs, || self.not_ready(partition), outbox);
+        }
+    }
+
+    fn turn_away(&self, jobs: &mut Vec<Job>, error: impl Fn() -> OpError, outbox: &mut Outbox) {
+        for (reply, answer) in jobs.drain(..).filter_map(|job| job.turn_away(&self.shared.network(), error())) {
+            outbox.post(reply, answer);
+        }
+    }
+
+    /// Answers local reads of pools on this thread, if the partition's is asleep. Those that are left become `jobs`.
+    pub fn read_inline(
+        &self,
+        (network, partition): (&Network, PartitionId),
+        reads: &mut Vec<Query<Workflow>>,
+        jobs: &mut Vec<Job>,
+        outbox: &mut Outbox,
+    ) {
+        let route = self.route(partition);
+        let lent = route.replica.read();
+        let Some(replica) = lent.as_ref().and_then(|replica| replica.try_lock()) else {
+            return jobs.extend(reads.drain(..).map(Job::Query));
+        };
+        let is_lagging = route.lagging.load(Relaxed);
+        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging };
+        for query in reads.drain(..) {
+            match query.task.step(&query.reply, true, view) {
+                Step::Answer(answer) => outbox.post(query.reply, answer),
+                Step::Wait(task) | Step::Forward(_, task) => jobs.push(Job::Query(Query { task, ..query })),
+            }
+        }
+    }
+
+    /// Why a partition that isn't ready can't be served here.
+    pub fn not_ready(&self, partition: PartitionId) -> OpError {
+        if self.shared.health.is_unknown_in(partition) {
+            return OpError::new(ErrorCode::PartitionUnavailable, troubles::not_admitted(&self.shared, partition));
+        }
+        if self.running().contains(&partition) {
+            return errors::behind();
+        }
+        let message = format!("this node does not replicate {}", self.shared.network().partition_name(partition));
+        OpError::new(ErrorCode::PartitionUnavailable, message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
+
+    use super::*;
+
+    fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
+        let secret = Secret::from_seed([1; 32]);
+        let ledger = |(name, ledger): (&str, LedgerId)| {
+            let validators =
+                vec![Validator { card: Card::new("v".into(), "r".into(), "v:1".into(), &secret), weight: 1 }];
+            let set =
+                ValidatorSet { id: SetId { ledger, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
+            Ledger { name: name.into(), operator: secret.identity(), accounts: Default::default(), set: set.into() }
+        };
+        let genesis = Genesis {
+            format: chimera_types::GENESIS_FORMAT,
+            name: "growing".into(),
+            ledgers: [("air", 0), ("hotel", 1)].map(ledger).into(),
+            partitions: partitions.iter().map(|ledgers| ledgers.to_vec()).collect(),
+            round_trips_ms: Default::default(),
+        };
+        Network::new(genesis).unwrap()
+    }
+
+    #[test]
+    fn a_router_takes_on_partitions_and_never_forgets_one() {
+        let (old, new) = (network(&[&[0], &[1]]), network(&[&[0], &[1], &[0, 1]]));
+        let router = Router::new(Shared::new(old.clone(), Default::default()).unwrap().into());
+        router.route(1).parties[&Some(1)].ready.store(true, Relaxed);
+        router.grow(new);
+        router.grow(old);
+        assert_eq!(router.shared().network().partition_named("air+hotel"), Some(2));
+        assert_eq!(Vec::from_iter(router.route(2).parties.keys().copied()), [None, Some(0), Some(1)]);
+        assert!(router.gates(1, Some(1)).is_ok());
+        assert_eq!(router.gates(2, None).err().unwrap().code, ErrorCode::PartitionUnavailable);
+    }
+}

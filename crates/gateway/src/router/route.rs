@@ -1,0 +1,50 @@
+//! The way into one partition.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use chimera_node::SharedReplica;
+use chimera_types::LedgerId;
+use parking_lot::RwLock;
+
+use super::inbox::Inbox;
+use crate::admission::Gates;
+
+/// The partition's service keeps the flags up to date.
+#[derive(Default)]
+pub struct Route {
+    /// Each ledger is apart from the account (`None`), so that bundles can't starve its own business, and a dark
+    /// ledger's readers can't starve another's.
+    pub parties: BTreeMap<Option<LedgerId>, Party>,
+    pub solo: AtomicBool,
+    /// The replica is catching up, and gives no local reads.
+    pub lagging: AtomicBool,
+    /// This validator has left the partition, and may never catch up with it.
+    pub closed: AtomicBool,
+    pub leads: AtomicBool,
+    pub inbox: Inbox,
+    pub replica: RwLock<Option<SharedReplica>>,
+}
+
+#[derive(Default)]
+pub struct Party {
+    pub gates: Gates,
+    /// Whether the replica has caught up with this ledger, or for the account with all.
+    pub ready: AtomicBool,
+}
+
+impl Route {
+    pub(super) fn new(ledgers: &[LedgerId]) -> Route {
+        let parties = ledgers.iter().copied().map(Some).chain([None]);
+        Route { parties: parties.map(|party| (party, Party::default())).collect(), ..Route::default() }
+    }
+
+    pub fn is_ready(&self, party: Option<LedgerId>) -> bool {
+        self.parties.get(&party).is_some_and(|party| party.ready.load(Relaxed))
+    }
+
+    pub fn writes_in_flight(&self) -> u64 {
+        self.parties.values().map(|Party { gates, .. }| gates.writes.in_flight() + gates.bulky_writes.in_flight()).sum()
+    }
+}

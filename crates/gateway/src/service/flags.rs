@@ -1,0 +1,63 @@
+//! Shows the replica's condition on the partition's route, where other threads see it without asking.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::router::Route;
+use crate::shared::Phase;
+use crate::view::Context;
+
+/// How often the flags are refreshed, besides when the replica reports a change.
+const REFRESH_INTERVAL_MS: u64 = 100;
+/// A replica that has been fetching blocks for this long is catching up, and gives no local reads.
+const LAG_MAX_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(super) struct Flags {
+    due_ms: u64,
+    behind_since_ms: Option<u64>,
+    is_lagging: bool,
+    lacks_overlap: bool,
+}
+
+impl Flags {
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
+    }
+
+    pub fn lacks_overlap(&self) -> bool {
+        self.lacks_overlap
+    }
+
+    pub fn invalidate(&mut self) {
+        self.due_ms = 0;
+    }
+
+    /// Returns whether that was due.
+    pub fn refresh(&mut self, route: &Route, context: &mut Context) -> bool {
+        if context.now_ms < self.due_ms {
+            return false;
+        }
+        self.due_ms = context.now_ms + REFRESH_INTERVAL_MS;
+        let status = context.replica.status();
+        route.solo.store(!status.joint, Relaxed);
+        // A validator asks the other ledgers for their state only when a read needs it.
+        let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
+        let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
+        for (&side, party) in &route.parties {
+            party.ready.store(validating || context.view().is_ready(side), Relaxed);
+        }
+        route.closed.store(context.replica.has_left(), Relaxed);
+        if context.shared.drain.has_reached(Phase::Draining) {
+            context.replica.step_down();
+        }
+        route.leads.store(context.replica.is_leader(), Relaxed);
+        // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
+        let since_ms = self.behind_since_ms.unwrap_or(context.now_ms);
+        self.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
+        self.is_lagging = self.behind_since_ms.is_some() && context.now_ms >= since_ms + LAG_MAX_MS;
+        self.lacks_overlap = context.replica.app().lacks_overlap();
+        route.lagging.store(self.is_lagging, Relaxed);
+        (context.is_lagging, context.lacks_overlap) = (self.is_lagging, self.lacks_overlap);
+        true
+    }
+}

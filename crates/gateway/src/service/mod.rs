@@ -1,0 +1,213 @@
+//! The API's part of a partition's thread. It has no clock, socket or task of its own.
+
+mod flags;
+mod report;
+mod roll;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use chimera_consensus::{Now, Output};
+use chimera_node::{Hook, Replica, SharedReplica};
+use chimera_ops::limits::WAIT_MS_MAX;
+use chimera_types::{Height, Identity, Network, PartitionId};
+
+use self::flags::Flags;
+use self::report::Reporter;
+use self::roll::Roster;
+use crate::batcher::Batcher;
+use crate::errors;
+use crate::queries::{Queries, Task};
+use crate::reply::{Answer, Outbox};
+use crate::router::{Job, Router};
+use crate::shared::Phase;
+use crate::view::Context;
+use crate::workflows::{self, Workflow};
+
+const JOBS_ROOM_KEPT_MAX: usize = 1_024;
+
+pub struct Service {
+    router: Arc<Router>,
+    partition: PartitionId,
+    network: Arc<Network>,
+    parts: Parts,
+    flags: Flags,
+    outbox: Outbox,
+    /// Jobs came that will not wake the service.
+    overlooked: bool,
+}
+
+/// Those that work in a [`Context`].
+#[derive(Default)]
+struct Parts {
+    /// One for each key that may write in the partition.
+    batchers: Vec<Batcher>,
+    queries: Queries<Workflow>,
+    reporter: Reporter,
+    roster: Roster,
+    era: Height,
+    /// Empty between calls.
+    jobs: Vec<Job>,
+}
+
+impl Service {
+    pub fn new(router: &Arc<Router>, partition: PartitionId, replica: &Replica) -> Service {
+        let network = router.shared().network();
+        let batchers = router.shared().authority.signers.iter().filter_map(|(operator, (author, secret))| {
+            let gate = router.route(partition).parties.get(operator)?.gates.writes.clone();
+            Some(Batcher::new(&network, partition, author.clone(), secret.clone(), gate))
+        });
+        let parts = Parts { batchers: batchers.collect(), era: replica.app().era(), ..Parts::default() };
+        let (flags, outbox, overlooked) = Default::default();
+        Service { router: router.clone(), partition, network, parts, flags, outbox, overlooked }
+    }
+
+    fn enter<'a>(&'a mut self, replica: &'a mut Replica, now: Now) -> Turn<'a> {
+        let Service { router, partition, network, parts, flags, outbox, .. } = self;
+        // Every wait runs out at once when the process is about to end.
+        let skipped_ms = if router.shared().drain.has_reached(Phase::Closing) { WAIT_MS_MAX } else { 0 };
+        let context = Context {
+            shared: router.shared(),
+            network,
+            partition: *partition,
+            replica,
+            is_lagging: flags.is_lagging(),
+            lacks_overlap: flags.lacks_overlap(),
+            now_ms: now.monotonic.as_millis() as u64 + skipped_ms,
+            wall_ms: now.wall_ms,
+            outbox,
+        };
+        Turn { router, parts, flags, context }
+    }
+}
+
+struct Turn<'a> {
+    router: &'a Router,
+    parts: &'a mut Parts,
+    flags: &'a mut Flags,
+    context: Context<'a>,
+}
+
+impl Turn<'_> {
+    fn collect(&mut self) {
+        let (Parts { batchers, queries, reporter, jobs, .. }, context) = (&mut *self.parts, &mut self.context);
+        self.router.route(context.partition).inbox.take(jobs);
+        for job in jobs.drain(..) {
+            match job {
+                Job::Write(write) => {
+                    let batcher = batchers.iter_mut().find(|batcher| batcher.operator() == write.operator);
+                    batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
+                }
+                Job::Query(query) => queries.enqueue(query, context),
+                Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
+            }
+        }
+        jobs.shrink_to(JOBS_ROOM_KEPT_MAX);
+    }
+
+    fn observe(&mut self, output: &Output) {
+        let (Parts { batchers, queries, roster, .. }, context) = (&mut *self.parts, &mut self.context);
+        if let Output::RollCall { from, bytes } = output {
+            return roster.receive(*from, bytes, context);
+        }
+        for batcher in batchers {
+            batcher.observe(output, context);
+            for write in batcher.take_unanswered() {
+                queries.enqueue(workflows::await_arrival(context.partition, write), context);
+            }
+        }
+        if matches!(output, Output::Decided { .. } | Output::Restored) {
+            queries.unblock();
+        }
+        if matches!(output, Output::Changed | Output::Restored) {
+            self.flags.invalidate();
+        }
+    }
+
+    fn work(&mut self) {
+        let (Parts { batchers, queries, reporter, roster, era, .. }, context) = (&mut *self.parts, &mut self.context);
+        let route = self.router.route(context.partition);
+        if self.flags.refresh(route, context) {
+            reporter.publish_vitals(roster, context);
+        }
+        let was = std::mem::replace(era, context.replica.app().era());
+        for batcher in &mut *batchers {
+            if *era != was {
+                batcher.enter_era(*era, context);
+            }
+            batcher.turn(context);
+        }
+        queries.turn(context);
+        roster.turn(context);
+        reporter.turn(route, batchers, roster, context);
+        while let Some((partition, forwarded)) = queries.take_forwarded() {
+            self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);
+        }
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        let route = self.router.route(self.partition);
+        route.inbox.watch(false);
+        *route.replica.write() = None;
+        route.parties.values().for_each(|party| party.ready.store(false, Relaxed));
+        // A gateway goes on running while it starts a partition afresh.
+        let Parts { batchers, queries, .. } = std::mem::take(&mut self.parts);
+        for write in batchers.into_iter().flat_map(Batcher::into_writes) {
+            if let Some(reply) = write.reply {
+                self.outbox.post(reply, Answer::pending(&self.network, self.partition, &write.command.key));
+            }
+        }
+        for query in queries.into_queries() {
+            self.outbox.post(query.reply, query.task.give_up(&self.network, errors::behind()));
+        }
+        self.outbox.flush();
+        self.router.shared().health.update(self.partition, None);
+    }
+}
+
+impl Hook for Service {
+    /// Only a bell: the jobs are in the inbox.
+    type Request = ();
+
+    fn request(&mut self, _: &mut Replica, (): (), _: Now) {}
+
+    fn share(&mut self, replica: &SharedReplica) {
+        // A validator's votes must never wait for a reader that has lost its core.
+        let lends = self.router.shared().authority.is_gateway();
+        *self.router.route(self.partition).replica.write() = lends.then(|| replica.clone());
+    }
+
+    fn collect(&mut self, replica: &mut Replica, now: Now) {
+        self.network = self.router.shared().network();
+        self.enter(replica, now).collect();
+    }
+
+    fn peer_down(&mut self, peer: &Identity) {
+        self.parts.roster.peer_down(peer);
+    }
+
+    fn output(&mut self, replica: &mut Replica, output: &Output, now: Now) {
+        self.enter(replica, now).observe(output);
+    }
+
+    fn turn(&mut self, replica: &mut Replica, now: Now) {
+        // Certificates leave before anything else is done.
+        self.outbox.flush();
+        let mut turn = self.enter(replica, now);
+        turn.collect();
+        turn.work();
+        self.outbox.flush();
+        let is_watching = self.parts.batchers.iter().any(Batcher::awaits_seal);
+        self.overlooked = self.router.route(self.partition).inbox.watch(is_watching);
+    }
+
+    fn deadline(&self) -> Option<Duration> {
+        let Parts { batchers, queries, reporter, roster, .. } = &self.parts;
+        let others =
+            [queries.deadline_ms(), reporter.deadline_ms(), roster.deadline_ms(), self.overlooked.then_some(0)];
+        batchers.iter().map(Batcher::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)
+    }
+}

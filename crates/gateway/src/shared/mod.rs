@@ -1,0 +1,58 @@
+//! The state that all of a process's threads share.
+
+mod authority;
+mod drain;
+mod health;
+
+use std::sync::{Arc, OnceLock};
+
+use chimera_node::Handle;
+use chimera_types::{Identity, Network};
+use parking_lot::RwLock;
+
+pub use self::authority::Authority;
+pub use self::drain::{Drain, Phase};
+pub use self::health::{Findings, Health, Vitals, probe_disk};
+use crate::status::Role;
+
+pub struct Shared {
+    pub authority: Authority,
+    pub drain: Drain,
+    pub health: Arc<Health>,
+    network: RwLock<Arc<Network>>,
+    node: OnceLock<Handle<()>>,
+}
+
+impl Shared {
+    pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Shared> {
+        let (drain, node) = Default::default();
+        Ok(Shared { authority, drain, health: Health::new()?.into(), network: network.into(), node })
+    }
+
+    /// The ledgers and partitions as they are now. This takes a lock, so ask once for many operations.
+    pub fn network(&self) -> Arc<Network> {
+        self.network.read().clone()
+    }
+
+    /// Only the router calls this, once each of the network's partitions has a route.
+    pub fn publish(&self, network: Arc<Network>) {
+        *self.network.write() = network;
+    }
+
+    pub fn connect(&self, node: Handle<()>) {
+        self.node.get_or_init(|| node);
+    }
+
+    /// `None` until it has started.
+    pub fn node(&self) -> Option<&Handle<()>> {
+        self.node.get()
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        self.node().map(Handle::identity)
+    }
+
+    pub fn role(&self) -> Role {
+        if self.authority.is_gateway() { Role::Gateway } else { Role::Validator }
+    }
+}

@@ -1,0 +1,105 @@
+//! What is wrong with this process, if anything. `/readyz`, the status, the metrics and the log all take it from here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::Repairs;
+use chimera_node::roll::Attendance;
+use chimera_types::PartitionId;
+
+use crate::shared::Shared;
+use crate::status::{Trouble, TroubleKind};
+
+const TURN_GAP_MAX: Duration = Duration::from_secs(5);
+const LOG_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn cut_off() -> Trouble {
+    let text = "this node is cut off: no other validator answers it, so it can't tell how the ledgers are";
+    Trouble { kind: TroubleKind::CutOff, partition: None, text: text.into() }
+}
+
+pub fn troubles(shared: &Shared) -> Vec<Trouble> {
+    use TroubleKind::*;
+    let (health, network, mut troubles) = (&shared.health, shared.network(), Vec::new());
+    let partitions = health.vitals();
+    let findings = || partitions.values().map(|vitals| &vitals.findings);
+    let is_silent = health.hears_nobody();
+    let is_running = partitions.values().all(|vitals| vitals.at.elapsed() <= TURN_GAP_MAX);
+    troubles.extend((is_silent && is_running && findings().any(|found| found.needs_others)).then(cut_off));
+    let mut add = |kind, partition: Option<&str>, text| {
+        troubles.push(Trouble { kind, partition: partition.map(Into::into), text })
+    };
+    if shared.drain.admit().is_err() {
+        add(Stopping, None, "stopping".into());
+    }
+    if health.disk_is_stuck() {
+        add(StuckDisk, None, "this node's disk is stuck: a write has not finished for seconds".into());
+    }
+    if health.has_twin() {
+        add(SharedKey, None, "another process is running with this node's key; stop one of them".into());
+    }
+    let clock_error_ms = findings().find_map(|found| found.clock_error_ms);
+    if let Some(error_ms) = clock_error_ms {
+        let (seconds, way) =
+            (error_ms.unsigned_abs().div_ceil(1_000), if error_ms > 0 { "ahead of" } else { "behind" });
+        add(WrongClock, None, format!("this node's clock is wrong: it is about {seconds} s {way} the validators'"));
+    }
+    for (&partition, vitals) in &partitions {
+        let name = network.partition_name(partition);
+        let mut add = |kind, text| add(kind, Some(name), text);
+        if vitals.at.elapsed() > TURN_GAP_MAX {
+            add(Stalled, format!("{name} has stood still on this node for seconds"));
+        }
+        if let Some(ahead_ms) = vitals.time_ahead_ms.filter(|_| clock_error_ms.is_none()) {
+            add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));
+        }
+        if vitals.findings.is_unknown || vitals.account_is_refused {
+            add(NotAdmitted, not_admitted(shared, partition));
+        }
+        if vitals.is_on_dropped_fork {
+            let advice = "stop it, keep the data directory as evidence, and start it on an empty one";
+            add(DroppedFork, format!("this node's copy of {name} has blocks that a recovery has dropped; {advice}"));
+        }
+        let Repairs { gaps, blocks, pieces, diverged } = vitals.repairs;
+        if diverged {
+            add(Damaged, format!("this node's state of {name} differs from the certified one, which it is fetching"));
+        } else if gaps + blocks + pieces > 0 {
+            let parts = format!("{gaps} stretches of the log, {blocks} blocks and {pieces} pieces");
+            add(Damaged, format!("this node's copy of {name} is damaged: it is repairing {parts} from its peers"));
+        }
+    }
+    troubles
+}
+
+pub fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
+    let holder = shared.authority.account.as_ref().map_or("its operator".into(), |name| format!("the account {name}"));
+    format!("{} does not admit this gateway's key for {holder}", shared.network().partition_name(partition))
+}
+
+/// Logs each trouble when it begins and when it ends, and each ledger's loss of its quorum.
+pub async fn log_changes(shared: Arc<Shared>) {
+    let (mut known, mut quorate) = (Vec::<Trouble>::new(), BTreeMap::new());
+    let is_in =
+        |list: &[Trouble], one: &Trouble| list.iter().any(|t| (t.kind, &t.partition) == (one.kind, &one.partition));
+    loop {
+        tokio::time::sleep(LOG_INTERVAL).await;
+        let mut found = troubles(&shared);
+        // These have lines of their own.
+        found.retain(|trouble| !matches!(trouble.kind, TroubleKind::Stopping | TroubleKind::Damaged));
+        found.iter().filter(|new| !is_in(&known, new)).for_each(|new| tracing::warn!("{}", new.text));
+        known.iter().filter(|old| !is_in(&found, old)).for_each(|old| tracing::info!("no longer so: {}", old.text));
+        known = found;
+        if is_in(&known, &cut_off()) {
+            continue;
+        }
+        for (id, Attendance { spare_weight, missing }) in shared.health.attendance() {
+            let ledger = shared.network().ledger(id).name.clone();
+            match (quorate.insert(id, spare_weight >= 0), spare_weight >= 0) {
+                (None | Some(true), false) => tracing::warn!(ledger, missing, "a ledger has no quorum"),
+                (Some(false), true) => tracing::info!(ledger, missing, "a ledger has its quorum again"),
+                _ => {}
+            }
+        }
+    }
+}

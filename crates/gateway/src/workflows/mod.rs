@@ -1,0 +1,72 @@
+//! Operations that go on from one partition to others. Each is a value that travels between the partitions' queues.
+
+mod arrival;
+mod search;
+
+use chimera_ops::{ErrorCode, OpError};
+use chimera_types::{Network, PartitionId};
+
+use self::arrival::Arrival;
+use self::search::{CATCH_UP_WAIT_MS, Search, Stage};
+use crate::batcher::Unanswered;
+use crate::queries::{Progress, Query, Read, Step, Task};
+use crate::reply::{Answer, Reply};
+use crate::view::ReadView;
+
+pub enum Workflow {
+    Read(Read),
+    Search(Box<Search>),
+    Arrival(Box<Arrival>),
+}
+
+/// Waits for what an operator's write in `source` has sent to other partitions.
+pub fn await_arrival(source: PartitionId, write: Unanswered) -> Query<Workflow> {
+    let Unanswered { ledger, key, certified, wait_ms, reply, permit } = write;
+    Query { task: Workflow::Arrival(Arrival::new(source, ledger, key, certified)), wait_ms, reply, permit }
+}
+
+impl From<Stage> for Workflow {
+    fn from(stage: Stage) -> Workflow {
+        match stage {
+            Stage::Counting(search) => Workflow::Search(search),
+            Stage::Restarted(read) => Workflow::Read(read),
+        }
+    }
+}
+
+impl Task for Workflow {
+    fn as_read(&self) -> Option<&Read> {
+        if let Workflow::Read(read) = self { Some(read) } else { None }
+    }
+
+    fn step(self, reply: &Reply, patient: bool, view: ReadView) -> Step<Workflow> {
+        match self {
+            Workflow::Read(_) if reply.mailbox.is_congested() => {
+                let message = "take the answers that are waiting on this stream first";
+                Step::Answer(Answer::error(None, OpError::new(ErrorCode::Overloaded, message)))
+            }
+            Workflow::Read(read) => match read.step(patient, view) {
+                Progress::Answer(answer) => Step::Answer(answer),
+                Progress::Wait(read) => Step::Wait(Workflow::Read(read)),
+                Progress::Yield(read) => Step::Forward(view.partition, Workflow::Read(read)),
+                Progress::Page(read, ledger, state, page) => {
+                    Search::begin(read, ledger, state, *page, view).map(Into::into)
+                }
+            },
+            Workflow::Search(search) => search.step(view).map(Into::into),
+            Workflow::Arrival(arrival) => arrival.step(view).map(Workflow::Arrival),
+        }
+    }
+
+    fn wait_max_ms(&self) -> Option<u64> {
+        matches!(self, Workflow::Search(_)).then_some(CATCH_UP_WAIT_MS)
+    }
+
+    fn give_up(self, network: &Network, error: OpError) -> Answer {
+        match self {
+            Workflow::Read(_) => Answer::error(None, error),
+            Workflow::Search(search) => search.give_up().into(),
+            Workflow::Arrival(arrival) => arrival.give_up(network),
+        }
+    }
+}
