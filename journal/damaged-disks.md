@@ -76,11 +76,23 @@ and again. The new nonce depends on the clocks, because two runs of one memory i
 
 In the slow round the logs of one partition took 5 to 11 s to open, and a fallback on an older snapshot replays more. [Replay time](replay-time.md) has the scrub's cost.
 
+## A lost header
+
+A segment's salt was only in its header, so one misplaced page there made every frame unreadable. A `damage` run (seed 779003) did that to the newest segment of two
+validators with 44% of a ledger. Their latest votes were intact, both started as lost, and the ledger stopped. The simulator had asked the store whether votes were lost,
+and so kept such damage within the bound. It now works out by itself whether a harm touches the votes, and aims at headers.
+
+| Option | |
+|---|---|
+| Solve a frame's checksum for the salt | Unsafe. A CRC is linear, so the old frames of a recycled file all fit one other salt, and would pass for new votes. So would a client's bytes. |
+| Derive each salt from the one before | Often the newest segment is the only one. |
+| A second header, on another page | A new format, and one burst can take both pages. |
+| The header in the segment's own name | No further write, but a position would no longer name its file. |
+| **An empty file beside it, whose name has the header** | Chosen. No damage to pages can reach it, and the format stays. It costs one more sync of the directory for every 8 MiB. |
+
+The copy is made after the segment's name is durable. So it also shows that a missing last segment existed, which used to pass for a rollback.
+
 ## Not done
 
 A failed read of cold records still ends the process, since execution can't wait for a peer. The start that follows repairs the piece.
-A log that loses its last segment, or its last page, looks like an old one.
-
-A segment's salt is only in its header, so one misplaced page there makes every frame unreadable. A `damage` run (seed 779003) did that to the newest segment of two
-validators with 44% of a ledger. Their latest votes were intact, both started as lost, and the ledger stopped. The simulator counts such damage as lost votes, and so keeps
-it within the bound. A second copy of the header, or deriving the salt from the frames' checksums, would mend it.
+A log that loses its last page, or its last segment together with the copy of the header, looks like an old one.

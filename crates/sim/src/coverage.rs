@@ -96,6 +96,8 @@ paths! {
     ZeroedPage,
     MisplacedPage,
     MissingFile,
+    /// A bad page took the header of the log file that has the latest votes, and those stood.
+    VotesOutlivedHeader,
     /// Over two thirds of the processes had a disk damaged at the same moment.
     MostDisksDamaged,
     /// Damage took a validator's latest votes.

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_consensus::{Note, Output, Record, Repairs, Standing};
-use chimera_store::{Directory, Durability, MemoryDirectory, Store, place_of};
+use chimera_store::{Access, Directory, Durability, MemoryDirectory, Store, place_of};
 use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position};
 
 use crate::process::ProcessId;
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
 
+pub const HEADER_COPY_SUFFIX: &str = ".header";
 const PAGE_BYTES: usize = 4_096;
 const SCRUB_INTERVAL: Micros = 300 * MS;
 
@@ -61,6 +62,13 @@ impl Contents {
     }
 }
 
+/// Where the write that holds a record began. Damage within a write may pass for a tear, and take the rest of it.
+fn start_of_write(disk: &MemoryDirectory, record: Position) -> Position {
+    let (name, offset) = place_of(record);
+    let frame = disk.open(&name, Access::Read).and_then(|file| file.read_at(offset, 12)).expect("it was just read");
+    record - offset + u64::from(u32::from_le_bytes([8, 9, 10, 11].map(|at| frame[at])))
+}
+
 /// What happens to one file.
 enum Harm {
     Flip(usize),
@@ -76,7 +84,9 @@ impl Harm {
             Harm::Page(at, _) => at + PAGE_BYTES,
             Harm::Removal => usize::MAX,
         };
-        name.ends_with(".log") && (name.to_string(), end as u64) > place_of(position)
+        // A header's copy may be the last one.
+        let name = name.split_once('-').map_or(name.into(), |(number, _)| format!("{number}.log"));
+        name.ends_with(".log") && (name, end as u64) > place_of(position)
     }
 
     fn apply(&self, disk: &MemoryDirectory, name: &str) {
@@ -93,7 +103,7 @@ impl Harm {
 
 impl World {
     /// Strikes one process, some or all. Their disks are damaged under them, or while they are down.
-    pub fn decay(&mut self, until: Micros) {
+    pub fn decay(&mut self, until: Micros) -> Verdict {
         let (chance, crash_chance) = (self.dice.pick(&[20, 60, 100]), self.dice.pick(&[0, 50, 100]));
         let mut struck = 0;
         for id in 0..self.processes.len() {
@@ -105,32 +115,40 @@ impl World {
             }
             let seats: Vec<_> = self.network.partitions().map(|partition| Seat { process: id, partition }).collect();
             let harms = (0..self.dice.pick(&[1, 1, 3])).flat_map(|_| &seats);
-            struck += usize::from(harms.filter(|&&seat| self.damage(seat)).count() > 0);
+            let done = harms.map(|&seat| self.damage(seat)).collect::<Result<Vec<_>, _>>()?;
+            struck += usize::from(done.contains(&true));
         }
         if 3 * struck > 2 * self.processes.len() {
             self.coverage.reach(Path::MostDisksDamaged);
         }
+        Ok(())
     }
 
     /// Returns whether it did any damage.
-    fn damage(&mut self, seat: Seat) -> bool {
+    fn damage(&mut self, seat: Seat) -> Result<bool, String> {
         let disk = self.disk(seat).clone();
-        let Some((name, harm, path)) = self.draw_harm(seat, &disk) else { return false };
+        let Some((name, harm, path)) = self.draw_harm(seat, &disk) else { return Ok(false) };
         let trial = disk.copy();
         harm.apply(&trial, &name);
         let (before, after) = (Contents::of(&disk), Contents::of(&trial));
         let lost: BTreeSet<_> = before.items.difference(&after.items).copied().collect();
         let process = &self.processes[seat.process];
         let loses_votes = process.validator.is_some() && after.latest_votes() != before.latest_votes();
+        let votes = before.latest_votes().filter(|_| process.validator.is_some());
+        let is_before_votes = votes.is_some_and(|votes| !harm.reaches(&name, start_of_write(&disk, votes)));
+        ensure!(
+            !(loses_votes && is_before_votes) || process.lost_header_copy,
+            "{seat:?} loses its latest votes by {path:?} in {name}, which doesn't touch them"
+        );
         // Under a running validator, damage near the end may yet come to lie after its last votes.
         if process.up && process.validator.is_some() && harm.reaches(&name, before.latest_votes().unwrap_or(0)) {
-            return false;
+            return Ok(false);
         }
         // A log that has lost its end looks like an older one.
         if !self.others_hold(seat, lost.clone())
             || (loses_votes && (self.could_revive_a_set(seat.process) || !self.write_off(seat.process)))
         {
-            return false;
+            return Ok(false);
         }
         self.trace_seat(seat, || {
             format!("suffers {path:?} in {name}, losing {} items; votes: {loses_votes}", lost.len())
@@ -140,12 +158,16 @@ impl World {
         self.storm.at_risk.extend(lost.into_iter().map(|item| (seat.partition, item)));
         let process = &mut self.processes[seat.process];
         process.decayed = true;
+        process.lost_header_copy |= name.ends_with(HEADER_COPY_SUFFIX);
+        if matches!(harm, Harm::Page(0, _)) && !loses_votes && votes.is_some_and(|votes| place_of(votes).0 == name) {
+            self.coverage.reach(Path::VotesOutlivedHeader);
+        }
         if loses_votes {
             process.tampered = true;
             process.rolled_back.extend(self.network.ledgers_of(seat.partition).iter().map(|&l| (seat.partition, l)));
             self.coverage.reach(Path::VotesDamaged);
         }
-        true
+        Ok(true)
     }
 
     fn draw_harm(&mut self, seat: Seat, disk: &MemoryDirectory) -> Option<(String, Harm, Path)> {
@@ -153,18 +175,24 @@ impl World {
         let reads_pieces = self.processes[seat.process].hosts.get(&seat.partition).is_some_and(|host| host.reads_cold);
         let suffix = if reads_pieces || self.dice.percent(65) { ".log" } else { ".piece" };
         let names = disk.list().ok()?;
-        let name = self.dice.any(names.iter().filter(|name| name.ends_with(suffix)))?.clone();
+        let named = |suffix| names.iter().filter(move |name| name.ends_with(suffix));
+        if self.dice.percent(2) {
+            return Some((self.dice.any(named(HEADER_COPY_SUFFIX))?.clone(), Harm::Removal, Path::MissingFile));
+        }
+        // Every record of a log file depends on its header, and the latest votes on that of the newest.
+        let aims_at_header = suffix == ".log" && self.dice.percent(15);
+        let name = if aims_at_header { named(suffix).next_back() } else { self.dice.any(named(suffix)) }?.clone();
         let used = |name: &str| {
             let bytes = disk.read(name).unwrap_or_default();
             bytes.slice(..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1))
         };
         let length = Some(used(&name).len()).filter(|&length| length > 0)?;
-        let page = self.dice.below(length) / PAGE_BYTES * PAGE_BYTES;
+        let page = if aims_at_header { 0 } else { self.dice.below(length) / PAGE_BYTES * PAGE_BYTES };
         let (harm, path) = match self.dice.below(8) {
             0..4 => (Harm::Flip(self.dice.below(8 * length)), Path::FlippedBit),
             4 | 5 => (Harm::Page(page, vec![0; PAGE_BYTES]), Path::ZeroedPage),
             6 => {
-                let source = used(self.dice.any(&names)?);
+                let source = used(self.dice.any(names.iter().filter(|name| !name.ends_with(HEADER_COPY_SUFFIX)))?);
                 (Harm::Page(page, self.dice.any(source.chunks(PAGE_BYTES))?.to_vec()), Path::MisplacedPage)
             }
             _ => (Harm::Removal, Path::MissingFile),

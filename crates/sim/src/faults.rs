@@ -8,6 +8,7 @@ use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Hash, Kind, LedgerId, PartitionId
 
 use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
+use crate::decay::HEADER_COPY_SUFFIX;
 use crate::dice::Dice;
 use crate::process::{ProcessId, new_disks};
 use crate::theme::Theme;
@@ -139,7 +140,7 @@ impl World {
             Fault::Blackout => (0..self.processes.len()).for_each(|id| self.crash_until(id, until)),
             Fault::Wipe | Fault::Damage => self.spoil_disks(victim, fault == Fault::Wipe, until),
             Fault::Rollback => self.roll_back(until),
-            Fault::Decay => self.decay(until),
+            Fault::Decay => return self.decay(until),
             Fault::Churn => return self.churn(),
         }
         Ok(())
@@ -366,10 +367,11 @@ impl World {
         let process = &mut self.processes[victim];
         process.tampered = !wipe;
         process.joined.retain(|_| !wipe);
+        let has_bytes = |name: &String| !name.ends_with(HEADER_COPY_SUFFIX);
         for disk in &mut process.disks {
             if wipe {
                 *disk = MemoryDirectory::default();
-            } else if let Some(name) = self.dice.any(disk.list().unwrap_or_default()) {
+            } else if let Some(name) = self.dice.any(disk.list().into_iter().flatten().filter(has_bytes)) {
                 // Damage to the last write can't be told from a tear, and counts as a rollback.
                 let vouched = disk.last_addition(&name);
                 let flip = |bytes: &mut [u8]| {

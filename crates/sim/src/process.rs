@@ -39,6 +39,8 @@ pub struct Process {
     pub tampered: bool,
     /// The same, by damage that `decay` has done.
     pub decayed: bool,
+    /// Decay has taken the copy of a log file's header.
+    pub lost_header_copy: bool,
     /// The chains that it hasn't rejoined since its disks were rolled back.
     pub rolled_back: BTreeSet<(PartitionId, LedgerId)>,
     /// It voted on one of those, as `restarts` allows, and so may contradict itself.
@@ -88,6 +90,7 @@ impl Process {
             joined: BTreeSet::new(),
             tampered: false,
             decayed: false,
+            lost_header_copy: false,
             rolled_back: BTreeSet::new(),
             excused: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),

@@ -1,9 +1,10 @@
 //! The log on disk. Numbers are little-endian and checksums are CRC-32C.
 //!
 //! ```text
-//! NNNNNNNNNN.log   a segment: its header, then frames, then whatever the file held before it was recycled
-//! HASH.piece       a snapshot piece, exactly
-//! *.spare, *.tmp   hold nothing of value
+//! NNNNNNNNNN.log         a segment: its header, then frames, then whatever the file held before it was recycled
+//! NNNNNNNNNN-HEX.header  a copy of that header: an empty file, whose name has the last 16 bytes
+//! HASH.piece             a snapshot piece, exactly
+//! *.spare, *.tmp         hold nothing of value
 //!
 //! header   "CHIMELOG" | version u32 | number u32 | previous_end u64 | salt u32 | checksum u32
 //! frame    checksum u32 | kind u8, length u24 | synced u32 | body checksum u32 | body, padded to 8 bytes
@@ -14,6 +15,9 @@
 //!
 //! `previous_end` and `synced` say how much of the log was on disk before the header or frame was written. That is what
 //! tells damage from a torn tail.
+//!
+//! A header is copied once its segment is durable, and before the first frame. The copy stands in for a damaged header,
+//! and shows that a missing segment existed. Segments of 0.1.0 have none.
 
 use chimera_types::Position;
 use crc32c::{crc32c, crc32c_append};
@@ -26,6 +30,7 @@ pub const HEADER_BYTES: usize = 32;
 pub const FRAME_BYTES: usize = 16;
 pub const FRAME_ALIGNMENT: usize = 8;
 pub const SPARE_SUFFIX: &str = ".spare";
+const COPY_SUFFIX: &str = ".header";
 const MAGIC: &[u8; 8] = b"CHIMELOG";
 
 /// Segments are numbered from 1.
@@ -65,7 +70,7 @@ fn word(bytes: &[u8], at: usize) -> u32 {
     u32::from_le_bytes(std::array::from_fn(|i| bytes[at + i]))
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
     pub number: SegmentNumber,
     pub previous_end: Position,
@@ -79,9 +84,7 @@ pub enum BadHeader {
 
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
-        bytes.extend(VERSION.to_le_bytes());
-        bytes.extend(self.number.to_le_bytes());
+        let mut bytes = Header::first_half(self.number);
         bytes.extend(self.previous_end.to_le_bytes());
         bytes.extend(self.salt.to_le_bytes());
         bytes.extend(crc32c(&bytes).to_le_bytes());
@@ -101,7 +104,24 @@ impl Header {
         Ok(Header { number, previous_end: position(word(bytes, 20), word(bytes, 16) as usize), salt: word(bytes, 24) })
     }
 
-    /// A header with one wrong bit, which would otherwise take its whole segment with it.
+    fn first_half(number: SegmentNumber) -> Vec<u8> {
+        [&MAGIC[..], &VERSION.to_le_bytes(), &number.to_le_bytes()].concat()
+    }
+
+    pub fn copy_name(&self) -> String {
+        let bytes = self.encode();
+        let second_half = u128::from_be_bytes(std::array::from_fn(|i| bytes[HEADER_BYTES / 2 + i]));
+        format!("{:010}-{second_half:032x}{COPY_SUFFIX}", self.number)
+    }
+
+    pub fn from_copy_name(name: &str) -> Option<Header> {
+        let (number, second_half) = name.strip_suffix(COPY_SUFFIX)?.split_once('-')?;
+        let (number, second_half) = (number.parse().ok()?, u128::from_str_radix(second_half, 16).ok()?);
+        let bytes = [&Header::first_half(number)[..], &second_half.to_be_bytes()].concat();
+        Header::decode(number, &bytes).ok().filter(|header| header.copy_name() == name)
+    }
+
+    /// A header with one wrong bit, which without a copy would take its whole segment with it.
     pub fn correct(number: SegmentNumber, bytes: &[u8]) -> Option<Header> {
         let damaged: [u8; HEADER_BYTES] = *bytes.first_chunk()?;
         (0..8 * HEADER_BYTES).find_map(|bit| {

@@ -1,6 +1,6 @@
 //! Reads a log back, and tells a torn tail from damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use crate::{Access, Directory, File, StoreError};
 /// What it takes to read a segment.
 #[derive(Debug, Clone, Copy)]
 pub struct Segment {
-    pub salt: u32,
+    pub header: Header,
     /// The offset at which its frames end.
     pub end: usize,
 }
@@ -32,28 +32,43 @@ pub struct Recovered {
 
 impl Recovered {
     /// Goes from the last segment to the first, since each header says where the segment before it ended.
-    pub fn read(directory: &dyn Directory, numbers: &[SegmentNumber]) -> Result<Recovered, StoreError> {
+    pub fn read(
+        directory: &dyn Directory,
+        files: &[SegmentNumber],
+        copies: &[Header],
+    ) -> Result<Recovered, StoreError> {
         let mut log = Recovered::default();
+        let numbers: BTreeSet<_> = files.iter().copied().chain(copies.iter().map(|copy| copy.number)).collect();
         // How far the log had been synced when the earliest segment read so far was begun.
         let mut synced: Option<Position> = None;
         for &number in numbers.iter().rev() {
             let last = Some(&number) == numbers.last();
-            let (bytes, bad_end) = read_segment(directory, number, last)
-                .map_err(|cause| StoreError::io(directory.name(), "read the log", cause))?;
+            let (bytes, bad_end) = match files.contains(&number) {
+                true => read_segment(directory, number, last)
+                    .map_err(|cause| StoreError::io(directory.name(), "read the log", cause))?,
+                false => Default::default(),
+            };
             let at = |offset| format::position(number, offset);
-            let header = match Header::decode(number, &bytes) {
-                Ok(header) => Some(header),
-                Err(BadHeader::Damaged) => Header::correct(number, &bytes).inspect(|_| log.gaps.push(at(0)..at(1))),
+            let own = match Header::decode(number, &bytes) {
                 Err(BadHeader::Version(found)) => {
                     return Err(StoreError::Format { directory: directory.name(), found });
                 }
+                own => own.ok(),
             };
-            let Some(header) = header else {
+            // The copy comes first, since the page may be a stale one. A folder that was restored over another has several.
+            let copy = copies.iter().filter(|copy| copy.number == number).max_by_key(|&&copy| Some(copy) == own);
+            let header = copy.copied().or(own).or_else(|| Header::correct(number, &bytes));
+            let Some(header) = header.filter(|_| !bytes.is_empty()) else {
                 // A segment gets its name only once its header is synced.
                 log.end = log.end.max(at(u32::MAX as usize));
-                synced.get_or_insert(log.end);
+                let end = *synced.get_or_insert(log.end);
+                if let Some(header) = header {
+                    log.gaps.push(header.previous_end..end);
+                    synced = Some(header.previous_end);
+                }
                 continue;
             };
+            log.gaps.extend((own != Some(header)).then(|| at(0)..at(1)));
             let known_end = synced.filter(|&end| format::segment_of(end) == number).map(format::offset_of);
             // If the next header is lost too, the frames beyond a gap may be all that is left of what they hold.
             let guess = || (!last).then(|| last_frame_end(number, header.salt, &bytes));
@@ -63,7 +78,7 @@ impl Recovered {
             log.gaps.extend(scan.gaps);
             log.gaps.push(at(scan.end)..synced.unwrap_or(at(end)));
             log.records.extend(scan.records);
-            log.segments.insert(number, Segment { salt: header.salt, end: scan.end });
+            log.segments.insert(number, Segment { header, end: scan.end });
             (log.floor, log.end, synced) = (log.floor.max(scan.floor), log.end.max(at(end)), Some(header.previous_end));
         }
         log.gaps.push(0..synced.unwrap_or(0));

@@ -25,7 +25,6 @@ pub(crate) enum Check {
     /// `start` is where the segment before it ends.
     Segment {
         directory: Arc<dyn Directory>,
-        number: SegmentNumber,
         segment: Segment,
         start: Position,
         gaps: Gaps,
@@ -40,8 +39,8 @@ impl Scrub {
     pub fn run(self) -> usize {
         match self.0 {
             Check::Piece(pieces, hash) => pieces.get(&hash).map_or(0, |piece| piece.len()),
-            Check::Segment { directory, number, segment, start, gaps } => {
-                let (found, bytes) = check_segment(&*directory, number, segment, start);
+            Check::Segment { directory, segment, start, gaps } => {
+                let (found, bytes) = check_segment(&*directory, segment, start);
                 lock(&gaps).extend(found);
                 bytes
             }
@@ -49,12 +48,8 @@ impl Scrub {
     }
 }
 
-fn check_segment(
-    directory: &dyn Directory,
-    number: SegmentNumber,
-    segment: Segment,
-    start: Position,
-) -> (Vec<Range<Position>>, usize) {
+fn check_segment(directory: &dyn Directory, segment: Segment, start: Position) -> (Vec<Range<Position>>, usize) {
+    let Segment { header: header @ Header { number, .. }, end } = segment;
     let (name, at) = (format::segment_name(number), |offset| format::position(number, offset));
     let salvaged = || Ok(salvage(&*directory.open(&name, Access::Read)?)?.0.into());
     let bytes = match directory.read(&name).or_else(|_| salvaged()) {
@@ -63,14 +58,15 @@ fn check_segment(
         Err(_) => return (Vec::new(), 0),
     };
     // What lies beyond the end may be being written.
-    let mut gaps = Scan::of(number, segment.salt, &bytes[..segment.end.min(bytes.len())], Some(segment.end)).gaps;
-    if !Header::decode(number, &bytes).is_ok_and(|header| header.salt == segment.salt) {
-        // The next start won't know the salt, unless it can correct the header.
-        if Header::correct(number, &bytes).is_none_or(|header| header.salt != segment.salt) {
-            gaps.clear();
-            gaps.push(start..at(segment.end));
-        } else {
+    let mut gaps = Scan::of(number, header.salt, &bytes[..end.min(bytes.len())], Some(end)).gaps;
+    if Header::decode(number, &bytes).ok() != Some(header) {
+        // The next start won't know the salt, unless it has the copy or can correct the header.
+        let has_copy = !directory.open(&header.copy_name(), Access::Read).is_err_and(|cause| is_damage(&cause));
+        if !bytes.is_empty() && (has_copy || Header::correct(number, &bytes) == Some(header)) {
             gaps.push(at(0)..at(1));
+        } else {
+            gaps.clear();
+            gaps.push(start..at(end));
         }
     }
     (gaps, bytes.len())

@@ -72,13 +72,15 @@ impl Store {
     pub fn open_in(directory: Arc<dyn Directory>, durability: Durability) -> Result<Store, StoreError> {
         let names = tidy(&*directory).map_err(|cause| StoreError::io(directory.name(), "open the log", cause))?;
         let segments: Vec<_> = names.iter().filter_map(|name| format::segment_named(name)).collect();
-        let log = Recovered::read(&*directory, &segments)?;
+        let copies: Vec<_> = names.iter().filter_map(|name| Header::from_copy_name(name)).collect();
+        let log = Recovered::read(&*directory, &segments, &copies)?;
         let pieces = Pieces::open(directory.clone(), &names);
         let writer = Writer {
             directory: directory.clone(),
             durability,
             pieces: pieces.clone(),
             segments: segments.into(),
+            copies: copies.into(),
             spares: names.into_iter().filter(|name| name.ends_with(SPARE_SUFFIX)).collect(),
             open: None,
         };
@@ -122,7 +124,7 @@ impl Store {
             let before = self.segments.range(..number).next_back();
             let start = before.map_or(0, |(&number, segment)| format::position(number, segment.end));
             let (directory, gaps, segment) = (self.directory.clone(), self.gaps.clone(), Segment { end, ..segment });
-            return Some(Scrub(Check::Segment { directory, number, segment, start, gaps }));
+            return Some(Scrub(Check::Segment { directory, segment, start, gaps }));
         }
         let last = if let Some(Target::Piece(hash)) = self.scrubbed { Some(hash) } else { None };
         let next = self.pieces.next_after(last);
@@ -191,10 +193,9 @@ impl Store {
         if std::mem::take(&mut self.leaves_segment) || format::offset_of(self.end) + length > self.segment_bytes {
             let (number, salt) = (format::segment_of(self.end) + 1, self.directory.salt());
             self.segment_bytes = (self.segment_bytes * 4).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
-            self.buffered
-                .segments
-                .insert(number, (Header { number, previous_end: self.end, salt }, self.segment_bytes));
-            self.segments.insert(number, Segment { salt, end: HEADER_BYTES });
+            let header = Header { number, previous_end: self.end, salt };
+            self.buffered.segments.insert(number, (header, self.segment_bytes));
+            self.segments.insert(number, Segment { header, end: HEADER_BYTES });
             self.end = format::position(number, HEADER_BYTES);
         }
         let position = self.end;
@@ -212,7 +213,7 @@ impl Store {
             Some(open) => self.last_read.insert(open),
             None => self.last_read.insert((number, self.directory.open(&format::segment_name(number), Access::Read)?)),
         };
-        let frame = Frame::decode(segment.salt, position, &file.read_at(offset, FRAME_BYTES)?);
+        let frame = Frame::decode(segment.header.salt, position, &file.read_at(offset, FRAME_BYTES)?);
         let frame = frame.ok_or(io::ErrorKind::InvalidData)?;
         let body = file.read_at(offset + FRAME_BYTES as u64, frame.length)?;
         match frame.holds(&body) {

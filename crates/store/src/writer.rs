@@ -87,6 +87,8 @@ pub(crate) struct Writer {
     pub durability: Durability,
     pub pieces: Pieces,
     pub segments: VecDeque<SegmentNumber>,
+    /// The headers that have a copy.
+    pub copies: VecDeque<Header>,
     pub spares: Vec<String>,
     pub open: Option<OpenSegment>,
 }
@@ -136,16 +138,21 @@ impl Writer {
         segment.sync()?;
         self.directory.rename(&spare, &format::segment_name(header.number))?;
         self.directory.sync()?;
+        // Only now, or a power loss could keep the copy and not the segment.
+        self.directory.open(&header.copy_name(), Access::Write)?;
+        self.directory.sync()?;
         self.segments.push_back(header.number);
+        self.copies.push_back(*header);
         self.open = Some(segment);
         Ok(())
     }
 
-    /// Makes spares of old segments, and returns the names of those that are too many.
+    /// Makes spares of old segments, and returns the names of those that are too many and of their headers' copies.
     ///
     /// Needs no sync: a segment that comes back after a power loss lies below the floor, and is ignored.
     fn drop_segments(&mut self, first_kept: SegmentNumber) -> io::Result<Vec<String>> {
-        let mut surplus = Vec::new();
+        let copies = std::iter::from_fn(|| self.copies.pop_front_if(|copy| copy.number < first_kept));
+        let mut surplus: Vec<_> = copies.map(|copy| copy.copy_name()).collect();
         while let Some(number) = self.segments.pop_front_if(|number| *number < first_kept) {
             let (name, spare) = (format::segment_name(number), format!("{number}{SPARE_SUFFIX}"));
             if self.spares.len() < SPARES_MAX && !self.spares.contains(&spare) {

@@ -3,7 +3,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
+use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError, place_of};
 use chimera_types::{Damage, Disk, Hash, Position, Shelf};
 use proptest::prelude::*;
 
@@ -19,6 +19,12 @@ fn flush(store: &mut Store) {
 
 fn record(number: usize, length: usize) -> Bytes {
     (0..length).map(|i| (i * 31 + number) as u8).collect()
+}
+
+/// Makes the log look like one of 0.1.0.
+fn forget_header_copies(directory: &MemoryDirectory) {
+    let names = directory.list().unwrap();
+    names.iter().filter(|name| name.ends_with(".header")).for_each(|name| directory.forget(name).unwrap());
 }
 
 fn contents(store: &mut Store) -> BTreeMap<Position, Bytes> {
@@ -98,7 +104,42 @@ fn a_missing_segment_is_damage() {
         let directory = directory.copy();
         directory.remove(name).unwrap();
         assert!(open(&directory).damaged(), "{name}");
+        forget_header_copies(&directory);
+        assert!(open(&directory).damaged(), "{name}");
     }
+}
+
+#[test]
+fn a_missing_last_segment_is_damage_at_every_start() {
+    let directory = MemoryDirectory::default();
+    let written = fill(&mut open(&directory), 20, 10_000);
+    directory.forget("0000000003.log").unwrap();
+    let mut store = open(&directory);
+    let (gaps, last) = (store.take_damage().gaps, written.keys().last().unwrap());
+    assert!(gaps[0].contains(last) && contents(&mut store).len() == 16);
+    assert!(fill(&mut store, 1, 8).keys().all(|later| later > last));
+    assert_eq!(open(&directory).take_damage().gaps, gaps);
+}
+
+#[test]
+fn a_bad_first_page_takes_only_its_own_records() {
+    let (directory, other) = (MemoryDirectory::default(), MemoryDirectory::default());
+    let mut running = open(&directory);
+    let written = fill(&mut running, 20, 1_008);
+    other.salt();
+    fill(&mut open(&other), 20, 1_008);
+    let stale = other.read(FIRST_SEGMENT).unwrap();
+    let beyond: BTreeMap<_, _> = written.into_iter().skip(4).collect();
+    for page in [&[0; 4_096], &stale[..4_096], &stale[4_096..8_192]] {
+        directory.tamper(FIRST_SEGMENT, |bytes| bytes[..4_096].copy_from_slice(page)).unwrap();
+        let mut store = open(&directory.copy());
+        assert_eq!(contents(&mut store), beyond);
+        let mut found = [store.take_damage().gaps, scrub(&mut running).gaps];
+        found.iter_mut().for_each(|gaps| gaps.sort_by_key(|gap| gap.start));
+        assert_eq!((&found[0], &found[0][1].end), (&found[1], beyond.keys().next().unwrap()));
+    }
+    directory.spoil_sector(FIRST_SEGMENT, 0).unwrap();
+    assert_eq!(contents(&mut open(&directory)), beyond);
 }
 
 #[test]
@@ -117,9 +158,11 @@ fn damage_takes_only_the_records_that_it_touches() {
         lost.len()
     };
     assert_eq!(lost(|bytes| bytes[2_000] ^= 1), 1);
-    assert_eq!(lost(|bytes| bytes[25] ^= 1), 0, "one bit of a header is corrected");
     assert_eq!(lost(|bytes| bytes[4_096..8_192].fill(0)), 5);
     assert_eq!(lost(|bytes| bytes.copy_within(4_096..8_192, 12_288)), 5);
+    assert_eq!(lost(|bytes| bytes[..32].fill(0)), 0);
+    forget_header_copies(&directory);
+    assert_eq!(lost(|bytes| bytes[25] ^= 1), 0, "one bit of a header is corrected");
 }
 
 #[test]
@@ -147,6 +190,7 @@ fn the_scrub_finds_a_stale_header_of_the_same_number() {
         let (directory, other) = (MemoryDirectory::default(), MemoryDirectory::default());
         let mut store = open(&directory);
         let written = fill(&mut store, 30, 10_000);
+        forget_header_copies(&directory);
         other.salt();
         fill(&mut open(&other), 1, 8);
         let mut stale = other.read(FIRST_SEGMENT).unwrap()[..32].to_vec();
@@ -204,6 +248,7 @@ fn a_snapshot_writes_again_a_piece_that_was_damaged_or_lost_since_the_last() {
 fn the_format_is_pinned_and_another_version_is_refused() {
     let directory = MemoryDirectory::default();
     fill(&mut open(&directory), 1, 3);
+    assert_eq!(directory.list().unwrap(), ["0000000001-000000000000000001000000d9a4da1f.header", FIRST_SEGMENT]);
     let change = |bytes: &mut [u8]| {
         let text: String = bytes[..56].iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(&text[..64], "4348494d454c4f470100000001000000000000000000000001000000d9a4da1f");
@@ -240,7 +285,8 @@ fn dropped_segments_are_used_again() {
         store.drop_before(last);
     }
     flush(&mut store);
-    assert!(directory.list().unwrap().len() <= 5);
+    let count = |suffix| directory.list().unwrap().iter().filter(|name| name.ends_with(suffix)).count();
+    assert!(count("") - count(".header") <= 5 && count(".header") == count(".log"));
     assert_eq!(open(&directory).recovered().len(), 1);
 }
 
@@ -369,6 +415,12 @@ proptest! {
                     store = open();
                     let found = contents(&mut store);
                     prop_assert!(!store.damaged());
+                    let headless = directory.copy();
+                    for &position in found.keys() {
+                        headless.tamper(&place_of(position).0, |bytes| bytes[..32].fill(0)).unwrap();
+                    }
+                    let mut headless = Store::open_in(Arc::new(headless), durability).unwrap();
+                    prop_assert_eq!(&contents(&mut headless), &found);
                     prop_assert!(found.iter().all(|(position, body)| written.get(position) == Some(body)));
                     prop_assert!(found.values().all(|body| store.piece(&Hash::of_bulk(body)).is_some()));
                     synced = synced.max(found.keys().last().copied().unwrap_or(0));
