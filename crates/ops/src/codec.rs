@@ -26,6 +26,34 @@ impl Var {
     pub fn read<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
         T::try_from(Var::deserialize_reader(reader)?.0).map_err(|_| malformed("a number is out of range"))
     }
+
+    /// Like [`append`], without a branch on its length, which a processor would often mispredict.
+    #[inline(always)]
+    pub fn push(self, bytes: &mut Vec<u8>) {
+        let value = self.0;
+        if value >> 28 != 0 {
+            return append(bytes, &self);
+        }
+        let spread = value & 0x7f | value << 1 & 0x7f00 | value << 2 & 0x7f_0000 | value << 3 & 0x7f00_0000;
+        let last = (spread | 1).ilog2() / 8;
+        let end = bytes.len() + 1 + last as usize;
+        bytes.extend_from_slice(&(spread as u32 | 0x80_8080 & !(u32::MAX << (8 * last))).to_le_bytes());
+        bytes.truncate(end);
+    }
+
+    /// What follows the first `count` numbers. It has no branch on their lengths either.
+    #[inline(always)]
+    pub fn skip(mut bytes: &[u8], count: usize) -> Option<&[u8]> {
+        for _ in 0..count {
+            let ends = bytes.first_chunk().map_or(0, |word| !u64::from_le_bytes(*word) & 0x8080_8080_8080_8080);
+            let last = match ends {
+                0 => bytes.iter().position(|&byte| byte < 0x80)?,
+                _ => ends.trailing_zeros() as usize / 8,
+            };
+            bytes = bytes.get(last + 1..)?;
+        }
+        Some(bytes)
+    }
 }
 
 impl BorshSerialize for Var {
@@ -117,5 +145,24 @@ impl<T: BorshDeserialize, const INLINE: usize> BorshDeserialize for List<T, INLI
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let mut list = List::default();
         list.read_over(reader).map(|()| list)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_quick_ways_to_write_and_skip_a_number_agree_with_its_encoding() {
+        for value in (0..u64::BITS).flat_map(|bits| [(1 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
+            for rest in [&[][..], &[0x80; 3], &[1; 9]] {
+                let (mut quick, mut plain) = (vec![9], vec![9]);
+                Var(value).push(&mut quick);
+                append(&mut plain, &Var(value));
+                assert_eq!(quick, plain);
+                assert_eq!(Var::skip(&plain[..plain.len() - 1], 2), None);
+                assert_eq!(Var::skip(&[&plain, rest].concat(), 2), Some(rest));
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::codec::{List, Var, malformed};
+use crate::codec::{List, Var, append, malformed};
 
 /// The units from `first` to `last`, both included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,6 +20,13 @@ pub struct Run {
 impl Run {
     pub fn size(self) -> usize {
         usize::from(self.last - self.first) + 1
+    }
+
+    /// Appends its encoding. See [`Var::push`].
+    #[inline(always)]
+    pub fn push(self, bytes: &mut Vec<u8>) {
+        Var(self.first.into()).push(bytes);
+        append(bytes, &Var((self.last - self.first).into()));
     }
 }
 

@@ -206,19 +206,26 @@ const CHANGES: [Change; 6] = [Change::Take, Change::Free, Change::Arrive, Change
 
 /// Encodes effects by pool, with neighbouring runs joined, so that nothing shows which were one booking's. Each is the
 /// distance from the last pool times eight plus its change, and then its run.
-pub fn pack<'a>(effects: impl Iterator<Item = &'a Effect>) -> Vec<u8> {
+pub fn pack<'a>(journal: impl Iterator<Item = &'a Effect>) -> Vec<u8> {
+    /// Fewer are sorted sooner by comparing them.
+    const RADIX_SORTED_MIN: usize = 100;
     let numbered =
         |effect: &Effect| Some((effect.pool, CHANGES.iter().position(|&change| change == effect.change)?, effect.run));
-    let mut effects: Vec<_> = effects.filter_map(numbered).collect();
-    effects.sort_by_key(|&(pool, ..)| pool);
+    let mut effects = Vec::with_capacity(journal.size_hint().0);
+    journal.filter_map(numbered).for_each(|(pool, change, run)| effects.push((pool, change as u8, run)));
+    match effects.len() {
+        ..RADIX_SORTED_MIN => effects.sort_by_key(|&(pool, ..)| pool),
+        _ => radsort::sort_by_key(&mut effects, |&(pool, ..)| pool),
+    }
     effects.dedup_by(|(pool, change, run), (last_pool, last_change, last)| {
         let joins = (*pool, *change) == (*last_pool, *last_change) && last.last.checked_add(1) == Some(run.first);
         last.last = if joins { run.last } else { last.last };
         joins
     });
-    let (mut bytes, mut last) = (Vec::with_capacity(4 * effects.len()), 0);
+    let (mut bytes, mut last) = (Vec::with_capacity(6 * effects.len()), 0);
     for (pool, change, run) in effects {
-        append(&mut bytes, &(Var(u64::from(pool - std::mem::replace(&mut last, pool)) * 8 + change as u64), run));
+        Var(u64::from(pool - std::mem::replace(&mut last, pool)) * 8 + u64::from(change)).push(&mut bytes);
+        run.push(&mut bytes);
     }
     bytes
 }

@@ -1,8 +1,9 @@
 //! A validator's side of extracts: it commits to them in each header, and makes them for as long as it has the blocks.
 //!
-//! Only recent blocks keep their parts and outcomes. An older one keeps its public part, and its other parts are made
-//! again from the book's own records.
+//! Only recent blocks keep their outcomes. A committed one keeps only its public part, and its other parts are made again
+//! from the book's own records. A ledger's legs are never kept, but cut from the accounts' records when they are sent.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,9 +17,9 @@ use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, LedgerId, 
 use super::deadlines::Changes;
 use super::extract::{self, BookNews, Extract, Holder, Keys, Part, Party, Public, SideNews};
 use super::recent::{Recent, Retired};
-use super::shares::{self, Shares, Sparse};
-use super::speaks_for;
+use super::shares::{self, Sparse};
 use super::standings::{self, Listed};
+use super::{legs, speaks_for};
 use crate::Inventory;
 use crate::overdue::STEP_MS;
 use crate::place::Place;
@@ -67,6 +68,8 @@ struct BookSource {
 struct Made {
     parts: Vec<Part>,
     tree: Tree,
+    /// What the legs would take, which the parts lack.
+    legs_bytes: usize,
 }
 
 /// A block's extracts, before its hash is known.
@@ -96,7 +99,7 @@ impl Making {
     }
 
     pub fn size(&self) -> usize {
-        self.source.public.len() + self.made.parts.iter().map(Part::size).sum::<usize>()
+        self.source.public.len() + self.made.legs_bytes + self.made.parts.iter().map(Part::size).sum::<usize>()
     }
 
     /// Says in the public part that the block has a snapshot. That is its last byte.
@@ -123,16 +126,12 @@ impl History {
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
     pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
-        let Some(Kept { source, made: Some(made), receipts }) = self.blocks.get(&block) else { return };
-        let parts: usize = made.parts.iter().map(|part| size_of::<Part>() + 2 * size_of::<Hash>() + part.size()).sum();
-        let bytes = parts + receipts.as_ref().map_or(0, |receipts| receipts.size());
-        self.recent.push(Retired { block, time_ms: source.time_ms, bytes, committed });
+        let Some(Kept { source, made, receipts }) = self.blocks.get_mut(&block) else { return };
+        made.take_if(|_| committed || source.book.is_none());
+        let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
+        self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
         while let Some(oldest) = self.recent.pop_excess(hot_chunks * RECENT_BYTES_PER_HOT_CHUNK) {
-            // Only what can be made again or done without is dropped.
-            if let Some(kept) = self.blocks.get_mut(&oldest.block) {
-                kept.receipts = None;
-                kept.made.take_if(|_| oldest.committed || kept.source.book.is_none());
-            }
+            self.blocks.entry(oldest.block).and_modify(|kept| kept.receipts = None);
         }
     }
 
@@ -244,40 +243,44 @@ impl Inventory {
 
     /// Records come from the `unpruned` chunks, or else from the book.
     fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>) -> Made {
-        let mut shares = Shares::new(self.network.ledgers_of(self.partition));
-        if let Some(book) = &source.book {
-            book.pruned.iter().for_each(|&(ordinal, account)| shares.add_pruned(ordinal, account));
-            for ordinal in book.appended.clone() {
-                match unpruned.get(&(ordinal / CHUNK_ITEMS)) {
-                    Some(chunk) => shares.add(ordinal, chunk.get((ordinal % CHUNK_ITEMS) as usize)),
-                    None => shares.add(ordinal, &self.book.state.records.raw(ordinal)),
-                }
-            }
-        }
+        let record = |ordinal: Ordinal| match unpruned.get(&(ordinal / CHUNK_ITEMS)) {
+            Some(chunk) => shares::owned(ordinal, Cow::Borrowed(chunk.get((ordinal % CHUNK_ITEMS) as usize))),
+            None => shares::owned(ordinal, self.book.state.records.raw(ordinal)),
+        };
+        let mut own = source.book.as_ref().map_or_else(BTreeMap::new, |book| {
+            let pruned = book.pruned.iter().map(|&(ordinal, account)| (ordinal, account, Cow::default()));
+            shares::by_account(pruned.chain(book.appended.clone().filter_map(record)))
+        });
+        let ledgers = self.network.ledgers_of(self.partition);
+        let size = own.values().map(Vec::len).max().unwrap_or(0);
+        let mut lists: Vec<_> = ledgers.iter().map(|_| Sparse::with_capacity(size)).collect();
         let part = |author: Author, records: extract::Records, party: Party| {
             let batches = source.batches.iter().filter(|(of, _)| *of == author).map(|(_, placed)| placed.clone());
             let salt = Hash::of("chimera/2/salt", &(source.secret, &author));
             let standings = standings::shown_to(&author, source.book.as_ref().map_or(&[], |book| &book.standings));
             Part { salt, batches: batches.collect(), records, standings, party }
         };
-        let (mut accounts, mut legs) = (Vec::new(), vec![Vec::new(); source.sides.len()]);
+        let (mut accounts, mut legs, mut legs_bytes) = (Vec::new(), vec![Vec::new(); source.sides.len()], 0);
         for (book, name) in
             source.book.iter().flat_map(|book| book.roster.accounts.keys().map(move |name| (book, name)))
         {
             let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
-            let share = holder.number.and_then(|number| shares.accounts.remove(&number.into())).unwrap_or_default();
-            for (all, own) in legs.iter_mut().zip(share.legs).filter(|(_, own)| !own.is_empty()) {
-                all.push((holder.clone(), own.into()));
+            let own = holder.number.and_then(|number| own.remove(&number.into())).unwrap_or_default();
+            legs::cut(&own, ledgers, &mut lists);
+            for (all, list) in legs.iter_mut().zip(&mut lists).filter(|(_, list)| !list.is_empty()) {
+                all.push((holder.clone(), extract::Records { digest: Hash::of_bulk(list), bytes: None }));
+                legs_bytes += list.len();
+                list.clear();
             }
             let party = Party::Account { holder, is_full: book.full.contains(name) };
-            accounts.push(part(Author::Account(name.clone()), share.own.into(), party));
+            accounts.push(part(Author::Account(name.clone()), own.into(), party));
         }
         let ledger = |(side, legs): (&SideSource, _)| {
             let party = Party::Ledger { end: Var(side.end), pruned: side.pruned, legs };
             part(Author::Operator(side.ledger), side.keys.clone(), party)
         };
         let parts: Vec<_> = source.sides.iter().zip(legs).map(ledger).chain(accounts).collect();
-        Made { tree: tree(&source.public, &parts), parts }
+        Made { tree: tree(&source.public, &parts), parts, legs_bytes }
     }
 
     /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
@@ -285,7 +288,7 @@ impl Inventory {
         let Kept { source, made, receipts } = self.history.blocks.get(block)?;
         self.history.recent.on_extract(source.time_ms);
         let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned));
-        let Made { parts, tree } = made.as_ref().or(remade.as_ref())?;
+        let Made { parts, tree, .. } = made.as_ref().or(remade.as_ref())?;
         let is_shown = |(position, part): &(u32, &Part)| {
             let author = match part.account() {
                 Some(name) => Author::Account(name.into()),
@@ -294,14 +297,20 @@ impl Inventory {
             let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
             self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
         };
+        let (all, ledgers) = (parts, self.network.ledgers_of(self.partition));
         let mut parts: Vec<_> =
-            (1..).zip(parts).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
+            (1..).zip(all).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
         let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();
-        for (_, part) in &mut parts {
-            if let Party::Ledger { legs, .. } = &mut part.party {
-                legs.iter_mut()
-                    .filter(|(holder, _)| accounts.contains(&holder.name))
-                    .for_each(|(_, legs)| legs.bytes = None);
+        for (slot, (_, part)) in parts.iter_mut().map(|shown| (shown.0 as usize - 1, shown)) {
+            let Party::Ledger { legs, .. } = &mut part.party else { continue };
+            // Both lists are in the order of the names.
+            let mut all = all.iter();
+            for (holder, legs) in legs.iter_mut().filter(|(holder, _)| !accounts.contains(&holder.name)) {
+                let own = all.find(|part| part.account() == Some(&holder.name))?.records.bytes.as_ref()?;
+                let mut list = [Sparse::with_capacity(own.len())];
+                legs::cut(own, &ledgers[slot..=slot], &mut list);
+                let [list] = list;
+                legs.bytes = Some(list.into());
             }
         }
         let positions: Vec<u32> = [0].into_iter().chain(parts.iter().map(|(position, _)| *position)).collect();

@@ -9,6 +9,7 @@ mod deadlines;
 mod export;
 mod extract;
 mod history;
+mod legs;
 mod mirror;
 mod recent;
 mod restore;

@@ -1,4 +1,4 @@
-//! Which of the blocks that have left the tree still keep their parts and outcomes.
+//! Which of the blocks that have left the tree still keep their outcomes.
 //!
 //! Few validators feed a gateway. The others need only enough for a gateway whose source has just failed.
 
@@ -17,8 +17,6 @@ pub struct Retired {
     pub block: Hash,
     pub time_ms: u64,
     pub bytes: usize,
-    /// Whether the book has its records.
-    pub committed: bool,
 }
 
 #[derive(Default)]
@@ -59,7 +57,7 @@ mod tests {
     /// Adds a block every 100 ms, and returns how many are kept then.
     fn run(recent: &mut Recent, blocks: u64, bytes: usize) -> usize {
         for _ in 0..blocks {
-            recent.push(Retired { block: Hash::ZERO, time_ms: recent.newest_ms + 100, bytes, committed: true });
+            recent.push(Retired { block: Hash::ZERO, time_ms: recent.newest_ms + 100, bytes });
             while recent.pop_excess(16_000).is_some() {}
         }
         recent.blocks.len()

@@ -3,91 +3,60 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use chimera_ops::Verdict;
-use chimera_ops::codec::{Var, append};
+use chimera_ops::codec::Var;
 use chimera_types::{Hash, LedgerId, Piece};
 
-use crate::records::{Answer, Head, Ordinal, Role};
+use super::legs;
+use crate::records::{Answer, Head, Ordinal};
 use crate::storage::{Blob, Chunk, Digests};
 
 /// Some records: for each its ordinal, its length and its bytes. One with no bytes has been pruned.
 pub type Sparse = Vec<u8>;
 
+#[inline]
 pub fn push(sparse: &mut Sparse, ordinal: Ordinal, record: &[u8]) {
-    append(sparse, &(Var(ordinal), Var(record.len() as u64)));
+    Var(ordinal).push(sparse);
+    Var(record.len() as u64).push(sparse);
     sparse.extend_from_slice(record);
 }
 
-pub fn read(mut sparse: &[u8]) -> Option<Vec<(Ordinal, &[u8])>> {
+#[inline]
+fn take<'a>(sparse: &mut &'a [u8]) -> Option<(Ordinal, &'a [u8])> {
+    let (ordinal, length) = (Var::read(sparse).ok()?, Var::read::<usize>(sparse).ok()?);
+    Some((ordinal, sparse.split_off(..length)?))
+}
+
+/// The records of a list that was made here.
+pub fn records(mut sparse: &[u8]) -> impl Iterator<Item = (Ordinal, &[u8])> {
+    std::iter::from_fn(move || if sparse.is_empty() { None } else { take(&mut sparse) })
+}
+
+fn read(mut sparse: &[u8]) -> Option<Vec<(Ordinal, &[u8])>> {
     let mut records = Vec::new();
     while !sparse.is_empty() {
-        let (Var(ordinal), Var(length)) = BorshDeserialize::deserialize(&mut sparse).ok()?;
-        records.push((ordinal, sparse.split_off(..usize::try_from(length).ok()?)?));
+        records.push(take(&mut sparse)?);
     }
     Some(records)
 }
 
-/// One account's records.
-#[derive(Clone, Default)]
-pub struct Share {
-    pub own: Sparse,
-    /// For each ledger of the partition, what its feed needs: the bookings with only its own legs, and their states.
-    pub legs: Vec<Sparse>,
+/// Each account's own records, by its number. `all` gives every record with its ordinal and its account, twice, so that
+/// each list is allocated once.
+pub fn by_account<R: AsRef<[u8]>>(all: impl Iterator<Item = (Ordinal, Var, R)> + Clone) -> BTreeMap<u64, Sparse> {
+    const PREFIX_BYTES_USUAL: usize = 7;
+    let mut sizes = BTreeMap::new();
+    for (_, account, record) in all.clone() {
+        *sizes.entry(account.0).or_default() += PREFIX_BYTES_USUAL + record.as_ref().len();
+    }
+    let mut lists: BTreeMap<_, _> = sizes.into_iter().map(|(of, size)| (of, Sparse::with_capacity(size))).collect();
+    all.for_each(|(ordinal, account, record)| push(lists.entry(account.0).or_default(), ordinal, record.as_ref()));
+    lists
 }
 
-/// By the number of the account.
-pub struct Shares<'a> {
-    ledgers: &'a [LedgerId],
-    pub accounts: BTreeMap<u64, Share>,
-    answer: Answer,
-    legs: Answer,
-    scratch: Vec<u8>,
-}
-
-impl<'a> Shares<'a> {
-    pub fn new(ledgers: &'a [LedgerId]) -> Shares<'a> {
-        Shares {
-            ledgers,
-            accounts: BTreeMap::new(),
-            answer: Answer::default(),
-            legs: Answer::default(),
-            scratch: Vec::new(),
-        }
-    }
-
-    fn of(accounts: &'_ mut BTreeMap<u64, Share>, account: Var, ledgers: usize) -> &'_ mut Share {
-        accounts.entry(account.0).or_insert_with(|| Share { own: Sparse::new(), legs: vec![Sparse::new(); ledgers] })
-    }
-
-    pub fn add_pruned(&mut self, ordinal: Ordinal, account: Var) {
-        let Share { own, legs } = Shares::of(&mut self.accounts, account, self.ledgers.len());
-        legs.iter_mut().chain([own]).for_each(|sparse| push(sparse, ordinal, &[]));
-    }
-
-    pub fn add(&mut self, ordinal: Ordinal, record: &[u8]) {
-        let mut rest = record;
-        let Some(Ok(head)) = (!record.is_empty()).then(|| Head::deserialize(&mut rest)) else { return };
-        let share = Shares::of(&mut self.accounts, head.name.account, self.ledgers.len());
-        push(&mut share.own, ordinal, record);
-        match head.role {
-            Role::Status(..) | Role::Legs(..) => share.legs.iter_mut().for_each(|legs| push(legs, ordinal, record)),
-            Role::Booking => {
-                let head = &record[..record.len() - rest.len()];
-                let Ok(answer) = self.answer.read_over(rest).map(|()| &self.answer) else { return };
-                self.legs.verdict = Verdict { expires_ms: answer.verdict.expires_ms, ..Verdict::default() };
-                (self.legs.time_ms, self.legs.trailer.remarks.terms) = (answer.time_ms, answer.trailer.remarks.terms);
-                for (&ledger, legs) in self.ledgers.iter().zip(&mut share.legs).filter(|_| !answer.holds.is_empty()) {
-                    self.legs.holds.clear();
-                    self.legs.holds.extend(answer.holds.iter().filter(|held| held.ledger == ledger).cloned());
-                    self.scratch.clear();
-                    self.scratch.extend_from_slice(head);
-                    self.legs.write(&mut self.scratch);
-                    push(legs, ordinal, &self.scratch);
-                }
-            }
-            _ => {}
-        }
-    }
+/// A record as [`by_account`] takes it, unless it was pruned.
+#[inline]
+pub fn owned<R: AsRef<[u8]>>(ordinal: Ordinal, record: R) -> Option<(Ordinal, Var, R)> {
+    let mut head = Some(record.as_ref()).filter(|record| !record.is_empty())?;
+    Some((ordinal, Var::deserialize(&mut head).ok()?, record))
 }
 
 /// Puts together what several parties were shown, in order of ordinal. An account's own record has all of its legs.
@@ -142,17 +111,14 @@ impl Reader {
 
 /// The blob that each reader is sent for a chunk, if it has anything there.
 pub fn blobs_of(chunk: &Chunk, first: Ordinal, ledgers: &[LedgerId]) -> Vec<(u64, Blob)> {
-    let mut shares = Shares::new(ledgers);
-    (0..chunk.count()).zip(first..).for_each(|(slot, ordinal)| shares.add(ordinal, chunk.get(slot)));
-    let blob = |lists: &mut dyn Iterator<Item = &Sparse>| {
-        Blob::build(0, |bytes| lists.for_each(|list| bytes.extend_from_slice(list)))
-    };
-    let legs = |slot| (Reader::Ledger(slot).id(), blob(&mut shares.accounts.values().map(|share| &share.legs[slot])));
-    let own = shares
-        .accounts
-        .iter()
-        .map(|(&number, share)| (Reader::Account(number).id(), blob(&mut [&share.own].into_iter())));
-    (0..ledgers.len()).map(legs).chain(own).filter(|(_, blob)| !blob.contents().is_empty()).collect()
+    let accounts = by_account((0..chunk.count()).zip(first..).filter_map(|(slot, at)| owned(at, chunk.get(slot))));
+    let size = accounts.values().map(Vec::len).sum();
+    let mut lists: Vec<_> = ledgers.iter().map(|_| Sparse::with_capacity(size)).collect();
+    accounts.values().for_each(|own| legs::cut(own, ledgers, &mut lists));
+    let legs = lists.into_iter().enumerate().map(|(slot, list)| (Reader::Ledger(slot), list));
+    let all = legs.chain(accounts.into_iter().map(|(number, own)| (Reader::Account(number), own)));
+    let blob = |list: Sparse| Blob::build(list.len(), |bytes| bytes.extend_from_slice(&list));
+    all.filter(|(_, list)| !list.is_empty()).map(|(reader, list)| (reader.id(), blob(list))).collect()
 }
 
 /// The hashes of those blobs' pieces.
