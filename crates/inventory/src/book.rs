@@ -11,6 +11,7 @@ use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
 
 use crate::Config;
 use crate::caps::Recount;
+use crate::quotas::Owners;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Revocation, Role, head_of};
 use crate::revoking::Progress;
 use crate::storage::{BlobReader, Digester, Probe};
@@ -28,6 +29,7 @@ pub struct BookV2 {
     pub pruned: Pruned,
     /// By account.
     pub usage: Vec<Usage>,
+    pub owners: Owners,
 }
 
 /// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.

@@ -145,7 +145,9 @@ impl Office<'_> {
             Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
             Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
             // No valid batch of an operator has these.
-            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => Err(Reason::UnknownAccount),
+            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
+                Err(Reason::UnknownAccount)
+            }
         }
     }
 

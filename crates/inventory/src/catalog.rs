@@ -74,6 +74,13 @@ impl Catalog {
         (leaf, if numbers.last().is_none_or(is_less) { numbers.len() } else { numbers.partition_point(is_less) })
     }
 
+    /// The last pool whose name is less.
+    pub fn before(&self, pools: &Pools, name: &[u8]) -> Option<u32> {
+        let (leaf, at) = self.locate(pools, name);
+        let earlier = self.leaves[..leaf].iter().flat_map(|leaf| &leaf.numbers);
+        earlier.chain(&self.leaves[leaf].numbers[..at]).next_back().copied()
+    }
+
     /// The pools whose names are `name` or greater.
     pub fn from(&self, pools: &Pools, name: &[u8]) -> impl Iterator<Item = u32> + use<'_> {
         let (leaf, at) = self.locate(pools, name);

@@ -15,6 +15,8 @@ use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Units};
 use chimera_types::{Epoch, Hash, Identity, LedgerId, Network, PartitionId, Rules, Sets};
 
+use crate::pulls::Claim;
+use crate::quotas::{News, Round};
 use crate::side::Account;
 
 const TRANSFER_ITEMS_MAX: u32 = 1_024;
@@ -28,6 +30,8 @@ const OUTBOX_BYTES_MAX: usize = 64 << 20;
 /// Changes of keys and accounts go on up to this many times as much, so that a dark partner can't keep an operator from
 /// shutting out a thief. An import's digests of later transfers then still leave room for its own in a block.
 const POLICY_HEADROOM: usize = 4;
+/// Pulls stop at this fraction, so that no account can congest a channel.
+const PULLED_FRACTION: usize = 16;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -45,6 +49,9 @@ pub enum Item {
     PoolRules(String, PoolRules),
     /// An order to end the bookings that have any of these units of these pools, and its reason.
     Revoke(Vec<PoolDigest>, Units, String),
+    /// Follows a unit that was pulled.
+    Claim(PoolDigest, u16, Claim),
+    Quota(PoolDigest, Round, News),
 }
 
 impl Item {
@@ -57,6 +64,8 @@ impl Item {
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) => true,
+            Item::Claim(.., claim) => claim.is_valid(),
+            Item::Quota(.., news) => news.is_valid(),
             Item::Close(Lot { pool, units }, _) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
             }
@@ -69,7 +78,10 @@ impl Item {
 
     /// Whether only a base chain makes such items. No other partition's validators may then speak for them.
     pub fn is_policy(&self) -> bool {
-        !matches!(self, Item::Units(_) | Item::Withdrawn(_))
+        match self {
+            Item::Quota(.., news) => !news.is_for_base(),
+            other => !matches!(other, Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..)),
+        }
     }
 
     /// Leaves out the keys for which anybody can sign. A transfer that was sent under older rules may have some.
@@ -199,6 +211,13 @@ impl Channel {
     pub fn is_beyond(&self, times: usize) -> bool {
         let (transfers, bytes) = self.backlog();
         transfers > (times * OUTBOX_TRANSFERS_MAX) as u64 || bytes > (times * OUTBOX_BYTES_MAX) as u64
+    }
+
+    /// Whether it has taken too long to acknowledge what was sent, to be sent more for a pull.
+    pub fn is_slow(&self) -> bool {
+        let (transfers, bytes) = self.backlog();
+        transfers > (OUTBOX_TRANSFERS_MAX / PULLED_FRACTION) as u64
+            || bytes > (OUTBOX_BYTES_MAX / PULLED_FRACTION) as u64
     }
 
     /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.

@@ -59,7 +59,7 @@ impl<'a> Opened<'a> {
     /// The ledger whose own business this is.
     pub fn owner(&self) -> Option<LedgerId> {
         match self {
-            Opened::Batch(batch) => batch.head.author.operator(),
+            Opened::Batch(batch) => batch.owner,
             Opened::Import(import) => Some(import.ledger),
             Opened::PeerHandover(PeerHandover { ledger, .. }) | Opened::Evidence(ledger, _) => Some(*ledger),
             Opened::Handover(handover) => Some(handover.set.id.ledger),
@@ -155,7 +155,7 @@ impl Inventory {
             return Err(Rejection::Early);
         }
         let vital = match &opened {
-            Opened::Batch(_) => self.has_new_key(side),
+            Opened::Batch(batch) => batch.head.author.operator().is_some() && self.has_new_key(side),
             // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
             Opened::Import(_) => !brings_units || side.state.summary.is_congested(),
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
@@ -214,6 +214,7 @@ impl Inventory {
             return Err(Rejection::Invalid);
         }
         match head.author {
+            _ if batch.owner.is_some() => {}
             Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
             Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
             _ => {}
@@ -231,6 +232,9 @@ impl Inventory {
         if head.author.operator().is_none() && self.commands.len() > 1 && work > SIGNATURE_WORK + ACCOUNT_BATCH_WORK_MAX
         {
             return Err(Rejection::Invalid);
+        }
+        if self.commands.iter().all(|command| self.is_outdated_pull(&command.body)) && !self.commands.is_empty() {
+            return Err(Rejection::Stale);
         }
         if !self.has_numbered_pools() {
             return Err(Rejection::Early);
@@ -250,7 +254,11 @@ impl Inventory {
     }
 
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
-        self.sides_allow(|side| &side.state.summary, &batch.head.author, &batch.head.signer)
+        match (&batch.head.author, batch.owner.and_then(|ledger| self.side(ledger))) {
+            // A pull is one ledger's business, and so is who may send it.
+            (Author::Account(name), Some(side)) => side.state.summary.admits(name, &batch.head.signer),
+            (author, _) => self.sides_allow(|side| &side.state.summary, author, &batch.head.signer),
+        }
     }
 
     /// Whether `signer` speaks for `author` on every side that the author can touch, in the chosen state of each.

@@ -99,6 +99,7 @@ impl Inventory {
             market.sweep();
             market.recount();
             market.expire();
+            market.find_owners();
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
@@ -133,7 +134,7 @@ impl Inventory {
         let link = run.draft.links.iter().position(|link| link.set.ledger == owner);
         let link = link.ok_or("a solo block has another ledger's business")?;
         let slot = run.place.parts[link].slot;
-        let releases = matches!(entry, Opened::Batch(_));
+        let releases = entry.author().is_some_and(|author| author.operator().is_some());
         if self.sides.len() == 1 {
             return self.run_own_business(run, entry, link, checks);
         }
@@ -184,7 +185,7 @@ impl Inventory {
         }
         self.scratch.meter.begin_batch(&batch.head.author, work);
         let height = run.draft.height;
-        if let Author::Account(name) = &batch.head.author {
+        if let (Author::Account(name), None) = (&batch.head.author, batch.owner) {
             if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
                 let standing = self.standing(&batch.head.author, name, run.lacks_overlap);
                 let ledgers = self.network.ledgers_of(self.partition);
@@ -206,8 +207,14 @@ impl Inventory {
         let awaited = unsettled..if last_awaited >= height { u64::MAX } else { later };
         let (network, partition) = (&self.network, self.partition);
         let book = is_joint.then_some(&self.book.state);
+        let last_joint = self.book.mark(&side.summary.book).map(|mark| &mark.summary);
         let mut office = Office { network, partition, height, is_joint, side, book, awaited, next_set };
-        office.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
+        if batch.head.author.operator().is_some() {
+            office.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
+        } else {
+            let book = book.map(|book| &book.summary).or(last_joint).ok_or("the last joint block is unknown")?;
+            office.serve((&batch.head.author, &self.commands), book, &mut self.scratch, &mut run.leaves);
+        }
         Ok(())
     }
 

@@ -188,6 +188,7 @@ impl Side {
                 let pool = pools.find_or_create(&name);
                 pools.retire(pool);
                 self.summary.v2.policies.set(pool, Policy::default());
+                self.summary.v2.quotas.lift(pool);
                 if self.summary.rules.retiring_frees_caps() {
                     self.summary.v2.retired_ms = self.summary.v2.retired_ms.max(pools.time_ms);
                 }
@@ -202,6 +203,11 @@ impl Side {
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
+            Item::Claim(digest, unit, claim) => {
+                let pool = pools.find(&digest).into_iter();
+                pool.for_each(|pool| self.summary.v2.pulls.note_arrival((pool, unit), claim.clone(), pools.time_ms));
+            }
+            Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
             Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }
     }

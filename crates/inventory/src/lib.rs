@@ -24,6 +24,8 @@ mod place;
 mod policies;
 mod pools;
 mod prepare;
+mod pulls;
+mod quotas;
 mod reads;
 mod receipts;
 mod records;
@@ -69,6 +71,7 @@ pub use crate::lapses::LAPSE_WAIT_MS;
 use crate::overdue::Overdue;
 pub use crate::pools::PoolView;
 use crate::prepare::Scratch;
+pub use crate::pulls::{Plan, Supply, Transit, plan};
 pub use crate::reads::{Counts, Moment, SearchPage, View};
 pub use crate::receipts::Receipts;
 pub use crate::recovery::{Approved, Audit, Census, Recovery, Repair, reconcile};
@@ -279,8 +282,8 @@ impl Application for Inventory {
         // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade).then_some(0);
-        let revoking = self.has_orders_to_carry_out().then_some(book.summary.time_ms);
-        sweeps.chain([now, revoking, book.first_deadline_ms(), recount]).flatten().min()
+        let passing = (self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
+        sweeps.chain([now, passing, book.first_deadline_ms(), recount]).flatten().min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {

@@ -43,6 +43,12 @@ pub struct Standing<'a> {
     pub basic_room: u64,
 }
 
+/// Whether a command that can't be carried out for this reason is to be sent again, in place of being refused.
+fn is_put_off(body: &Body, reason: Reason) -> bool {
+    let may_pull = matches!(body, Body::Book(Bundle { advice: Some(advice), .. }) if advice.may_pull);
+    reason == Reason::Busy || (may_pull && reason.can_be_pulled_for())
+}
+
 impl Market<'_> {
     #[inline]
     pub fn slot(&self, ledger: LedgerId) -> usize {
@@ -125,8 +131,8 @@ impl Market<'_> {
             Body::Book(bundle) => (Role::Booking, self.book(standing, bundle, numbers, found.preempted, answer)),
             other => (self.amend(standing, other, &mut answer.verdict), None),
         };
-        if answer.verdict.reason == Some(Reason::Busy) {
-            return Err(Reason::Busy);
+        if let Some(reason) = answer.verdict.reason.filter(|&reason| is_put_off(body, reason)) {
+            return Err(reason);
         }
         if rules.dates_outcomes() {
             answer.date(self.book.summary.time_ms, self.book.summary.v2.pruned);
@@ -194,7 +200,7 @@ impl Market<'_> {
 
     /// Holds that fall due together take several blocks to expire. Until then, units may only seem to be lacking.
     fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
-        matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit)
+        matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit | Reason::MaxPerAccount)
             && self.book.summary.rules.refusals_await_expiries()
             && self.book.first_overdue().is_some()
     }
@@ -247,10 +253,12 @@ impl Market<'_> {
         let before = self.journals();
         self.free(released);
         let taken = self.take_allowed(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
-        if let Err(refusal) = taken.and_then(|()| self.check_limits(standing, counted, &answer.holds)) {
+        let allowed = taken.and_then(|()| self.check_limits(standing, counted, &answer.holds));
+        if let Err(refusal) = allowed.and_then(|()| self.draw_on_quotas(standing, released, &answer.holds)) {
             self.undo_to(before);
             return Err(refusal);
         }
+        self.end_claims(&answer.holds);
         self.count(standing.account, &answer.holds, u64::saturating_add);
         self.count(standing.account, counted, u64::saturating_sub);
         Ok(())
@@ -272,6 +280,8 @@ impl Market<'_> {
         chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
         let added = only_in([&answer.holds[..]], [old.holds()]);
         self.check_limits(standing, &[], &added)?;
+        self.draw_on_quotas(standing, &[], &added)?;
+        self.end_claims(&added);
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(standing.account, &added, u64::saturating_add);
         Ok(())

@@ -51,6 +51,7 @@ impl Inventory {
             let side = &mut self.sides[part.slot].state;
             side.settle(draft.settled);
             part.journal = side.pools.mark().journal;
+            side.block_start = part.journal;
             if follows_merge {
                 side.summary.lapses.end_at(draft.height);
             }

@@ -9,7 +9,7 @@ use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
 use chimera_ops::limits::CLOSED_RANGES;
-use chimera_ops::wire::{Bundle, PoolDigest};
+use chimera_ops::wire::{Bundle, Choice, PoolDigest};
 use chimera_ops::{Held, Lot, PoolRules, Reason, Units};
 use chimera_types::LedgerId;
 use rpds::HashTrieMapSync;
@@ -20,6 +20,7 @@ use crate::live::Live;
 use crate::market::Market;
 use crate::pools::Change;
 use crate::prepare::UNKNOWN_POOL;
+use crate::quotas::News;
 use crate::records::Answer;
 use crate::side::Side;
 use crate::taking::{Offer, Refused, named, offers};
@@ -40,6 +41,8 @@ pub struct Policy {
 pub struct Policies {
     by_pool: HashTrieMapSync<u32, Policy>,
     bytes: u64,
+    /// How many have a cap for each account.
+    caps: usize,
     /// The pools whose policies this block has set.
     changed: Arc<Vec<u32>>,
 }
@@ -47,6 +50,20 @@ pub struct Policies {
 impl Policy {
     fn bytes(&self) -> u64 {
         POLICY_BYTES + size_of_val(self.closed.runs()) as u64
+    }
+
+    /// The first of its rules that an option breaks, at this time.
+    pub fn broken_rule(&self, bundle: &Bundle, choice: &Choice, now_ms: u64) -> Option<Reason> {
+        let verdicts = [
+            (self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms), Reason::SellUntilMs),
+            (self.rules.min_pools.is_some_and(|least| choice.pools < least), Reason::MinPools),
+            (self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
+        ];
+        verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))
+    }
+
+    fn caps(&self) -> usize {
+        self.rules.max_per_account.is_some().into()
     }
 
     /// The closed units after a close or a reopen, unless they would be too scattered.
@@ -82,6 +99,7 @@ impl Policies {
             return;
         }
         self.bytes -= self.get(pool).map_or(0, Policy::bytes);
+        self.caps = self.caps + policy.caps() - self.get(pool).map_or(0, Policy::caps);
         Arc::make_mut(&mut self.changed).push(pool);
         if policy == Policy::default() {
             self.by_pool.remove_mut(&pool);
@@ -105,6 +123,11 @@ impl Policies {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    #[inline]
+    pub fn has_caps(&self) -> bool {
+        self.caps > 0
     }
 
     /// What this block's copy doesn't share with its parent's.
@@ -135,7 +158,10 @@ impl Side {
         let items = |(&pool, Policy { closed, rules }): (&u32, &Policy)| {
             let lot = |units| Lot { pool: self.pools.name_text(pool), units };
             let open = Item::Close(lot(Units::every()), false);
+            let begin = |round| Item::Quota(self.pools.get(pool).digest, round, News::Begin);
             [open, Item::Close(lot(closed.clone()), true), Item::PoolRules(self.pools.name_text(pool), *rules)]
+                .into_iter()
+                .chain(self.summary.v2.quotas.round(pool).map(begin))
         };
         self.summary.v2.policies.in_order().into_iter().flat_map(items).collect()
     }
@@ -156,8 +182,12 @@ impl Side {
         });
     }
 
-    pub fn set_rules(&mut self, pool: &str, rules: PoolRules) {
-        self.edit_policy(pool, |policy| policy.rules = rules);
+    pub fn set_rules(&mut self, name: &str, rules: PoolRules) {
+        let pool = self.pools.find_or_create(name);
+        if self.summary.v2.policies.get(pool).is_some_and(|old| old.rules.max_per_account != rules.max_per_account) {
+            self.summary.v2.quotas.lift(pool);
+        }
+        self.edit_policy(name, |policy| policy.rules = rules);
     }
 }
 
@@ -190,6 +220,7 @@ impl Office<'_> {
     pub fn set_rules(&mut self, pools: &[PoolDigest], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
         for pool in self.known_pools(pools)? {
             self.broadcast(Item::PoolRules(self.side.pools.name_text(pool), rules), report);
+            self.side.new_round(pool).into_iter().for_each(|begin| self.broadcast(begin, report));
         }
         Ok(())
     }
@@ -203,17 +234,8 @@ impl Market<'_> {
 
     /// The first rule that an option breaks.
     fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
-        numbers.iter().filter_map(|&pool| self.policy(choice.ledger, pool)).find_map(|Policy { rules, .. }| {
-            let verdicts = [
-                (
-                    rules.sell_until_ms.is_some_and(|until_ms| until_ms <= self.book.summary.time_ms),
-                    Reason::SellUntilMs,
-                ),
-                (rules.min_pools.is_some_and(|least| choice.pools < least), Reason::MinPools),
-                (rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
-            ];
-            verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))
-        })
+        let mut policies = numbers.iter().filter_map(|&pool| self.policy(choice.ledger, pool));
+        policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
     }
 
     /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule.
@@ -248,7 +270,8 @@ impl Market<'_> {
                 pools.change(pool, Change::Take, &hidden);
             }
         }
-        let chosen = self.take_legs(bundle, &allowed, answer);
+        let fitted = self.fit_snugly(bundle, &allowed);
+        let chosen = self.take_legs(fitted.as_ref().unwrap_or(bundle), &allowed, answer);
         self.undo_to(before);
         chosen.map_err(|refused| match refused {
             (Reason::UnknownPool, leg) => broken.into_iter().find(|(_, own)| *own == leg).unwrap_or(refused),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Author, Place, PoolCounts, Search};
+use chimera_ops::{Author, Place, PoolCounts, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 
 use crate::policies::Policy;
@@ -168,6 +168,18 @@ impl Inventory {
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.
     fn pending(&self, mark: &SideMark) -> Range<u64> {
         mark.summary.unsettled_above(self.book.decided_height()).unwrap_or(mark.pools.journal)..mark.pools.journal
+    }
+
+    /// The units that are free in all of these pools.
+    pub fn free_in_all(&self, at: impl Into<Moment>, ledger: LedgerId, names: &[String]) -> Units {
+        let (at, mut common) = (at.into(), Units::every());
+        for name in names {
+            common = self.read_pool(at, ledger, name).free.intersection(&common);
+            if common.is_empty() {
+                break;
+            }
+        }
+        common
     }
 
     /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.

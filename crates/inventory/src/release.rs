@@ -19,10 +19,13 @@ use crate::work::RUNS_PER_WORK;
 
 /// One operation stops at the pool that would take it past this many separate ranges of units. Any one pool fits.
 const RANGES_MAX: usize = 1 << 16;
+/// One with `same_units` or `all_or_none` is refused beyond that, and once it has had to compare this many.
+const RUNS_SEEN_MAX: usize = 16 * RANGES_MAX;
 const PAGE_POOLS: u32 = POOLS_PER_OPERATION_MAX as u32;
 const EVERY_UNIT: Amount = Amount::UpTo(UNITS_PER_POOL_MAX as u32);
 
 /// What an operation can take from one pool.
+#[derive(Clone, Default)]
 struct Pick {
     units: Units,
     /// It would take more if every block were settled.
@@ -39,7 +42,9 @@ impl Pools {
         let unsettled: Units = releases.iter().map(|&(_, run)| run).collect();
         let (wanted, mut runs_seen) = match amount {
             Amount::UpTo(count) => (free.lowest(*count as usize + unsettled.len()), seen),
-            Amount::Units(units) => (free.intersection(units), seen + units.runs().len()),
+            Amount::Units(units) | Amount::Strict { among: units, .. } => {
+                (free.intersection(units), seen + units.runs().len())
+            }
         };
         runs_seen += wanted.runs().len();
         let units = wanted.without(&unsettled).lowest(amount.most());
@@ -47,13 +52,57 @@ impl Pools {
         let early = || releases.iter().filter(|(at, _)| awaited.contains(at)).map(|&(_, run)| run).collect::<Units>();
         Pick { units, is_short, awaits: is_short && !wanted.intersection(&early()).is_empty(), runs_seen }
     }
+
+    /// What an [`Amount::Strict`] can take from each pool, unless that has too many ranges, and how many runs it looked at.
+    fn pick_strictly(&self, numbers: &[u32], amount: &Amount, awaited: &Range<u64>) -> (Option<Vec<Pick>>, usize) {
+        let Amount::Strict { count, among, same_units, all_or_none } = amount else { return (None, 0) };
+        let (count, mut among, mut runs_seen) = (*count as usize, among.clone(), 0);
+        let mut shared = (*same_units).then(Pick::default);
+        if let Some(Pick { units, is_short, awaits, .. }) = &mut shared {
+            let (mut unsettled, mut early) = (Units::default(), Units::default());
+            for &pool in numbers {
+                let (releases, seen) = self.releases(pool, awaited.start);
+                runs_seen += seen + among.runs().len() + self.fragments(pool);
+                if runs_seen > RUNS_SEEN_MAX {
+                    return (None, runs_seen);
+                }
+                among = self.free(pool).intersection(&among);
+                releases.iter().for_each(|&(_, run)| unsettled.insert(run));
+                releases.iter().filter(|(at, _)| awaited.contains(at)).for_each(|&(_, run)| early.insert(run));
+            }
+            *units = among.without(&unsettled).lowest(count);
+            *is_short = units.len() < count.min(among.len());
+            *awaits = *is_short && !among.intersection(&early).is_empty();
+        }
+        let (mut picks, mut ranges, mut can_be_met) = (Vec::new(), 0, true);
+        for &pool in numbers {
+            let pick = shared.clone().unwrap_or_else(|| self.pick(pool, amount, awaited));
+            (ranges, runs_seen) = (ranges + pick.units.runs().len(), runs_seen + pick.runs_seen);
+            if ranges > RANGES_MAX || runs_seen > RUNS_SEEN_MAX {
+                return (None, runs_seen);
+            }
+            can_be_met &=
+                pick.units.len() == count || (pick.is_short && self.free(pool).intersection(&among).len() >= count);
+            picks.push(pick);
+        }
+        if *all_or_none && picks.iter().any(|pick| pick.units.len() < count) {
+            // It waits for unsettled units only if those would make it whole.
+            picks = vec![Pick { is_short: can_be_met, ..Pick::default() }];
+        }
+        (Some(picks), runs_seen)
+    }
 }
 
 /// The most runs that a move or a withdrawal can take from pools with this many each.
 pub fn most_runs(body: &Body, fragments: impl Iterator<Item = usize>) -> usize {
     let (each, listed) = match body {
         Body::Move { amount, .. } | Body::Withdraw { amount, .. } => {
-            (amount.most(), if let Amount::Units(units) = amount { units.runs().len() } else { 0 })
+            let listed = if let Amount::Units(units) | Amount::Strict { among: units, .. } = amount {
+                units.runs().len()
+            } else {
+                0
+            };
+            (amount.most(), listed)
         }
         _ => (UNITS_PER_POOL_MAX, 0),
     };
@@ -101,6 +150,33 @@ impl Office<'_> {
         report.is_put_off = report.holds.is_empty() && report.remarks.unsettled;
     }
 
+    /// Never stops halfway, since a second operation could not keep the conditions.
+    fn release_strictly(
+        &mut self,
+        numbers: &[u32],
+        amount: &Amount,
+        (to, item): (PartitionId, fn(Lot) -> Item),
+        report: &mut Report,
+    ) -> Result<(), Reason> {
+        let (picks, runs_seen) = self.side.pools.pick_strictly(numbers, amount, &self.awaited);
+        self.side.pools.work += (runs_seen / RUNS_PER_WORK) as u64;
+        let picks = picks.ok_or(Reason::TooComplex)?;
+        report.remarks.unsettled = picks.iter().any(|pick| pick.is_short);
+        let is_empty = picks.iter().all(|pick| pick.units.is_empty());
+        report.is_put_off = picks.iter().any(|pick| pick.awaits) || (is_empty && report.remarks.unsettled);
+        for (&pool, Pick { units, .. }) in
+            numbers.iter().zip(picks).take_while(|_| !report.is_put_off).collect::<Vec<_>>()
+        {
+            if !units.is_empty() {
+                self.side.pools.change(pool, Change::Leave, &units);
+                let held = Held { leg: 0, ledger: self.side.ledger, pool: Var(pool.into()), units };
+                self.deliver(to, item(self.side.lot(&held)), report);
+                report.holds.push(held);
+            }
+        }
+        Ok(())
+    }
+
     pub fn release_listed(
         &mut self,
         digests: &[PoolDigest],
@@ -109,13 +185,18 @@ impl Office<'_> {
         report: &mut Report,
     ) -> Result<(), Reason> {
         let pools = self.side.open_pools(digests);
-        self.release(pools.iter().copied(), amount, destination, report);
+        match amount {
+            Amount::Strict { .. } if pools.len() < digests.len() => return Err(Reason::UnknownPool),
+            Amount::Strict { .. } => self.release_strictly(&pools, amount, destination, report)?,
+            _ => self.release(pools.iter().copied(), amount, destination, report),
+        }
         match amount {
             _ if !report.holds.is_empty() => Ok(()),
             _ if report.is_put_off => Err(Reason::Unsettled),
             _ if pools.is_empty() => Err(Reason::UnknownPool),
             Amount::UpTo(_) => Err(Reason::SoldOut),
-            Amount::Units(_) => Err(Reason::UnitUnavailable),
+            Amount::Strict { among, .. } if *among == Units::every() => Err(Reason::SoldOut),
+            Amount::Units(_) | Amount::Strict { .. } => Err(Reason::UnitUnavailable),
         }
     }
 
@@ -156,6 +237,12 @@ impl Side {
             return matches!(body, Body::RevokeBooking { .. });
         };
         let Some(start) = self.summary.unsettled_above(0) else { return false };
+        if let Amount::Strict { .. } = amount {
+            let (picks, _) = self.pools.pick_strictly(&self.open_pools(pools), amount, &(start..start));
+            return picks.is_some_and(|all| {
+                all.iter().all(|pick| pick.units.is_empty()) && all.iter().any(|pick| pick.is_short)
+            });
+        }
         let mut picks = self.open_pools(pools).into_iter().map(|pool| self.pools.pick(pool, amount, &(start..start)));
         picks.try_fold(false, |short, pick| pick.units.is_empty().then_some(short | pick.is_short)) == Some(true)
     }

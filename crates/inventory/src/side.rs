@@ -12,6 +12,8 @@ use crate::channel::{Channel, Item, OpenTransfer};
 use crate::lapses::Lapses;
 use crate::policies::Policies;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
+use crate::pulls::{Departures, Pulls};
+use crate::quotas::Quotas;
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::revoking::Orders;
 use crate::sweep::{Pruned, Sweep};
@@ -43,6 +45,8 @@ pub struct Unsettled {
 pub struct SideV2 {
     pub policies: Policies,
     pub orders: Orders,
+    pub pulls: Pulls,
+    pub quotas: Quotas,
     /// When a pool was last retired, or 0.
     pub retired_ms: u64,
     /// The number of the newest rules that the ledger has consented to, or 0.
@@ -77,17 +81,24 @@ pub struct SideSummary {
     /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
     pub solo_work: u64,
     pub lapses: Lapses,
+    /// Only a mirror has any.
+    pub departures: Departures,
 }
 
 pub struct SideMark {
     pub summary: SideSummary,
     pub pools: PoolsMark,
     pub keys: RecordsMark,
-    time_ms: u64,
+    pub time_ms: u64,
 }
 
 pub struct Side {
     pub ledger: LedgerId,
+    pub partition: PartitionId,
+    /// The ledger's base chain.
+    pub base: PartitionId,
+    /// Where the effects of the block being executed start in the journal.
+    pub block_start: u64,
     pub summary: SideSummary,
     pub pools: Pools,
     pub keys: Records,
@@ -141,9 +152,11 @@ impl Side {
             sweep: Sweep::default(),
             solo_work: 0,
             lapses: Lapses::default(),
+            departures: Departures::default(),
         };
-        let pools = Pools::new(&config.seed, network.base_chain(ledger) == partition);
-        Side { ledger, summary, pools, keys: Records::new(config), sending: BTreeMap::new() }
+        let base = network.base_chain(ledger);
+        let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
+        Side { ledger, partition, base, block_start: 0, summary, pools, keys, sending: BTreeMap::new() }
     }
 
     /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.

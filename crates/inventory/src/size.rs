@@ -19,8 +19,9 @@ impl Side {
     fn bytes(&self) -> u64 {
         let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
         let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
-        let SideV2 { policies, orders, .. } = &self.summary.v2;
-        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + policies.bytes() + orders.bytes()
+        let SideV2 { policies, orders, pulls, quotas, .. } = &self.summary.v2;
+        let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes();
+        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + trees
     }
 
     /// Grows by what an entry adds to the side and to its journal.

@@ -17,6 +17,8 @@ use chimera_types::{Application, Disk, Entry, Evidence, Handover, Identity, Ledg
 const EXPORT_GAP: Duration = Duration::from_millis(300);
 /// How many more may follow at once after a quiet spell, so that an operator's few writes in a row don't wait.
 const EXPORT_BURST: u32 = 3;
+/// A booking waits for what it has pulled, so that is spaced out only by about a block.
+const URGENT_EXPORT_GAP: Duration = Duration::from_millis(25);
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
@@ -61,9 +63,11 @@ impl Parcel {
 #[derive(Default)]
 struct Exported {
     version: u64,
+    urgent_sends: u64,
     next_at: Duration,
-    /// A newer version waits for `next_at`.
-    overdue: bool,
+    next_urgent_at: Duration,
+    /// A newer version waits until then.
+    due_at: Option<Duration>,
 }
 
 pub struct Courier {
@@ -110,7 +114,7 @@ impl Courier {
 
     /// When the next turn is due even if nothing happens.
     pub fn deadline(&self) -> Option<Duration> {
-        self.exported.values().filter(|exported| exported.overdue).map(|exported| exported.next_at).min()
+        self.exported.values().filter_map(|exported| exported.due_at).min()
     }
 
     /// Hands the replica what has come for it, and returns what it has for other partitions.
@@ -167,9 +171,11 @@ impl Courier {
         D: Disk,
     {
         let (inventory, exported): (&Inventory, _) = (replica.app().borrow(), self.exported.entry(ledger).or_default());
-        let version = inventory.channel_version(ledger);
-        exported.overdue = version != exported.version && now < exported.next_at;
-        if version == exported.version || exported.overdue {
+        let (version, urgent_sends) = (inventory.channel_version(ledger), inventory.urgent_sends(ledger));
+        let is_urgent = urgent_sends != exported.urgent_sends;
+        let next_at = if is_urgent { exported.next_urgent_at } else { exported.next_at };
+        exported.due_at = Some(next_at).filter(|&next_at| version != exported.version && now < next_at);
+        if version == exported.version || exported.due_at.is_some() {
             return Vec::new();
         }
         // A block that came as a snapshot has no proof. The next one will.
@@ -178,7 +184,9 @@ impl Courier {
             replica.proof(&block).map_or(Vec::new(), |proof| inventory.exports(ledger, &proof, replica.sets()));
         if !exports.is_empty() {
             let earliest = now.saturating_sub(EXPORT_GAP * EXPORT_BURST);
-            (exported.version, exported.next_at) = (version, exported.next_at.max(earliest) + EXPORT_GAP);
+            exported.next_at = exported.next_at.clamp(earliest, now) + EXPORT_GAP;
+            (exported.version, exported.urgent_sends) = (version, urgent_sends);
+            exported.next_urgent_at = now + URGENT_EXPORT_GAP;
         }
         exports
     }

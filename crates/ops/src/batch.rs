@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
 use crate::limits::*;
-use crate::wire::Command;
+use crate::wire::{Body, Command, Key, PULL_TAG};
 
 /// The first byte of an entry that is a batch in this format.
 pub const BATCH_TAG: u8 = 1;
@@ -57,6 +57,8 @@ pub struct BatchHead {
 /// A batch whose head is decoded.
 pub struct Batch<'a> {
     pub head: BatchHead,
+    /// The ledger whose own business it is: an operator's, or the one that an account pulls from.
+    pub owner: Option<LedgerId>,
     signature: &'a [u8; 64],
     signed: &'a [u8],
     place: (Hash, PartitionId),
@@ -67,13 +69,20 @@ fn digest((network, partition): (Hash, PartitionId), signed: &[u8]) -> Hash {
     Hash::of("chimera/1/batch", &(network, partition, Hash::of_bulk(signed)))
 }
 
+/// The ledger of the first command, if that is a pull.
+fn pulled_ledger(commands: &[u8]) -> Option<LedgerId> {
+    let (&first, rest) = commands.split_first()?;
+    if let [PULL_TAG, ledger, ..] = rest.get(Key::payload_length(first)..)? { Some(*ledger) } else { None }
+}
+
 impl<'a> Batch<'a> {
     pub fn open(network: &Network, partition: PartitionId, entry: &'a [u8]) -> Option<Batch<'a>> {
         let (signature, signed) = entry.strip_prefix(&[BATCH_TAG])?.split_first_chunk()?;
         let mut commands = signed;
         let head: BatchHead = BorshDeserialize::deserialize(&mut commands).ok()?;
-        let local = head.author.operator().is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
-        local.then(|| Batch { head, signature, signed, place: (network.id(), partition), commands })
+        let owner = head.author.operator().or_else(|| pulled_ledger(commands));
+        let local = owner.is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
+        local.then(|| Batch { head, owner, signature, signed, place: (network.id(), partition), commands })
     }
 
     /// What is signed. Most batches of a block need none, since a later one vouches for them.
@@ -97,7 +106,10 @@ impl<'a> Batch<'a> {
             }
             let body = &commands.slots[commands.len].body;
             commands.len += 1;
-            if commands.len > BATCH_COMMANDS_MAX || !body.is_valid(network, partition, self.head.author.operator()) {
+            let operator = self.head.author.operator();
+            let owner = if let Body::Pull(pull) = body { Some(pull.ledger) } else { operator };
+            if commands.len > BATCH_COMMANDS_MAX || owner != self.owner || !body.is_valid(network, partition, operator)
+            {
                 return None;
             }
             work += body.work();

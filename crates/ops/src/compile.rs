@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::codec::{List, Var};
 use crate::limits::LEGS_MAX;
-use crate::validate::{amount, parse_ranges, units_or_every};
+use crate::validate::{parse_ranges, units_or_every};
 use crate::wire::{Body, Bundle, Choice, Command, Key, PoolDigest, PoolRef, Want, short_digest};
 use crate::{Book, OpError, Operation, Revoke, nfc};
 
@@ -98,13 +98,10 @@ impl Operation {
                 if op.all {
                     Body::MoveAll { page: op.page.unwrap_or(0), to }
                 } else {
-                    let amount = amount(&op.pools, op.count, op.units.as_ref())?;
-                    Body::Move { pools: digests(&op.pools), amount, to }
+                    Body::Move { pools: digests(&op.pools), amount: op.amount()?, to }
                 }
             }
-            Operation::Withdraw(op) => {
-                Body::Withdraw { pools: digests(&op.pools), amount: amount(&op.pools, op.count, op.units.as_ref())? }
-            }
+            Operation::Withdraw(op) => Body::Withdraw { pools: digests(&op.pools), amount: op.amount()? },
             Operation::Retire(op) => Body::Retire { pools: digests(&op.pools) },
             Operation::AdmitAccount(op) => {
                 Body::AdmitAccount { account: op.account.clone(), identities: op.identities.clone() }
@@ -184,5 +181,6 @@ fn bundle(book: &Book, network: &Network, salt: Option<Salt>) -> Result<Bundle, 
         replaces,
         choices,
         pools,
+        advice: None,
     })
 }

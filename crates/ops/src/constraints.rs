@@ -49,7 +49,7 @@ fn alternatives(op: &str) -> Vec<Value> {
         "move" => vec![
             given(&["pools", "count"], &["units", "all", "page"]),
             given(&["pools", "units"], &["count", "all", "page"]),
-            given(&["all"], &["pools", "count", "units"]),
+            given(&["all"], &["pools", "count", "units", "same_units", "all_or_none"]),
         ],
         "withdraw" => vec![given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])],
         "confirm" => vec![given(&[], &["legs"])],
@@ -60,17 +60,17 @@ fn alternatives(op: &str) -> Vec<Value> {
         ],
         "retire" | "close" | "reopen" | "set_rules" | "list_bookings" => vec![given(&["pools"], &[])],
         "set_validators" => ["validators", "min_margin", "require_overlap"].map(|one| given(&[one], &[])).into(),
-        "search" => vec![given(&["pools"], &["prefix"]), given(&["prefix"], &["pools"])],
+        "search" => vec![given(&["pools"], &["prefix"]), given(&["prefix"], &["pools", "same_units"])],
         _ => Vec::new(),
     }
 }
 
-/// A field counts as absent when it is null, an empty list or, for `all`, false.
+/// A field counts as absent when it is null, an empty list or false.
 fn given(present: &[&str], absent: &[&str]) -> Value {
     let rule = |field: &str, is_present: bool| match (field, is_present) {
         ("pools" | "any_of" | "validators", true) => json!({"minItems": 1}),
         ("pools" | "any_of" | "validators", false) => json!({"maxItems": 0}),
-        ("all", _) => json!({"const": is_present}),
+        ("all" | "same_units" | "all_or_none", _) => json!({"const": is_present}),
         (_, true) => json!({"not": {"type": "null"}}),
         (_, false) => json!({"type": "null"}),
     };
@@ -116,7 +116,7 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "wait_ms") => between(WAIT),
         (_, "limit") => between(PAGE),
         (_, "min_margin") => between(MARGIN),
-        (_, "page" | "max_units" | "weight") => json!({"minimum": 0, "maximum": u32::MAX}),
+        (_, "page" | "max_units" | "max_per_account" | "weight") => json!({"minimum": 0, "maximum": u32::MAX}),
         ("upgrade", "rules") => json!({"minimum": 1, "maximum": chimera_types::Rules::LATEST.number()}),
         _ => Value::Null,
     }

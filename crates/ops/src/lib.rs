@@ -17,6 +17,7 @@ mod leaf;
 pub mod limits;
 mod operation;
 mod outcome;
+mod pull;
 mod request;
 mod scan;
 #[cfg(feature = "openapi")]
@@ -37,6 +38,7 @@ pub use error::*;
 pub use leaf::*;
 pub use operation::*;
 pub use outcome::*;
+pub use pull::*;
 pub use request::*;
 pub use token::*;
 pub use units::*;

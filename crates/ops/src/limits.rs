@@ -75,6 +75,9 @@ table! {
     POOL_UNITS: 1..=UNITS_PER_POOL_MAX, "units a pool";
     RANGES: 1..=RANGES_MAX, "separate ranges";
     CLOSED_RANGES: 0..=256, "separate ranges";
+    NEEDS: 1..=LEGS_MAX * POOLS_PER_OPTION_MAX, "needs";
+    CANDIDATES: 1..=UNITS_PER_LEG_MAX, "groups of candidates";
+    CANDIDATE_RANGES: 1..=32, "separate ranges";
     REASON: 1..=128, "bytes";
     ACCOUNT_KEYS: 0..=IDENTITIES_MAX, "keys";
     OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";

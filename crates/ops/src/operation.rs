@@ -134,6 +134,12 @@ bodies! {
         pub count: Option<u32>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub units: Option<UnitList>,
+        /// Takes the same units from every pool: only those that are free in all.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+        /// Takes nothing unless all that was asked for is free.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub all_or_none: bool,
         /// Every free unit in one page of the ledger's pools. The outcome says how many `pages` there are.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub all: bool,
@@ -153,6 +159,12 @@ bodies! {
         pub count: Option<u32>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub units: Option<UnitList>,
+        /// Takes the same units from every pool: only those that are free in all.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+        /// Takes nothing unless all that was asked for is free.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub all_or_none: bool,
         pub partition: String,
     }
 
@@ -185,6 +197,9 @@ bodies! {
     /// A booking that breaks one is refused with that rule's name as the reason.
     #[derive(Copy, borsh::BorshSerialize, borsh::BorshDeserialize)]
     pub struct PoolRules {
+        /// A booking may take the pool's free units from any of the ledger's partitions.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub shared: bool,
         /// The fewest pools in an option that has this one: a minimum stay.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub min_pools: Option<u8>,
@@ -197,6 +212,9 @@ bodies! {
         /// Until when a booking can be cancelled or replaced. It keeps the deadline that it was made under.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cancel_until_ms: Option<u64>,
+        /// The most units of the pool that one account may hold, in all partitions together.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub max_per_account: Option<u32>,
     }
 
     /// Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
@@ -338,6 +356,9 @@ bodies! {
         pub pools: Vec<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub prefix: Option<String>,
+        /// With `pools`: the answer's `free` also says how many units are free in all of them.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
         /// The `next` of the page before.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cursor: Option<String>,

@@ -81,11 +81,12 @@ words! {
         UnknownLeg,
         /// The booking to confirm, replace or revoke was revoked.
         Revoked,
-        /// Each of these four is a rule of a pool; see [`crate::PoolRules`].
+        /// Each of these five is a rule of a pool; see [`crate::PoolRules`].
         MinPools,
         MaxHoldMs,
         SellUntilMs,
         CancelUntilMs,
+        MaxPerAccount,
     }
 
     /// Whose decision makes an outcome final.
@@ -115,6 +116,8 @@ words! {
         Reopen,
         SetRules,
         Revoke,
+        /// A gateway's own, on behalf of a booking. It has no certificate.
+        Pull,
     }
 
     /// What a cancellation or a confirmation did.

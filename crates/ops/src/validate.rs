@@ -31,7 +31,7 @@ impl Operation {
                 parse_ranges(&stock.units).map(drop)
             }
             Operation::Move(op) => check_move(op),
-            Operation::Withdraw(op) => amount(&op.pools, op.count, op.units.as_ref()).map(drop),
+            Operation::Withdraw(op) => op.amount().map(drop),
             Operation::Retire(op) => distinct_pools(&op.pools, POOLS),
             Operation::AdmitAccount(op) => {
                 short_text("account", &op.account)?;
@@ -76,6 +76,7 @@ impl Operation {
             Operation::Search(search) => {
                 match &search.prefix {
                     Some(_) if !search.pools.is_empty() => Err(OpError::invalid("prefix", "can't go with pools")),
+                    Some(_) if search.same_units => Err(OpError::invalid("same_units", "goes only with pools")),
                     Some(prefix) => within("prefix", prefix.len(), PREFIX),
                     None => pool_names(&search.pools, POOLS),
                 }?;
@@ -185,10 +186,13 @@ fn check_move(op: &Move) -> Checked {
         return Err(OpError::invalid("to", "must differ from `from`"));
     }
     match op.all {
+        true if op.same_units || op.all_or_none => {
+            Err(OpError::invalid("all", "can't go with same_units or all_or_none"))
+        }
         true if op.pools.is_empty() && op.count.is_none() && op.units.is_none() => Ok(()),
         true => Err(OpError::invalid("all", "can't go with pools, count or units")),
         false if op.page.is_some() => Err(OpError::invalid("page", "goes only with all")),
-        false => amount(&op.pools, op.count, op.units.as_ref()).map(drop),
+        false => op.amount().map(drop),
     }
 }
 
@@ -248,8 +252,25 @@ pub(crate) fn parse_ranges(text: &str) -> Result<Units, OpError> {
     few_ranges(text.parse().map_err(|problem| OpError::invalid("units", problem))?)
 }
 
+impl Move {
+    pub(crate) fn amount(&self) -> Result<Amount, OpError> {
+        amount(&self.pools, self.count, self.units.as_ref(), [self.same_units, self.all_or_none])
+    }
+}
+
+impl Withdraw {
+    pub(crate) fn amount(&self) -> Result<Amount, OpError> {
+        amount(&self.pools, self.count, self.units.as_ref(), [self.same_units, self.all_or_none])
+    }
+}
+
 /// How much a move or a withdrawal takes from each of its pools.
-pub(crate) fn amount(pools: &[String], count: Option<u32>, units: Option<&UnitList>) -> Result<Amount, OpError> {
+fn amount(
+    pools: &[String],
+    count: Option<u32>,
+    units: Option<&UnitList>,
+    [same_units, all_or_none]: [bool; 2],
+) -> Result<Amount, OpError> {
     distinct_pools(pools, POOLS)?;
     let (field, amount) = match (count, units) {
         (Some(count), None) => ("count", Amount::UpTo(count)),
@@ -257,5 +278,10 @@ pub(crate) fn amount(pools: &[String], count: Option<u32>, units: Option<&UnitLi
         _ => return Err(count_or_units()),
     };
     within(field, amount.most(), moved_units(pools.len()))?;
-    Ok(amount)
+    if !(same_units || all_or_none) {
+        return Ok(amount);
+    }
+    let count = amount.most() as u32;
+    let among = if let Amount::Units(units) = amount { units } else { Units::every() };
+    Ok(Amount::Strict { count, among, same_units, all_or_none })
 }

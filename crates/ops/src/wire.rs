@@ -11,7 +11,7 @@ use uuid::fmt::Hyphenated;
 
 use crate::codec::{List, Var, append, malformed};
 use crate::limits::*;
-use crate::{OpKind, PoolRules, Units, ValidatorChange};
+use crate::{Advice, OpKind, PoolRules, Pull, Units, ValidatorChange};
 
 byte_string!(
     /// Stands for a pool's name wherever the name itself would be too long.
@@ -186,6 +186,7 @@ pub struct Bundle {
     pub choices: List<Choice, 4>,
     /// The pools of the first choice, then those of the second, and so on.
     pub pools: List<PoolRef, 16>,
+    pub advice: Option<Box<Advice>>,
 }
 
 /// How much a move or a withdrawal takes from each pool, as far as it is free.
@@ -193,12 +194,19 @@ pub struct Bundle {
 pub enum Amount {
     UpTo(u32),
     Units(Units),
+    /// Up to `count` of the units `among`, on one condition or both. Every listed pool must be on sale.
+    Strict {
+        count: u32,
+        among: Units,
+        same_units: bool,
+        all_or_none: bool,
+    },
 }
 
 impl Amount {
     pub fn most(&self) -> usize {
         match self {
-            Amount::UpTo(count) => *count as usize,
+            Amount::UpTo(count) | Amount::Strict { count, .. } => *count as usize,
             Amount::Units(units) => units.len(),
         }
     }
@@ -276,7 +284,11 @@ pub enum Body {
         units: Units,
         reason: String,
     },
+    Pull(Box<Pull>),
 }
+
+/// The position of [`Body::Pull`].
+pub(crate) const PULL_TAG: u8 = 19;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Command {
@@ -287,15 +299,18 @@ pub struct Command {
 /// The bits of a bundle's first byte. With no terms that is an `Option`'s tag, so older bookings keep their digests.
 const HAS_TRAVELER: u8 = 1;
 const HAS_TERMS: u8 = 2;
+const HAS_ADVICE: u8 = 4;
 
 impl BorshSerialize for Bundle {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Bundle { traveler, terms, hold_ms, replaces, choices, pools } = self;
-        (traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS)).serialize(writer)?;
+        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
+        let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
+        (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE)).serialize(writer)?;
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
         terms.iter().try_for_each(|terms| terms.serialize(writer))?;
-        (hold_ms, replaces, choices, pools).serialize(writer)
+        (hold_ms, replaces, choices, pools).serialize(writer)?;
+        advice.iter().try_for_each(|advice| advice.serialize(writer))
     }
 }
 
@@ -326,7 +341,7 @@ impl Bundle {
     #[inline]
     fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let parts = u8::deserialize_reader(reader)?;
-        if parts > HAS_TRAVELER | HAS_TERMS {
+        if parts > HAS_TRAVELER | HAS_TERMS | HAS_ADVICE {
             return Err(malformed("a booking has unknown parts"));
         }
         self.traveler =
@@ -335,7 +350,9 @@ impl Bundle {
         self.hold_ms = Var::deserialize_reader(reader)?;
         self.replaces = BorshDeserialize::deserialize_reader(reader)?;
         self.choices.read_over(reader)?;
-        self.pools.read_over(reader)
+        self.pools.read_over(reader)?;
+        self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        Ok(())
     }
 
     /// Each option, and its pools.
@@ -369,6 +386,7 @@ impl Bundle {
         };
         (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.legs().enumerate().all(leg)
+            && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
             && self.choices.iter().map(|choice| usize::from(choice.pools)).sum::<usize>() == self.pools.len()
             && ledgers.iter().all(|&ledger| self.choices.iter().any(|choice| choice.ledger == ledger))
     }
@@ -395,6 +413,7 @@ impl Body {
             Body::Close { closes: false, .. } => OpKind::Reopen,
             Body::SetRules { .. } => OpKind::SetRules,
             Body::RevokeBooking { .. } | Body::RevokePools { .. } => OpKind::Revoke,
+            Body::Pull(_) => OpKind::Pull,
         }
     }
 
@@ -424,8 +443,18 @@ impl Body {
     pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
         scratch.clear();
         scratch.extend_from_slice(BODY_DOMAIN);
-        append(scratch, self);
+        self.append_digested(scratch);
         Hash(Sha256::digest(scratch).into())
+    }
+
+    #[inline]
+    fn append_digested(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Body::Book(bundle) if bundle.advice.is_some() => {
+                append(bytes, &Body::Book(Bundle { advice: None, ..bundle.clone() }))
+            }
+            _ => append(bytes, self),
+        }
     }
 
     /// Replaces the contents of `digests` with the [`Body::digest`] of each, in less time.
@@ -435,7 +464,7 @@ impl Body {
         while bodies.peek().is_some() {
             scratch.clear();
             let write = |(end, body): (&mut usize, &Body)| {
-                append(scratch, body);
+                body.append_digested(scratch);
                 *end = scratch.len();
             };
             let count = bounds[1..].iter_mut().zip(&mut bodies).map(write).count();
@@ -466,6 +495,7 @@ impl Body {
             Body::SetValidators { changes, .. } => {
                 PAIRING_WORK as usize * (1 + changes.iter().filter(|change| change.card.is_some()).count())
             }
+            Body::Pull(pull) => pull.work(),
             _ => 1_000,
         };
         (KEY + work) as u64
@@ -477,6 +507,7 @@ impl Body {
         let Some(ledger) = operator else {
             return match self {
                 Body::Book(bundle) => bundle.is_valid(ledgers),
+                Body::Pull(pull) => pull.is_valid(network, partition),
                 other => matches!(other, Body::Cancel(_) | Body::CancelLegs(_, 1..) | Body::Confirm(_)),
             };
         };
@@ -486,9 +517,10 @@ impl Body {
             // A count beyond the size of a pool does no harm.
             POOLS.allows(pools.len())
                 && Limit { most: UNITS_PER_MOVE_MAX / pools.len(), ..POOL_UNITS }.allows(amount.most())
+                && !matches!(amount, Amount::Strict { among, .. } if !RANGES.allows(among.runs().len()))
         };
         match self {
-            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) => false,
+            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => false,
             Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
             Body::MoveAll { to, .. } => reaches(to) && *to != partition,
             Body::Withdraw { pools, amount } => picks(pools, amount),

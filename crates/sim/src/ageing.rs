@@ -54,8 +54,8 @@ impl World {
                     ledger,
                     pools: vec![PAST.into()],
                     count: Some(1),
-                    units: None,
                     partition,
+                    ..Withdraw::default()
                 })
             }
         };

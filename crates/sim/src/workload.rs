@@ -132,7 +132,9 @@ impl World {
         let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));
         let operation = match self.dice.percent(85) {
             true => Operation::Move(Move { key, ledger, pools, count, from, to, ..Move::default() }),
-            false => Operation::Withdraw(Withdraw { key, ledger, pools, count, units: None, partition: from }),
+            false => {
+                Operation::Withdraw(Withdraw { key, ledger, pools, count, partition: from, ..Withdraw::default() })
+            }
         };
         self.order(operation);
     }
@@ -151,7 +153,7 @@ impl World {
                     min_pools: min_pools.then_some(2),
                     max_hold_ms: max_hold_ms.then_some(1_000),
                     cancel_until_ms: cancel_until_ms.then_some(1),
-                    sell_until_ms: None,
+                    ..PoolRules::default()
                 };
                 Operation::SetRules(SetRules { key, ledger, pools, rules })
             }

@@ -146,6 +146,12 @@ pub async fn close(CloseArgs { units, selection }: CloseArgs, closes: bool) -> R
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("rules").required(true).multiple(true)))]
 pub struct RulesArgs {
+    /// A booking may take the free units from any of the ledger's partitions
+    #[arg(long, group = "rules")]
+    shared: bool,
+    /// The most units of each pool that one account may hold, in all partitions together
+    #[arg(long, group = "rules", value_name = "COUNT")]
+    max_per_account: Option<u32>,
     /// A minimum stay: the fewest pools in a leg
     #[arg(long, group = "rules", value_name = "COUNT")]
     min_pools: Option<u8>,
@@ -159,7 +165,7 @@ pub struct RulesArgs {
     #[arg(long, group = "rules", value_name = "TIME", value_parser = parse_time_ms)]
     cancel_until: Option<u64>,
     /// Lifts every rule
-    #[arg(long, group = "rules", conflicts_with_all = ["min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
+    #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
     none: bool,
     #[command(flatten)]
     selection: Selection,
@@ -171,9 +177,16 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 
 pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
     let RulesArgs {
-        min_pools, max_hold_ms, sell_until: sell_until_ms, cancel_until: cancel_until_ms, selection, ..
+        shared,
+        max_per_account,
+        min_pools,
+        max_hold_ms,
+        sell_until: sell_until_ms,
+        cancel_until: cancel_until_ms,
+        selection,
+        ..
     } = args;
-    let rules = PoolRules { min_pools, max_hold_ms, sell_until_ms, cancel_until_ms };
+    let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
     let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules });
     selection.resolve().await?.apply("Set the rules of", operation).await
 }

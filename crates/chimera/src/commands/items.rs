@@ -29,10 +29,22 @@ struct Amount {
 }
 
 impl Amount {
-    fn split(self) -> (Option<u32>, Option<UnitList>) {
-        let all = self.units.is_none().then_some(UNITS_PER_POOL_MAX as u32);
+    fn split(self, conditions: &Conditions, pools: &[String]) -> (Option<u32>, Option<UnitList>) {
+        // The same units can't be taken by several operations, so as many as one can take must do.
+        let most = if conditions.same_units { limits::moved_units(pools.len()).most } else { UNITS_PER_POOL_MAX };
+        let all = self.units.is_none().then_some(most as u32);
         (self.count.or(all), self.units.map(UnitList::Ranges))
     }
+}
+
+#[derive(clap::Args)]
+struct Conditions {
+    /// The same units from every pool, such as one seat in each sector or one room on each night
+    #[arg(long)]
+    same_units: bool,
+    /// Nothing, unless all that --count or --units asks for is free in every pool
+    #[arg(long, requires = "Amount")]
+    all_or_none: bool,
 }
 
 #[derive(clap::Args)]
@@ -48,15 +60,17 @@ pub struct MoveArgs {
     to: Option<String>,
     #[command(flatten)]
     amount: Amount,
+    #[command(flatten)]
+    conditions: Conditions,
     /// Every free unit of every pool
-    #[arg(long, conflicts_with_all = ["pools", "count", "units"])]
+    #[arg(long, conflicts_with_all = ["pools", "count", "units", "Conditions"])]
     all: bool,
     /// With --all: a new file that lists what moved
     #[arg(long, value_name = "FILE", conflicts_with = "pools")]
     record: Option<PathBuf>,
     /// Sends back what that file lists, as far as it is still free
     #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["pools", "ledger", "from", "to", "count", "units", "all", "record"])]
+    #[arg(conflicts_with_all = ["pools", "ledger", "from", "to", "count", "units", "Conditions", "all", "record"])]
     back: Option<PathBuf>,
     #[command(flatten)]
     key: Key,
@@ -97,7 +111,7 @@ impl Record {
 }
 
 pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
-    let MoveArgs { pools, ledger, from, to, amount, all, record, back, key, target } = args;
+    let MoveArgs { pools, ledger, from, to, amount, conditions, all, record, back, key, target } = args;
     let (connection, key) = (target.connect()?, key.or_random()?);
     let Some((ledger, from)) = ledger.zip(from) else {
         return move_back(&connection, &back.context("give --ledger and --from")?, &key, target.json).await;
@@ -108,8 +122,9 @@ pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
     if all {
         return move_all(&connection, route, record.as_deref(), target.json).await;
     }
-    let (count, units) = amount.split();
-    release(&connection, Operation::Move(Move { pools, count, units, ..route }), target.json).await
+    let ((count, units), Conditions { same_units, all_or_none }) = (amount.split(&conditions, &pools), conditions);
+    release(&connection, Operation::Move(Move { pools, count, units, same_units, all_or_none, ..route }), target.json)
+        .await
 }
 
 async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, json: bool) -> Result<ExitCode> {
@@ -178,11 +193,14 @@ pub struct WithdrawArgs {
     #[command(flatten)]
     amount: Amount,
     #[command(flatten)]
+    conditions: Conditions,
+    #[command(flatten)]
     by: Operator,
 }
 
-pub async fn withdraw(WithdrawArgs { pools, partition, amount, by }: WithdrawArgs) -> Result<ExitCode> {
-    let ((connection, ledger, key), (count, units)) = (by.connect()?, amount.split());
-    let withdraw = Withdraw { key, ledger, pools, count, units, partition: connection.partition(&partition)? };
+pub async fn withdraw(WithdrawArgs { pools, partition, amount, conditions, by }: WithdrawArgs) -> Result<ExitCode> {
+    let ((connection, ledger, key), (count, units)) = (by.connect()?, amount.split(&conditions, &pools));
+    let (Conditions { same_units, all_or_none }, partition) = (conditions, connection.partition(&partition)?);
+    let withdraw = Withdraw { key, ledger, pools, count, units, same_units, all_or_none, partition };
     release(&connection, Operation::Withdraw(withdraw), by.target.json).await
 }

@@ -76,6 +76,9 @@ pub struct SearchArgs {
     partition: String,
     #[arg(long)]
     prefix: Option<String>,
+    /// Also says how many units are free in all of the listed pools
+    #[arg(long, requires = "pools")]
+    same_units: bool,
     /// The most pools to show
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=i64::from(PAGE_MAX)))]
     limit: u32,
@@ -87,11 +90,11 @@ pub struct SearchArgs {
 }
 
 pub async fn search(args: SearchArgs) -> Result<ExitCode> {
-    let SearchArgs { pools, ledger, partition, prefix, limit, cursor, target } = args;
+    let SearchArgs { pools, ledger, partition, prefix, same_units, limit, cursor, target } = args;
     let connection = target.connect()?;
     let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
     let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
-    let search = Search { partition, ledger, pools, prefix, cursor, limit: Some(limit) };
+    let search = Search { partition, ledger, pools, prefix, same_units, cursor, limit: Some(limit) };
     let outcome = connection.send(Operation::Search(search)).await?;
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
     let row = |PoolCounts { pool, free, booked, pending, closed, elsewhere }: &PoolCounts| {
@@ -107,6 +110,9 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
         ]
     };
     print_table(["POOL", "FREE", "BOOKED", "PENDING", "CLOSED", "FREE ELSEWHERE"], pools.iter().map(row));
+    if let Some(free) = &outcome.free {
+        println!("Free in all of them: {}", free.count());
+    }
     if let Some(cursor) = &outcome.next {
         println!("There are more. The next page's --cursor is {cursor:?}");
     }

@@ -83,6 +83,13 @@ fn split(whole: &Operation) -> Result<Vec<Operation>> {
     if whole.validate().is_ok() && serde_json::to_vec(whole)?.len() < OPERATION_BYTES_MAX / 2 {
         return Ok(vec![whole.clone()]);
     }
+    if let Operation::Move(Move { same_units, all_or_none, .. })
+    | Operation::Withdraw(Withdraw { same_units, all_or_none, .. }) = whole
+        && (*same_units || *all_or_none)
+    {
+        whole.validate().context("with --same-units or --all-or-none, it must all fit in one operation")?;
+        return Ok(vec![whole.clone()]);
+    }
     let mut template = whole.clone();
     let (key, pools, most) = parts_of(&mut template);
     let (key, pools, mut seen) = (key.clone(), std::mem::take(pools), BTreeSet::new());

@@ -137,6 +137,7 @@ impl Side {
 
     /// The transfers that told the other partitions may have been dropped.
     fn repeat_policy(&mut self) {
+        self.restart_caps();
         let authority = self.summary.authority.clone();
         let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
         let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));

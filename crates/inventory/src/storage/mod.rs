@@ -9,6 +9,7 @@ mod names;
 mod open;
 mod paged;
 mod sparse;
+mod tree;
 
 pub use blob::*;
 pub use chunk::*;
@@ -19,3 +20,4 @@ pub use names::*;
 use open::OpenChunk;
 pub use paged::*;
 pub use sparse::*;
+pub use tree::*;

@@ -18,6 +18,7 @@ mod moving;
 mod privacy;
 mod properties;
 mod pruning;
+mod pulling;
 mod reading;
 mod releasing;
 mod replacing;

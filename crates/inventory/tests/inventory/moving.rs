@@ -142,3 +142,34 @@ fn replaying_takes_no_import_whose_proof_was_bad() {
     }
     assert_eq!(seen, ["", "0-2"]);
 }
+
+#[test]
+fn a_move_can_keep_units_together_and_take_all_or_none() {
+    let mut world = World::stocked();
+    world.stock("hotel", "next", "3-12", "hotel+rail");
+    let both = |key, count, conditions: &[&str]| {
+        let op = with(move_rooms(key, count, "hotel+rail", "hotel"), "pools", ["room", "next"]);
+        conditions.iter().fold(op, |op, condition| with(op, condition, true))
+    };
+    assert_eq!(units(&world.send(both("a", 2, &["same_units"]))), [[3, 4], [3, 4]]);
+    assert_eq!(world.send(both("b", 6, &["same_units", "all_or_none"])).reason, Some(Reason::SoldOut));
+    assert_eq!(world.send(both("c", 9, &["all_or_none"])).reason, Some(Reason::SoldOut));
+    let unknown = with(both("d", 1, &["all_or_none"]), "pools", ["room", "none"]);
+    assert_eq!(world.send(unknown).reason, Some(Reason::UnknownPool));
+    assert_eq!(units(&world.send(both("e", 1, &["all_or_none"]))), [[0], [5]]);
+    let withdraw = |key, condition| {
+        let op = json!({"op": "withdraw", "key": key, "ledger": "hotel", "pools": ["room", "next"], "units": "5-7", "partition": "hotel+rail"});
+        with(op, condition, true)
+    };
+    assert_eq!(world.send(withdraw("f", "all_or_none")).reason, Some(Reason::UnitUnavailable));
+    assert_eq!(units(&world.send(withdraw("g", "same_units"))), [[6, 7], [6, 7]]);
+
+    // Unit 8 would make it whole, once its cancellation is settled.
+    world.send(crate::replacing::stay("h", &[8]));
+    let chain = world.main();
+    let whole = both("i", 2, &["same_units", "all_or_none"]);
+    let block =
+        chain.commit(vec![chain.batch(&[amend("cancel", "n", "h")]), chain.batch(std::slice::from_ref(&whole))]);
+    assert_eq!(chain.app.receipts(&block).unwrap().put_off(1, 0), Some(Reason::Unsettled));
+    assert_eq!(units(&world.send(whole)), [[8, 9], [8, 9]]);
+}

@@ -1,0 +1,315 @@
+//! Pulls of shared units, and of an account's quota under a cap. The test plays the gateway.
+
+use chimera_inventory::{Inventory, plan};
+use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
+use chimera_ops::*;
+use chimera_types::{Application, Entry, Hash, PartitionId, Rejection};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::merging::split;
+
+const PARTITIONS: [&str; 4] = ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"];
+
+fn id(name: &str) -> PartitionId {
+    NETWORK.partition_named(name).unwrap()
+}
+
+fn set_rules(world: &mut World, pools: &[&str], rules: Value) {
+    let key = format!("rules/{}", world.chain("hotel").time_ms);
+    world.send(json!({"op": "set_rules", "key": key, "ledger": "hotel", "pools": pools, "rules": rules}));
+}
+
+fn batch(chain: &Chain, commands: &[Command]) -> Entry {
+    let mut signer =
+        BatchSigner::new(NETWORK.clone(), chain.id, Author::Account(ACCOUNT.into()), secret(ACCOUNT_SEED).clone());
+    signer.seal(chain.app.era(), commands).0
+}
+
+fn pull(key: &str, to: &str, since_ms: u64, ask: Ask) -> Command {
+    let pull = Pull { ledger: HOTEL, to: id(to), seniority: Seniority { since_ms, lot: 0 }, ask };
+    Command { key: Key::new(key).unwrap(), body: Body::Pull(pull.into()) }
+}
+
+fn any_rooms(count: u8) -> Ask {
+    let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
+    Ask::Units(vec![Need { pools: vec![PoolDigest::of("room")], count, candidates }])
+}
+
+fn refusal(chain: &Chain, block: Hash) -> Option<Reason> {
+    chain.app.receipts(&block).unwrap().put_off(0, 0)
+}
+
+/// Commits a pull and carries what it sent. Returns why it brought nothing.
+fn send(world: &mut World, from: &str, command: Command) -> Option<Reason> {
+    let chain = world.chain(from);
+    let entry = batch(chain, &[command]);
+    let admission = chain.app.admit(&entry).unwrap();
+    assert_eq!((admission.owner, admission.vital), (Some(HOTEL), false));
+    let block = chain.commit(vec![entry]);
+    let refusal = refusal(chain, block);
+    world.carry();
+    refusal
+}
+
+fn now(world: &mut World) -> u64 {
+    world.main().time_ms
+}
+
+fn shared_world() -> World {
+    let mut world = World::stocked();
+    world.stock("air", "flight", "0-99", "air+hotel");
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    world
+}
+
+fn by_air(key: &str, mut rooms: Value) -> Value {
+    rooms["ledger"] = "hotel".into();
+    json!({"op": "book", "key": key, "legs": [{"ledger": "air", "pools": ["flight"], "count": 1}, rooms]})
+}
+
+fn rooms_by_air(key: &str, count: u32) -> Value {
+    by_air(key, json!({"pools": ["room"], "count": count}))
+}
+
+fn compile(op: &Value) -> (Key, Bundle) {
+    let op = operation(op.clone());
+    let Command { key, body: Body::Book(bundle) } = op.compile(&NETWORK, salt(&op)).unwrap() else { panic!() };
+    (key, bundle)
+}
+
+/// Books as a gateway does, after the pulls that its plan has. Returns their number too.
+fn book(world: &mut World, op: Value) -> (Outcome, usize) {
+    let ((key, mut bundle), home) = (compile(&op), operation(op.clone()).partition(&NETWORK).unwrap());
+    let (app, name, now_ms) =
+        (|at: PartitionId| &world.chains[usize::from(at)].app, NETWORK.partition_name(home), 1_000_000);
+    let others = NETWORK.partitions().filter(|&at| at != home).map(|at| (at, app(at).shared_supply(&bundle, now_ms).0));
+    let plan =
+        plan(&bundle, &app(home).own_supply(ACCOUNT, &bundle, now_ms), &Vec::from_iter(others), 0).unwrap_or_default();
+    let pulls = plan.len();
+    for ((from, _), needs) in plan {
+        let command = pull(&key.to_string(), name, now_ms, Ask::Units(needs));
+        assert_eq!(send(world, NETWORK.partition_name(from), command), None);
+    }
+    let chain = world.chain(name);
+    bundle.advice = chain.app.advice_for(&bundle).map(|advice| Advice { may_pull: false, ..advice }.into());
+    (chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op), pulls)
+}
+
+#[test]
+fn a_booking_gets_exactly_what_it_lacks_and_the_same_room_on_every_night() {
+    let mut world = shared_world();
+    for (pool, units, partition) in
+        [("mon", "0-1", "hotel+rail"), ("tue", "1-1", "air+hotel"), ("tue", "2-2", "hotel"), ("wed", "0-2", "hotel")]
+    {
+        world.stock("hotel", pool, units, partition);
+    }
+    let stay = |key| by_air(key, json!({"pools": ["mon", "tue", "wed"], "count": 1, "same_units": true}));
+    set_rules(&mut world, &["mon", "tue"], json!({"shared": true}));
+    assert_eq!(book(&mut world, stay("unshared")).1, 0);
+    set_rules(&mut world, &["wed"], json!({"shared": true}));
+    let (outcome, pulls) = book(&mut world, stay("a"));
+    assert_eq!((units(&outcome), pulls), (vec![vec![0], vec![1], vec![1], vec![1]], 2));
+    assert_eq!(
+        [world.main().pool(HOTEL, "mon"), world.chain("hotel").pool(HOTEL, "wed")],
+        [["0", "", ""], ["0,2", "", ""]]
+    );
+    let (outcome, pulls) = book(&mut world, stay("b"));
+    assert_eq!((outcome.reason, pulls), (Some(Reason::SoldOut), 0));
+
+    world.send(json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["room"], "units": [0]}));
+    assert_eq!(units(&book(&mut world, rooms_by_air("c", 2)).0)[1], [1, 2]);
+    assert_eq!(units(&book(&mut world, by_air("d", json!({"pools": ["room"], "units": [7]}))).0)[1], [7]);
+    let (outcome, pulls) = book(&mut world, with(rooms_by_air("e", 3), "replaces", "c"));
+    assert_eq!((&units(&outcome)[1][..], pulls), (&[1, 2, 3][..], 1));
+    assert_eq!(book(&mut world, rooms_by_air("f", 6)).1, 0);
+}
+
+#[test]
+fn a_stay_takes_the_room_that_leaves_no_gap() {
+    let mut world = shared_world();
+    ["d1", "d2", "d3"].into_iter().for_each(|pool| _ = world.stock("hotel", pool, "0-3", "air+hotel"));
+    set_rules(&mut world, &["d1", "d2", "d3"], json!({"shared": true}));
+    world.send(by_air("before", json!({"pools": ["d1"], "units": [1, 3]})));
+    world.send(by_air("after", json!({"pools": ["d3"], "units": [3]})));
+    let night = |key| by_air(key, json!({"pools": ["d2"], "count": 1, "same_units": true}));
+    assert_eq!(["a", "b", "c"].map(|key| units(&book(&mut world, night(key)).0)[1][0]), [3, 1, 0]);
+}
+
+#[test]
+fn advice_keeps_a_key_unused_and_is_no_part_of_the_operation() {
+    let mut world = shared_world();
+    let op = rooms_by_air("a", 1);
+    let (key, mut bundle) = compile(&op);
+    let chain = world.chain("air+hotel");
+    bundle.advice = chain.app.advice_for(&bundle).map(Box::new);
+    let advised = [Command { key, body: Body::Book(bundle) }];
+    let outcome = chain.send_batch(batch(chain, &advised), &op);
+    assert_eq!((outcome.status, chain.state("a")), (Status::Pending, BookingState::Unknown));
+    let first = book(&mut world, op.clone()).0;
+    let chain = world.chain("air+hotel");
+    assert_eq!((first.status, chain.send_batch(batch(chain, &advised), &op).height), (Status::Committed, first.height));
+}
+
+#[test]
+fn a_pull_runs_once_takes_only_settled_units_and_outlives_its_voided_block() {
+    let mut world = shared_world();
+    world.send(trip("a", 9));
+    let since_ms = now(&mut world);
+    let chain = world.main();
+    split(chain, HOTEL, &[amend("cancel", "n", "a")]);
+    let greedy = chain.solo(HOTEL, vec![batch(chain, &[pull("two", "hotel", since_ms, any_rooms(2))])]);
+    assert_eq!(refusal(chain, greedy), Some(Reason::SoldOut));
+    let one = batch(chain, &[pull("one", "hotel", since_ms, any_rooms(1))]);
+    let solo = chain.solo(HOTEL, vec![one.clone()]);
+    assert_eq!(refusal(chain, solo), None);
+    chain.commit(vec![]);
+    chain.commit(vec![]);
+    chain.commit(vec![chain.batch(&[amend("cancel", "n", "a")])]);
+    let again = chain.commit(vec![one.clone()]);
+    assert_eq!(refusal(chain, again), Some(Reason::KeyReused));
+    world.carry();
+    assert_eq!(
+        [world.main().pool(HOTEL, "room"), world.chain("hotel").pool(HOTEL, "room")],
+        [["0-8", "", ""], ["9", "", ""]]
+    );
+
+    let chain = world.main();
+    chain.time_ms += 200_000;
+    let late = chain.commit(vec![one.clone()]);
+    assert_eq!((refusal(chain, late), chain.app.admit(&one)), (Some(Reason::Expired), Err(Rejection::Stale)));
+}
+
+#[test]
+fn a_pull_needs_the_rule_a_standing_account_and_a_batch_of_its_own() {
+    let mut world = World::stocked();
+    let since_ms = now(&mut world);
+    let one = |key| pull(key, "hotel", since_ms, any_rooms(1));
+    assert_eq!(send(&mut world, "hotel+rail", one("a")), Some(Reason::SoldOut));
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    world.send(json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": ACCOUNT, "suspended": true}));
+    assert_eq!(send(&mut world, "hotel+rail", one("b")), Some(Reason::AccountSuspended));
+
+    let chain = world.main();
+    let (key, bundle) = compile(&trip("t", 1));
+    let booking = Command { key, body: Body::Book(bundle) };
+    let elsewhere = pull("c", "rail", since_ms, any_rooms(1));
+    for commands in [vec![one("d"), booking.clone()], vec![booking, one("e")], vec![elsewhere]] {
+        assert_eq!(chain.app.admit(&batch(chain, &commands)), Err(Rejection::Invalid));
+    }
+}
+
+#[test]
+fn a_claim_yields_only_to_an_older_booking_and_no_account_keeps_a_unit_moving() {
+    let mut world = shared_world();
+    world.send(trip("most", 9));
+    let since_ms = now(&mut world);
+    let hop =
+        |world: &mut World, key: &str, (from, to), since_ms| send(world, from, pull(key, to, since_ms, any_rooms(1)));
+    let (out, back) = (("hotel+rail", "air+hotel"), ("air+hotel", "hotel+rail"));
+    assert_eq!(hop(&mut world, "a", out, since_ms), None);
+    assert_eq!(hop(&mut world, "younger", back, since_ms + 1), Some(Reason::SoldOut));
+    assert_eq!(hop(&mut world, "older", back, since_ms - 1), None);
+    world.main().time_ms += 1_000;
+    assert_eq!(hop(&mut world, "after the claim", out, since_ms), None);
+    assert_eq!(hop(&mut world, "a fourth time", back, since_ms - 9), Some(Reason::SoldOut));
+
+    // A booking in the unit's own partition ignores all that, and wipes the slate.
+    assert_eq!(world.send(rooms_by_air("local", 1)).reason, None);
+    world.send(with(amend("cancel", "n", "local"), "partition", "air+hotel"));
+    assert_eq!(hop(&mut world, "afresh", back, since_ms + 9), None);
+}
+
+/// Books in `hotel+rail` or in `air+hotel`, and pulls quota for as long as that brings any.
+fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
+    let home = NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap());
+    for round in 0.. {
+        let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
+        let wanted = chain.app.capped_pools(&bundle, HOTEL);
+        bundle.advice = chain.app.advice_for(&bundle).map(Box::new);
+        let outcome = chain.send_batch(batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle) }]), &op);
+        if outcome.is_final() {
+            return outcome.reason;
+        }
+        let ask = || pull(&format!("{key}/{round}"), home, 1_000_000, Ask::Quota(wanted.clone()));
+        if PARTITIONS.map(|from| send(world, from, ask())).iter().all(Option::is_some) {
+            break;
+        }
+    }
+    world.send(op).reason
+}
+
+fn capped_world() -> World {
+    let mut world = World::new(1);
+    for (ledger, pool, units, partition) in [
+        ("hotel", "room", "0-19", "hotel+rail"),
+        ("hotel", "room", "20-39", "air+hotel"),
+        ("rail", "seat", "0-99", "hotel+rail"),
+        ("air", "flight", "0-99", "air+hotel"),
+    ] {
+        world.stock(ledger, pool, units, partition);
+    }
+    world
+}
+
+fn restore_all(world: &mut World) {
+    for chain in &mut world.chains {
+        let block = chain.commit(vec![]);
+        let app: &mut Inventory = &mut chain.app;
+        app.restore(&chain.blocks[&block].header, &mut chain.snapshots[&block].iter().cloned()).unwrap();
+    }
+}
+
+#[test]
+fn an_account_can_use_all_of_its_cap_anywhere_and_no_more() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 10}));
+    assert_eq!(world.send(trip("first", 2)).reason, None);
+    assert_eq!(book_capped(&mut world, trip("a", 7)), None);
+    restore_all(&mut world);
+    assert_eq!(book_capped(&mut world, rooms_by_air("b", 2)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, rooms_by_air("c", 1)), None);
+    assert_eq!(book_capped(&mut world, trip("d", 1)), Some(Reason::MaxPerAccount));
+    assert_eq!(world.send(with(trip("e", 7), "replaces", "a")).reason, None);
+    world.send(amend("cancel", "n", "e"));
+    assert_eq!(book_capped(&mut world, rooms_by_air("f", 8)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, rooms_by_air("g", 7)), None);
+    set_rules(&mut world, &["room"], json!({}));
+    assert_eq!(world.send(trip("h", 9)).reason, None);
+}
+
+#[test]
+fn a_new_cap_counts_the_accounts_older_bookings_and_not_those_of_others() {
+    let mut world = capped_world();
+    for ledger in ["hotel", "rail"] {
+        let identities = [secret(101).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": "k", "ledger": ledger, "account": "rival", "identities": identities}),
+        );
+    }
+    let chain = world.main();
+    chain.commit(vec![chain.batch_by(Author::Account("rival".into()), 101, &[trip("theirs", 9)])]);
+    [trip("a", 5), rooms_by_air("b", 4), rooms_by_air("c", 1)].into_iter().for_each(|op| _ = world.send(op));
+    set_rules(&mut world, &["room"], json!({"max_per_account": 6}));
+    let cancel_by_air = |key, booking| with(amend("cancel", key, booking), "partition", "air+hotel");
+    world.send(cancel_by_air("n", "c"));
+    assert_eq!(book_capped(&mut world, rooms_by_air("over", 1)), Some(Reason::MaxPerAccount));
+    world.send(cancel_by_air("m", "b"));
+    assert_eq!(book_capped(&mut world, trip("too many", 2)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, trip("last", 1)), None);
+}
+
+#[test]
+fn a_cancellation_that_may_be_voided_returns_no_quota() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
+    assert_eq!(book_capped(&mut world, trip("a", 2)), None);
+    let chain = world.main();
+    split(chain, HOTEL, &[amend("cancel", "n", "a")]);
+    let ask = pull("q", "air+hotel", 1_000_000, Ask::Quota(vec![(PoolDigest::of("room"), 1)]));
+    let solo = chain.solo(HOTEL, vec![batch(chain, &[ask])]);
+    assert_eq!(refusal(chain, solo), Some(Reason::MaxPerAccount));
+    chain.commit(vec![]);
+    chain.commit(vec![]);
+    assert_eq!(book_capped(&mut world, rooms_by_air("b", 1)), Some(Reason::MaxPerAccount));
+}

@@ -1,0 +1,115 @@
+//! What a gateway asks of validators on a booking's behalf, when the booking's own partition lacks something.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use crate::limits::*;
+use crate::wire::PoolDigest;
+use crate::{Reason, Units};
+
+/// Goes with a booking, and is no part of its digest. So one key can be sent with other advice, or with none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Advice {
+    /// In place of a refusal that a pull could avert, the booking is put off and its key stays unused.
+    pub may_pull: bool,
+    pub neighbours: Vec<Neighbours>,
+}
+
+/// The pools just before and after those of an option with `same_units`, such as the nights around a stay.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Neighbours {
+    /// The option's position among the bundle's choices.
+    pub choice: u8,
+    pub pools: [Option<u32>; 2],
+}
+
+/// An account asks one ledger, in the partition that orders this, to send something to another of its partitions.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pull {
+    /// It comes first, so that a batch's owner can be read without decoding the batch.
+    pub ledger: LedgerId,
+    pub to: PartitionId,
+    pub seniority: Seniority,
+    pub ask: Ask,
+}
+
+/// Of two bookings that want a unit, the lesser gets it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Seniority {
+    /// When the booking reached its gateway. A pull counts only in a block of about that time.
+    pub since_ms: u64,
+    pub lot: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ask {
+    /// Free units of shared pools: all of these needs, or none.
+    Units(Vec<Need>),
+    /// For each of these pools, the right to book this many more units under its `max_per_account`.
+    Quota(Vec<(PoolDigest, u8)>),
+}
+
+/// Any `count` units among the candidates, the earlier ones first.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Need {
+    pub pools: Vec<PoolDigest>,
+    pub count: u8,
+    pub candidates: Vec<Candidates>,
+}
+
+/// Units that would do, if they came in each of some pools.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Candidates {
+    pub units: Units,
+    /// A bit for each of the need's pools that the destination lacks them in.
+    pub lacking: u32,
+}
+
+impl Reason {
+    /// Whether a pull could avert such a refusal of a booking.
+    pub fn can_be_pulled_for(self) -> bool {
+        matches!(self, Reason::SoldOut | Reason::UnitUnavailable | Reason::MaxPerAccount)
+    }
+}
+
+impl Candidates {
+    /// The positions among the need's pools.
+    pub fn lacking(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..u32::BITS as usize).filter(|at| self.lacking >> at & 1 == 1)
+    }
+}
+
+impl Need {
+    fn is_valid(&self) -> bool {
+        let fits = |Candidates { units, lacking }: &Candidates| {
+            CANDIDATE_RANGES.allows(units.runs().len()) && (1..1 << self.pools.len()).contains(&u64::from(*lacking))
+        };
+        OPTION_POOLS.allows(self.pools.len())
+            && OPTION_UNITS.allows(self.count.into())
+            && CANDIDATES.allows(self.candidates.len())
+            && self.candidates.iter().all(fits)
+    }
+}
+
+impl Pull {
+    pub(crate) fn is_valid(&self, network: &Network, partition: PartitionId) -> bool {
+        let has_ledger = |at| network.partitions().contains(&at) && network.ledgers_of(at).contains(&self.ledger);
+        let is_in_bounds = match &self.ask {
+            Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
+            Ask::Quota(pools) => NEEDS.allows(pools.len()),
+        };
+        has_ledger(partition) && has_ledger(self.to) && is_in_bounds && self.work() <= BATCH_WORK_MAX as usize / 2
+    }
+
+    pub(crate) fn work(&self) -> usize {
+        /// Looking a pool up, and sending one unit with its claim.
+        const POOL: usize = 12;
+        match &self.ask {
+            Ask::Units(needs) => {
+                let each = |need: &Need| POOL * usize::from(need.count) + 2 * need.candidates.len();
+                needs.iter().map(|need| need.pools.len() * each(need)).sum()
+            }
+            Ask::Quota(pools) => 2 * POOL * pools.len(),
+        }
+    }
+}
