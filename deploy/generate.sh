@@ -11,7 +11,7 @@ usage: generate.sh NETWORK.csv OUT [REGION=HOST[=PARTITION,...]...]
 
 NETWORK.csv  plain CSV with the columns name, region, host, and a weight for each ledger
 OUT          a new directory; copy OUT/HOST to each host and run its start.sh --first
-REGION=HOST  a gateway, which gets the account's key and every operator's; it follows the partitions named, or else all
+REGION=HOST  a marketplace's gateway; it follows the partitions named, or else all
 
 CHIMERA            the program, here and on the hosts (default: chimera)
 LISTEN             the address for peers; 0.0.0.0 to be reached from other machines (default: 127.0.0.1)
@@ -20,6 +20,8 @@ PEER_PORT          a host's first port for peers (default: 7400)
 API_PORT           a host's first port for HTTP (default: 8400)
 ROUND_TRIPS        a CSV file of milliseconds between regions
 MARKETPLACES       how many accounts the gateways are dealt among, in turn (default: 1)
+                   The gateways of a single one act for the operators too. With more, each gets only its own key and
+                   token, and each operator has a gateway on the host of its ledger's first validator.
 BLOCK_INTERVAL_MS  the least time between blocks
 TEXT
     exit 2
@@ -44,12 +46,17 @@ accounts=(marketplace)
 for number in $(seq 2 "${MARKETPLACES:-1}"); do accounts+=("marketplace-$number"); done
 for account in "${accounts[@]}"; do "$chimera" keygen account "$account" --out "$keys" >/dev/null; done
 "$chimera" token add --file "$out/tokens.toml" >"$out/account.token"
-operator_keys=()
+printf 'account = ["%s"]\n' "$(<"$out/account.token")" >"$keys/marketplace.account.tokens.toml"
+for account in "${accounts[@]:1}"; do
+    "$chimera" token add --file "$keys/$account.account.tokens.toml" >"$out/$account.token"
+done
+ledgers=()
 for ledger in "${columns[@]}"; do
     [[ $ledger =~ ^(name|region|host)$ ]] && continue
     "$chimera" keygen operator "$ledger" --out "$keys" >/dev/null
     "$chimera" token add --file "$out/tokens.toml" --operator "$ledger" >"$out/$ledger.token"
-    operator_keys+=(--operator-key "$ledger=$ledger.operator.key")
+    printf 'operators.%s = ["%s"]\n' "$ledger" "$(<"$out/$ledger.token")" >"$keys/$ledger.operator.tokens.toml"
+    ledgers+=("$ledger")
 done
 
 # Takes the next pair of ports on a host.
@@ -61,24 +68,49 @@ next_ports() {
     peer_port=$((${PEER_PORT:-7400} + slot)) api_port=$((${API_PORT:-8400} + slot))
 }
 
-# configure ROLE HOST NAME KEY [FLAG...]
+# configure ROLE HOST NAME KEY TOKENS [FLAG...]
 configure() {
-    local role=$1 host=$2 name=$3 key=$4
-    shift 4
+    local role=$1 host=$2 name=$3 key=$4 tokens=$5
+    shift 5
+    cp "$tokens" "$out/$host"
     "$chimera" configure "$role" --out "$out/$host/$name.$role.toml" --genesis genesis.json --key "$key" \
-        --data-dir "data/$name" --tokens tokens.toml --api "${API_LISTEN:-127.0.0.1}:$api_port" \
+        --data-dir "data/$name" --tokens "$(basename "$tokens")" --api "${API_LISTEN:-127.0.0.1}:$api_port" \
         ${BLOCK_INTERVAL_MS:+--block-interval-ms "$BLOCK_INTERVAL_MS"} "$@"
-    echo "$role,$name,$region,http://$host:$api_port" >>"$out/urls.csv"
+}
+
+# list ROLE NAME
+list() { echo "$1,$2,$region,http://$host:$api_port" >>"$out/urls.csv"; }
+
+# make_gateway NAME PARTY...
+# A gateway with an operator's key is sent every account's legs, so a host gets only the files of its own parties.
+make_gateway() {
+    local name=$1 tokens=$keys/$2.tokens.toml flags=() party
+    shift
+    (($# == 1)) || tokens=$out/tokens.toml
+    "$chimera" keygen gateway "$name" --out "$out/$host" >/dev/null
+    for party in "$@"; do
+        cp "$keys/$party.key" "$out/$host"
+        case $party in
+            *.account) flags+=(--account-key "$party.key") ;;
+            *) flags+=(--operator-key "${party%.operator}=$party.key") ;;
+        esac
+    done
+    configure gateway "$host" "$name" "$name.gateway.key" "$tokens" --region "$region" "${flags[@]}"
 }
 
 echo "role,name,region,url" >"$out/urls.csv"
+declare -A home
 while IFS=, read -r -a row; do
     ((${#row[@]})) || continue
     name=${row[column[name]]} region=${row[column[region]]} host=${row[column[host]]}
     next_ports "$host"
     "$chimera" keygen validator "$name" --region "$region" --address "$host:$peer_port" --out "$out/$host" >/dev/null
     mv "$out/$host/$name.card.json" "$keys"
-    configure validator "$host" "$name" "$name.key" --listen "${LISTEN:-127.0.0.1}:$peer_port"
+    configure validator "$host" "$name" "$name.key" "$out/tokens.toml" --listen "${LISTEN:-127.0.0.1}:$peer_port"
+    list validator "$name"
+    for ledger in "${ledgers[@]}"; do
+        if [[ ${row[column[$ledger]]:-} =~ [1-9] ]]; then : "${home[$ledger]:=$region=$host}"; fi
+    done
 done < <(tail -n +2 "$network" | tr -d '\r'; echo)
 
 dealt=0
@@ -88,17 +120,25 @@ for gateway in "$@"; do
     IFS='=' read -r region host partitions <<<"$gateway"
     next_ports "$host"
     name=gateway-$region-$api_port
-    "$chimera" keygen gateway "$name" --out "$out/$host" >/dev/null
-    cp "$keys"/*.key "$out/$host"
-    configure gateway "$host" "$name" "$name.gateway.key" --region "$region" \
-        --account-key "$account.account.key" "${operator_keys[@]}"
+    parties=("$account.account")
+    ((${#accounts[@]} > 1)) || parties+=("${ledgers[@]/%/.operator}")
+    make_gateway "$name" "${parties[@]}"
+    list gateway "$name"
     [[ $partitions =~ ^[a-z0-9_+,-]*$ ]] || usage
     [[ -z $partitions ]] || sed -i "/^\[node\]/a partitions = [\"${partitions//,/\", \"}\"]" "$out/$host/$name.gateway.toml"
 done
 
 "$chimera" genesis --network "$network" --cards "$keys" --out "$out/genesis.json" \
     ${ROUND_TRIPS:+--round-trips "$ROUND_TRIPS"}
+if ((${#accounts[@]} > 1)); then
+    for ledger in "${ledgers[@]}"; do
+        IFS='=' read -r region host <<<"${home[$ledger]}"
+        next_ports "$host"
+        make_gateway "operator-$ledger" "$ledger.operator"
+        list operator "operator-$ledger"
+    done
+fi
 for host in "${!taken[@]}"; do
-    cp "$out/genesis.json" "$out/tokens.toml" "$(dirname "$0")/start.sh" "$out/$host"
+    cp "$out/genesis.json" "$(dirname "$0")/start.sh" "$out/$host"
 done
 echo "Copy each host's folder from $out, and run its start.sh --first. $out/urls.csv lists the processes."

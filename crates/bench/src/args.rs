@@ -62,6 +62,10 @@ pub struct TargetArgs {
     /// The marketplace's bearer token
     #[arg(long, env = "CHIMERA_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// The token for a region's gateways, if they are another marketplace's
+    #[arg(long = "region-token", value_name = "REGION=TOKEN", value_parser = pair, value_delimiter = ',')]
+    #[arg(env = "CHIMERA_REGION_TOKENS", hide_env_values = true)]
+    pub region_tokens: Vec<(String, String)>,
     /// An operator's bearer token. Workloads need those of air, hotel and rail
     #[arg(long = "operator-token", value_name = "LEDGER=TOKEN", value_parser = pair, value_delimiter = ',')]
     #[arg(env = "CHIMERA_OPERATOR_TOKENS", hide_env_values = true)]

@@ -46,7 +46,8 @@ pub struct Meter {
 impl Meter {
     pub fn sample(&mut self, manifest: &Manifest) {
         let validators = manifest.validators.iter().map(|validator| (validator.pid, Some(&validator.region)));
-        let gateways = manifest.gateways.iter().chain(&manifest.other_gateways).map(|gateway| (gateway.pid, None));
+        let others = manifest.other_gateways.iter().chain(manifest.operator_gateways.values());
+        let gateways = manifest.gateways.iter().chain(others).map(|gateway| (gateway.pid, None));
         for (pid, region) in validators.chain(gateways) {
             let Some(used) = seconds_used(pid) else { continue };
             let first = if self.started { 0.0 } else { used };

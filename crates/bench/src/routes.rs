@@ -21,7 +21,6 @@ pub struct Routes {
     target: Target,
     /// By region. A region's clients share their read tokens, and all regions share the blocks that were verified.
     configs: Vec<Config>,
-    operator_gateways: Vec<(String, String)>,
 }
 
 impl Routes {
@@ -44,20 +43,21 @@ impl Routes {
         let gateways: Vec<_> = target.gateways.iter().zip(&accounts).collect();
         let config = |region: &String| {
             let mut local = gateways.iter().filter(|(gateway, _)| gateway.region == *region);
+            let token = local.clone().find_map(|(gateway, _)| gateway.token.as_ref()).unwrap_or(&target.token);
             let account =
                 local.find_map(|(_, account)| account.as_ref()).or(known.first().copied().filter(|_| known.len() == 1));
             ensure!(account.is_some() || known.is_empty(), "no gateway in {region} says whose it is");
             let own = gateways.iter().filter(|(_, theirs)| known.len() <= 1 || theirs.as_ref() == account);
             Ok(Config {
                 gateways: nearest_first(shared.verifier.network(), region, own.map(|(gateway, _)| *gateway)),
+                token: token.clone(),
                 account: account.cloned(),
                 read_tokens: Arc::new(ReadTokens::new(shared.verifier.network().clone())),
                 ..shared.clone()
             })
         };
         let configs = regions.iter().map(config).collect::<Result<_>>()?;
-        let (regions, operator_gateways) = (regions.into_iter().collect(), args.operator_gateways.clone());
-        Ok(Routes { localnet, regions, target, configs, operator_gateways })
+        Ok(Routes { localnet, regions: regions.into_iter().collect(), target, configs })
     }
 
     pub fn account(&self, region: usize) -> Option<&str> {
@@ -78,6 +78,7 @@ impl Routes {
             Route::Gateways => {}
             Route::Flood => config.patience = Duration::ZERO,
             Route::HotelValidators => {
+                config.token = self.target.token.clone();
                 let of_hotel = self.target.validators.iter().filter(|validator| validator.serves("hotel"));
                 config.gateways = nearest_first(self.network(), &self.regions[region], of_hotel);
                 ensure!(!config.gateways.is_empty(), "--validator-reads needs --dir");
@@ -85,8 +86,7 @@ impl Routes {
             Route::Operator(ledger) => {
                 let token = self.target.operator_tokens.get(ledger);
                 config.token = token.with_context(|| format!("there is no operator token for {ledger:?}"))?.clone();
-                let own = self.operator_gateways.iter().filter(|(name, _)| name == ledger);
-                let own: Vec<_> = own.map(|(_, url)| url.clone()).collect();
+                let own: Vec<_> = self.target.gateways_of(ledger).cloned().collect();
                 if !own.is_empty() {
                     config.gateways = own;
                 }
@@ -97,13 +97,20 @@ impl Routes {
 }
 
 fn remote(args: &TargetArgs) -> Result<Target> {
-    let gateway = |(region, url): &(String, String)| Endpoint { region: region.clone(), ..Endpoint::at(url) };
+    let token =
+        |region: &String| args.region_tokens.iter().find(|(of, _)| of == region).map(|(_, token)| token.clone());
+    let gateway = |(region, url): &(String, String)| Endpoint {
+        region: region.clone(),
+        token: token(region),
+        ..Endpoint::at(url)
+    };
     Ok(Target {
         genesis: args.genesis.clone().context("give --dir or --genesis")?,
         ca: args.ca.clone(),
         token: args.token.clone().context("give --token")?,
         operator_tokens: args.operator_tokens.iter().cloned().collect(),
         gateways: args.gateways.iter().map(gateway).collect(),
+        operator_gateways: args.operator_gateways.clone(),
         validators: Vec::new(),
     })
 }
@@ -112,7 +119,8 @@ fn remote(args: &TargetArgs) -> Result<Target> {
 fn accounts_of(target: &Target) -> Result<Vec<Option<String>>> {
     let connections = target.connections()?;
     let asked = target.gateways.iter().map(async |gateway| {
-        let body = connections.get(&gateway.url, "/v1/me", &target.token, ACCOUNT_WAIT_MAX).await.ok()?;
+        let token = gateway.token.as_ref().unwrap_or(&target.token);
+        let body = connections.get(&gateway.url, "/v1/me", token, ACCOUNT_WAIT_MAX).await.ok()?;
         Some(serde_json::from_slice::<serde_json::Value>(&body).ok()?["account"].as_str()?.to_owned())
     });
     Ok(runtime()?.block_on(futures_util::future::join_all(asked)))

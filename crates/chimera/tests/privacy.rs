@@ -17,23 +17,12 @@ fn mentions(path: &Path, text: &str) -> bool {
     }
 }
 
-/// Localnets give each gateway the operators' keys. A rival has only its own, and they never vouched for its process.
-fn without_operators(net: &Net, config: &Path) -> toml::Table {
-    let mut table: toml::Table = std::fs::read_to_string(config).unwrap().parse().unwrap();
-    table.remove("operator_keys").unwrap();
-    run(net.home.path(), ["keygen", "gateway", "rival", "--out", "rival"]).ok();
-    table["node"]["key"] = net.path("rival/rival.gateway.key").to_str().unwrap().into();
-    table["node"]["data_dir"] = net.path("rival/data").to_str().unwrap().into();
-    table
-}
-
 #[test]
 fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
     let net = Net::up(&["--marketplaces", "2", "--no-restart"]);
     let rival = net.manifest().other_gateways.remove(0);
-    let config = Path::new(rival.command.last().unwrap());
-    std::fs::write(config, without_operators(&net, config).to_string()).unwrap();
-    let data = net.path("rival/data");
+    let data = net.path("net/data").join(&rival.name);
+    let token = rival.token.clone().unwrap();
     let own = net.bundle(&format!("{MARK}-1"), "rail");
 
     for round in ["first", "wiped"] {
@@ -42,7 +31,8 @@ fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
             std::fs::remove_dir_all(&data).unwrap();
         }
         net.control().ask(Request::Start(rival.name.clone())).unwrap();
-        let ask = |words: &str, more: &[&str]| net.run(&format!("{words} --json --url {}", rival.url), more);
+        let ask =
+            |words: &str, more: &[&str]| net.run(&format!("{words} --json --url {} --token {token}", rival.url), more);
         net.bundle(&format!("{MARK}-{round}"), "rail");
         let (key, legs) = (format!("open-{round}"), [format!("rail:{TRAIN}"), format!("hotel:{ROOM}")]);
         ask(&format!("book --key {key}"), &[&legs[0], &legs[1]]).ok();
@@ -57,5 +47,12 @@ fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
         let rooms = ask("pool --ledger hotel --partition hotel+rail", &[ROOM]).ok().json();
         assert_eq!(rooms["free"].as_array().unwrap().len(), net.free_rooms(ROOM, "hotel+rail"));
     }
+
+    let (manifest, read) = (net.manifest(), format!("booking {MARK}-1 --partition hotel+rail --token {token} --url"));
+    for url in [&manifest.gateways[0].url, &manifest.validators[0].url, &manifest.operator_gateways["hotel"].url] {
+        net.run(&read, &[url]).fails_with("unauthorized");
+    }
+    let legs = net.run("feed --partition hotel+rail --ledger hotel --json", &[]).ok().out;
+    assert!(legs.contains(MARK) && legs.contains("open-first") && !legs.contains(TRAIN), "{legs}");
     net.assert_kept(&own, &[]);
 }

@@ -198,6 +198,35 @@ fn evidence_of_double_signing_is_verified_offline() {
 }
 
 #[test]
+fn the_deployment_script_gives_rivals_only_their_own_secrets() {
+    let home = tempfile::tempdir().unwrap();
+    let network = "name,region,host,hotel,rail\na,eu,a.test,1,\nb,us,b.test,1,1\n";
+    std::fs::write(home.path().join("network.csv"), network).unwrap();
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/generate.sh"));
+    script.current_dir(home.path()).args(["network.csv", "out", "eu=one.test", "us=two.test"]);
+    finish(script.env("CHIMERA", PROGRAM).env("MARKETPLACES", "2")).ok();
+
+    let out = home.path().join("out");
+    let secrets = ["account", "marketplace-2", "hotel", "rail"].map(|party| format!("{party}.token")).into_iter();
+    let keys = ["marketplace.account", "marketplace-2.account", "hotel.operator", "rail.operator"];
+    let secrets: Vec<_> = secrets.chain(keys.map(|party| format!("keys/{party}.key"))).collect();
+    let held_by = |host: &str| {
+        let files = std::fs::read_dir(out.join(host)).unwrap();
+        let all: String = files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+        let is_held = |secret: &&String| all.contains(std::fs::read_to_string(out.join(secret)).unwrap().trim());
+        Vec::from_iter(secrets.iter().filter(is_held).map(String::as_str))
+    };
+    assert_eq!(held_by("one.test"), ["account.token", "keys/marketplace.account.key"]);
+    assert_eq!(held_by("two.test"), ["marketplace-2.token", "keys/marketplace-2.account.key"]);
+    let rail = chimera_gateway::GatewayConfig::read(&out.join("b.test/operator-rail.gateway.toml")).unwrap();
+    assert!(
+        rail.account_key.is_none() && rail.operator_keys.keys().eq(["rail"]) && rail.files().all(|file| file.exists())
+    );
+    let tokens: chimera_gateway::Tokens = toml::from_str(&std::fs::read_to_string(rail.api.tokens).unwrap()).unwrap();
+    assert!(tokens.account.is_empty() && tokens.operators.keys().eq(["rail"]));
+}
+
+#[test]
 fn the_deployment_script_gives_a_network_that_books() {
     let home = tempfile::tempdir().unwrap();
     let network = "name,region,host,hotel,rail\na,eu,localhost,1,1\nb,eu,localhost,1,0\nc,us,localhost,0,1\n";

@@ -106,6 +106,7 @@ impl Remote {
             token: self.token.clone().unwrap_or_default(),
             operator_tokens: self.operator_tokens.iter().cloned().collect(),
             gateways: self.urls.iter().map(|url| Endpoint::at(url)).collect(),
+            operator_gateways: Vec::new(),
             validators: self.validator_urls.iter().map(|url| Endpoint::at(url)).collect(),
         };
         let session = Session::new(target, history)?;

@@ -238,7 +238,8 @@ impl Session {
         let target = self.target();
         let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || op["op"] == "feed");
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
-        let body = self.http.post(&at.url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;
+        let url = operator.and_then(|ledger| target.gateways_of(ledger).next()).unwrap_or(&at.url);
+        let body = self.http.post(url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;
         let outcome: Value = serde_json::from_slice(&body)?;
         anyhow::ensure!(outcome["status"].is_string(), "the answer is no outcome");
         Ok(outcome)

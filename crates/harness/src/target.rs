@@ -15,13 +15,16 @@ pub struct Endpoint {
     /// Empty if it is not known.
     pub region: String,
     pub url: String,
+    /// For a gateway of another marketplace than the target's.
+    pub token: Option<String>,
     /// A validator's ledgers. `None` for a process that is asked about every partition.
     pub ledgers: Option<Vec<String>>,
 }
 
 impl Endpoint {
     pub fn at(url: &str) -> Endpoint {
-        Endpoint { name: url.into(), region: String::new(), url: url.trim_end_matches('/').into(), ledgers: None }
+        let (name, url) = (url.into(), url.trim_end_matches('/').into());
+        Endpoint { name, region: String::new(), url, token: None, ledgers: None }
     }
 
     pub fn serves(&self, partition: &str) -> bool {
@@ -30,8 +33,8 @@ impl Endpoint {
 }
 
 impl From<&GatewayEntry> for Endpoint {
-    fn from(GatewayEntry { name, region, url, .. }: &GatewayEntry) -> Endpoint {
-        Endpoint { name: name.clone(), region: region.clone(), ..Endpoint::at(url) }
+    fn from(GatewayEntry { name, region, url, token, .. }: &GatewayEntry) -> Endpoint {
+        Endpoint { name: name.clone(), region: region.clone(), token: token.clone(), ..Endpoint::at(url) }
     }
 }
 
@@ -51,6 +54,8 @@ pub struct Target {
     pub token: String,
     pub operator_tokens: BTreeMap<String, String>,
     pub gateways: Vec<Endpoint>,
+    /// Ledgers with the URLs of their operators' own gateways. The other operators use `gateways`.
+    pub operator_gateways: Vec<(String, String)>,
     pub validators: Vec<Endpoint>,
 }
 
@@ -64,6 +69,7 @@ impl From<&Manifest> for Target {
             token: manifest.token.clone(),
             operator_tokens: manifest.operator_tokens.clone(),
             gateways: manifest.gateways.iter().map(Endpoint::from).collect(),
+            operator_gateways: manifest.operator_gateways.iter().map(|(of, at)| (of.clone(), at.url.clone())).collect(),
             validators: members.map(Endpoint::from).collect(),
         }
     }
@@ -81,6 +87,10 @@ impl Target {
             ca_pem: self.ca.as_deref().map(read).transpose()?,
             ..Config::new(network, urls, self.token.clone())
         })
+    }
+
+    pub fn gateways_of<'a>(&'a self, ledger: &'a str) -> impl Iterator<Item = &'a String> {
+        self.operator_gateways.iter().filter(move |(of, _)| of == ledger).map(|(_, url)| url)
     }
 
     /// For single requests to any of its processes.

@@ -11,14 +11,17 @@ pub const MANIFEST_FILE: &str = "localnet.json";
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub genesis: PathBuf,
-    /// The marketplace's token, which every process accepts.
+    /// The first marketplace's token, which its gateways and every validator accept.
     pub token: String,
     /// By ledger.
     pub operator_tokens: BTreeMap<String, String>,
     pub gateways: Vec<GatewayEntry>,
-    /// Those of further marketplaces, which take the same tokens.
+    /// Those of further marketplaces.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_gateways: Vec<GatewayEntry>,
+    /// By ledger. With a single marketplace there are none, and its gateways act for the operators too.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub operator_gateways: BTreeMap<String, GatewayEntry>,
     pub validators: Vec<ValidatorEntry>,
     /// By ledger, the number of the validator set that the weights are from.
     pub epochs: BTreeMap<String, u32>,
@@ -32,6 +35,9 @@ pub struct GatewayEntry {
     pub name: String,
     pub region: String,
     pub url: String,
+    /// The token of a further marketplace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
     /// The process that the supervisor last started.
     pub pid: u32,
     pub command: Vec<String>,

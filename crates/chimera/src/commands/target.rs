@@ -81,7 +81,7 @@ impl Target {
         let mut config = Config::new(self.network()?, urls, token);
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
-        Connection::new(config, operator_tokens)
+        Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))
     }
 }
 
@@ -99,9 +99,20 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn new(config: Config, operator_tokens: BTreeMap<String, String>) -> Result<Connection> {
+    /// Operators use their own gateways, if `localnet` has such.
+    fn new(
+        config: Config,
+        operator_tokens: BTreeMap<String, String>,
+        localnet: Option<&Manifest>,
+    ) -> Result<Connection> {
         let client = Client::new(config.clone())?;
-        let operator = |(ledger, token): (String, String)| Ok((ledger, client.with_token(&token)?));
+        let operator = |(ledger, token): (String, String)| {
+            let client = match localnet.and_then(|localnet| localnet.operator_gateways.get(&ledger)) {
+                Some(own) => Client::new(Config { gateways: vec![own.url.clone()], token, ..config.clone() })?,
+                None => client.with_token(&token)?,
+            };
+            Ok((ledger, client))
+        };
         let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
         Ok(Connection { network: client.network().clone(), client, config, operators })
     }
@@ -110,7 +121,7 @@ impl Connection {
         let network = chimera_node::read_genesis(&manifest.genesis)?;
         let mut config = Config::new(network, gateway_urls(manifest), manifest.token.clone());
         config.patience = Duration::from_secs(PATIENCE_S_DEFAULT);
-        Connection::new(config, manifest.operator_tokens.clone())
+        Connection::new(config, manifest.operator_tokens.clone(), Some(manifest))
     }
 
     pub fn urls(&self) -> &[String] {

@@ -65,7 +65,7 @@ pub struct Up {
     /// CSV with the columns ledger, pool, units and partition, to stock before the network counts as ready
     #[arg(long, value_name = "FILE")]
     inventory: Option<PathBuf>,
-    /// Deals the regions' gateways among this many accounts, for `chimera bench`. Other commands act for the first
+    /// Deals the regions' gateways among this many accounts, and gives each operator a gateway of its own
     #[arg(long, value_name = "N")]
     marketplaces: Option<std::num::NonZeroUsize>,
     /// Leaves a process down when it dies
@@ -106,8 +106,11 @@ async fn up(args: Up) -> Result<()> {
     supervisor.publish()?;
     let manifest = supervisor.manifest();
     println!("Ready: {}, and a gateway in each region:", counted(manifest.validators.len(), "validator"));
-    for gateway in &manifest.gateways {
+    for gateway in manifest.gateways.iter().chain(&manifest.other_gateways) {
         println!("  {:<14} {}", gateway.region, gateway.url);
+    }
+    for (ledger, gateway) in &manifest.operator_gateways {
+        println!("The operator of {ledger} has its own: {}", gateway.url);
     }
     println!("Tokens and processes are in {}. Interrupt to stop.", args.dir.join(MANIFEST_FILE).display());
     supervisor.supervise(!args.no_restart).await

@@ -37,6 +37,11 @@ impl Layout {
         self.0.join("tokens.toml")
     }
 
+    /// With several marketplaces, the tokens that one party's gateways accept.
+    pub fn tokens_of(&self, party: &str) -> PathBuf {
+        self.keys().join(format!("{party}.tokens.toml"))
+    }
+
     fn conditions(&self) -> PathBuf {
         self.0.join("conditions.json")
     }
@@ -95,6 +100,19 @@ pub struct Member {
     /// For a gateway of another marketplace than the first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub account: Option<String>,
+    /// For an operator's own gateway, its ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operator: Option<String>,
+}
+
+impl Member {
+    /// Whose gateway it is, as the stem of that party's files.
+    pub fn party(&self) -> String {
+        match &self.operator {
+            Some(ledger) => format!("{ledger}.operator"),
+            None => format!("{}.account", self.account.as_deref().unwrap_or(ACCOUNT)),
+        }
+    }
 }
 
 /// The contents of `plan.json`.
@@ -144,19 +162,24 @@ impl Site {
         for name in others.iter().cloned() {
             keygen::generate(&Holder::Account { name }, &layout.keys())?;
         }
-        for (nth, region) in regions.into_iter().enumerate() {
+        let dealt = regions.iter().enumerate().map(|(nth, region)| {
             let account = (nth % marketplaces).checked_sub(1).map(|other| others[other].clone());
-            let name = format!("gateway-{region}");
+            (format!("gateway-{region}"), *region, account, None)
+        });
+        // A gateway with an operator's key is sent every account's legs, so rivals' gateways get none.
+        let operators = topology.ledgers.iter().filter(|_| marketplaces > 1);
+        let operators = operators.map(|ledger| (format!("operator-{ledger}"), regions[0], None, Some(ledger.clone())));
+        for (name, region, account, operator) in dealt.chain(operators) {
             ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
             let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
-            members.push(Member { name, region: region.into(), identity, peer: None, api: ports.take()?, account });
+            let (region, api) = (region.into(), ports.take()?);
+            members.push(Member { name, region, identity, peer: None, api, account, operator });
         }
         keygen::generate(&Holder::Account { name: ACCOUNT.into() }, &layout.keys())?;
-        tokens::add(&layout.tokens(), None)?;
         for ledger in &topology.ledgers {
             keygen::generate(&Holder::Operator { ledger: ledger.clone() }, &layout.keys())?;
-            tokens::add(&layout.tokens(), Some(ledger))?;
         }
+        make_tokens(&layout, &topology.ledgers, &others)?;
         let network = genesis::build("localnet", topology, &genesis::read_cards(&[layout.keys()])?, trips, policy)?;
         genesis::write(&network, &layout.genesis())?;
 
@@ -248,13 +271,18 @@ impl Site {
     fn configure(&self, member: &Member) -> Result<()> {
         let Site { layout, plan, network, .. } = self;
         let account = member.account.as_deref().unwrap_or(ACCOUNT);
+        let has_rivals = plan.members.iter().any(|member| member.operator.is_some());
         let common = Common {
             genesis: layout.genesis(),
             key: layout.key(&member.peer.map_or_else(|| format!("{}.gateway", member.name), |_| member.name.clone())),
             data_dir: layout.data(&member.name),
             api: member.api,
-            tokens: layout.tokens(),
-            account: Some(account.into()),
+            tokens: if has_rivals && member.peer.is_none() {
+                layout.tokens_of(&member.party())
+            } else {
+                layout.tokens()
+            },
+            account: member.operator.is_none().then(|| account.into()),
             tls_certificate: None,
             tls_key: None,
             block_interval_ms: Some(plan.tuning.block_interval_ms),
@@ -268,8 +296,10 @@ impl Site {
             }
             None => {
                 let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
-                let operator_key = network.genesis().ledgers.iter().map(|ledger| key(&ledger.name)).collect();
-                let account_key = Some(layout.key(&format!("{account}.account")));
+                let ledgers = network.genesis().ledgers.iter().map(|ledger| &ledger.name);
+                let operated = ledgers.filter(|ledger| !has_rivals || member.operator.as_ref() == Some(ledger));
+                let operator_key = operated.map(key).collect();
+                let account_key = member.operator.is_none().then(|| layout.key(&member.party()));
                 Role::Gateway { common, region: member.region.clone(), account_key, traveler_key: None, operator_key }
             }
         };
@@ -281,11 +311,33 @@ impl Site {
     }
 }
 
+/// Validators accept the first marketplace's token and the operators'. If it has `rivals`, each party also gets a file with
+/// only its own.
+fn make_tokens(layout: &Layout, ledgers: &[String], rivals: &[String]) -> Result<()> {
+    let first = (format!("{ACCOUNT}.account"), None);
+    let operators = ledgers.iter().map(|ledger| (format!("{ledger}.operator"), Some(ledger.as_str())));
+    for (party, operator) in std::iter::once(first).chain(operators) {
+        let token = tokens::add(&layout.tokens(), operator)?;
+        if !rivals.is_empty() {
+            tokens::insert(&layout.tokens_of(&party), operator, &token)?;
+        }
+    }
+    rivals.iter().try_for_each(|rival| tokens::add(&layout.tokens_of(&format!("{rival}.account")), None).map(drop))
+}
+
 fn make_validator_key(layout: &Layout, ports: &mut Ports, name: &str, region: &str) -> Result<Member> {
     let (peer, api) = (ports.take()?, ports.take()?);
     let holder = Holder::Validator { name: name.into(), region: region.into(), address: peer.to_string() };
     let identity = keygen::generate(&holder, &layout.keys())?.identity();
-    Ok(Member { name: name.into(), region: region.into(), identity, peer: Some(peer), api, account: None })
+    Ok(Member {
+        name: name.into(),
+        region: region.into(),
+        identity,
+        peer: Some(peer),
+        api,
+        account: None,
+        operator: None,
+    })
 }
 
 /// Removes what an interrupted set-up left, and refuses to touch anything else.

@@ -33,6 +33,8 @@ pub struct Supervisor {
     processes: Vec<Process>,
     /// The newest known, by ledger.
     sets: Vec<Arc<ValidatorSet>>,
+    /// Of the further marketplaces, by account.
+    other_tokens: BTreeMap<String, String>,
     calls: mpsc::Receiver<Call>,
     /// As last built. It is on disk only from [`Supervisor::supervise`] on.
     manifest: Manifest,
@@ -50,13 +52,19 @@ impl Supervisor {
             operator_tokens: tokens.operators.into_iter().filter_map(first).collect(),
             gateways: Vec::new(),
             other_gateways: Vec::new(),
+            operator_gateways: BTreeMap::new(),
             validators: Vec::new(),
             epochs: BTreeMap::new(),
             control,
             supervisor_pid: std::process::id(),
         };
         let sets = site.network.genesis().ledgers.iter().map(|ledger| ledger.set.clone()).collect();
-        let mut supervisor = Supervisor { site, processes: Vec::new(), sets, calls, manifest };
+        let mut other_tokens = BTreeMap::new();
+        for member in site.plan.members.iter().filter(|member| member.account.is_some()) {
+            let tokens = tokens::read(&site.layout.tokens_of(&member.party()))?;
+            other_tokens.extend(member.account.clone().zip(tokens.account.into_iter().next()));
+        }
+        let mut supervisor = Supervisor { site, processes: Vec::new(), sets, other_tokens, calls, manifest };
         supervisor.site.write_conditions()?;
         for member in supervisor.site.plan.members.clone() {
             supervisor.launch(&member)?;
@@ -224,8 +232,13 @@ impl Supervisor {
             let (name, region, url) = (member.name.clone(), member.region.clone(), url(member));
             let (pid, command) = (process.pid, process.command.clone());
             if member.peer.is_none() {
-                let list = if member.account.is_none() { &mut manifest.gateways } else { &mut manifest.other_gateways };
-                list.push(GatewayEntry { name, region, url, pid, command });
+                let token = member.account.as_ref().and_then(|account| self.other_tokens.get(account)).cloned();
+                let entry = GatewayEntry { name, region, url, token, pid, command };
+                match (&member.operator, &member.account) {
+                    (Some(ledger), _) => drop(manifest.operator_gateways.insert(ledger.clone(), entry)),
+                    (None, Some(_)) => manifest.other_gateways.push(entry),
+                    (None, None) => manifest.gateways.push(entry),
+                }
                 continue;
             }
             let (weights, data_dir) = (self.weights_of(&name), self.site.layout.data(&name));

@@ -38,19 +38,22 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 pub fn add(path: &Path, operator: Option<&str>) -> Result<String> {
+    let token = hex::encode(chimera_node::random()?);
+    insert(path, operator, &token).map(|()| token)
+}
+
+pub fn insert(path: &Path, operator: Option<&str>, token: &str) -> Result<()> {
     if !path.exists() {
         // Another command may make it first.
         files::create(path, "", PRIVATE).or_else(|error| if path.exists() { Ok(()) } else { Err(error) })?;
     }
-    let token = hex::encode(chimera_node::random()?);
     edit(path, |tokens| {
         match operator {
-            Some(ledger) => tokens.operators.entry(ledger.to_lowercase()).or_default().push(token.clone()),
-            None => tokens.account.push(token.clone()),
+            Some(ledger) => tokens.operators.entry(ledger.to_lowercase()).or_default().push(token.into()),
+            None => tokens.account.push(token.into()),
         }
         Ok(())
-    })?;
-    Ok(token)
+    })
 }
 
 fn revoke(path: &Path, token: &str) -> Result<()> {

@@ -52,6 +52,7 @@ pub async fn rotate(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
     let (laggard, others) =
         gateways.split_last().filter(|(_, others)| !others.is_empty()).context("too few gateways")?;
     let (_, config) = read_config(laggard)?;
+    anyhow::ensure!(config.contains_key("operator_keys"), "this drill needs a localnet with one marketplace");
     let open =
         |role, path: Option<&toml::Value>| Key::open(role, Path::new(path.and_then(|p| p.as_str()).unwrap_or("")));
     let operator = open("operator", config.get("operator_keys").and_then(|keys| keys.get(ledger)))?;
