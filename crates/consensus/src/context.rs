@@ -43,6 +43,11 @@ impl Context {
         self.members.mine()
     }
 
+    /// The ledgers whose leaders this replica depends on: its own, or all for a follower.
+    pub fn served(&self) -> &[LedgerId] {
+        if self.mine().is_empty() { self.ledgers() } else { self.mine() }
+    }
+
     /// The round trip that the genesis gives, or a generous guess.
     pub fn round_trip_to_region(&self, region: &str) -> Duration {
         let known = self.config.network.round_trip_ms(&self.config.region, region);

@@ -7,6 +7,11 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+/// How often a replica looks at its timeouts: while anything is outstanding, while blocks wake it anyway, and otherwise.
+pub const BUSY_STEP: Duration = ms(25);
+pub const RELAXED_STEP: Duration = ms(75);
+pub const IDLE_STEP: Duration = ms(250);
+
 // Failure detection.
 
 /// Between a busy leader's heartbeats.

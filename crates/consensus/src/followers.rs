@@ -42,6 +42,11 @@ impl Followers {
         self.keys_of(peer).iter().find_map(|key| app.party_of(key))
     }
 
+    /// Whether `peer` is a validator here, or may follow.
+    pub fn knows(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> bool {
+        *peer == cx.me || self.payer_of(cx, app, peer).is_some()
+    }
+
     /// Some may not be accepted, or no longer.
     pub fn keys_of(&self, peer: &Identity) -> Vec<Identity> {
         self.sponsors.get(peer).map_or_else(|| vec![*peer], |(keys, _)| keys.clone())

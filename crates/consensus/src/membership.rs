@@ -98,6 +98,21 @@ impl Membership {
         self.validators.contains(peer)
     }
 
+    /// Whether this replica was a validator of the partition, and is none now.
+    pub fn has_left(&self) -> bool {
+        let earlier =
+            |latest: SetId| (0..latest.epoch).filter_map(move |epoch| self.sets.get(SetId { epoch, ..latest }));
+        self.mine.is_empty()
+            && self.sets.latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.me) > 0)
+    }
+
+    /// Whether the signers are a quorum of all the ballot's sets, even of one that has since handed over below that height.
+    /// The other ledgers may still be locked on such a polka, or need such a snapshot.
+    pub fn is_of_every_ledger(&self, quorum: &Quorum) -> bool {
+        let sets = quorum.statement.ballot.sets.len();
+        self.sets.signatories(quorum).is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == sets)
+    }
+
     pub fn validator_count(&self) -> usize {
         self.validators.len()
     }

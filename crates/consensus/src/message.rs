@@ -118,6 +118,21 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it is part of the ordinary work on blocks, under sets that are the latest. Others take a while to look up,
+    /// and enclosed ones far longer.
+    pub(crate) fn is_routine(&self, is_latest: impl Fn(&Ballot) -> bool) -> bool {
+        let is_plain = |quorum: &Quorum| quorum.enclosed.is_empty() && is_latest(&quorum.statement.ballot);
+        match self {
+            Message::Proposal(proposal) => is_latest(&proposal.ballot) && proposal.quorums.iter().all(is_plain),
+            Message::Heartbeat(heartbeat) => heartbeat.quorums.iter().all(is_plain),
+            Message::Vote(vote, _) => is_latest(&vote.statement.ballot),
+            Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. } => is_plain(quorum),
+            Message::Ack { lack, .. } => !matches!(lack, Lack::Proposals { resend: true, .. }),
+            Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } | Message::Pong { .. } => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn for_each_quorum(&mut self, mut change: impl FnMut(&mut Quorum)) {
         match self {
             Message::Proposal(proposal) => Arc::make_mut(proposal).quorums.iter_mut().for_each(change),

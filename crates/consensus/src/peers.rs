@@ -270,14 +270,10 @@ impl FailureDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{context, secret};
+    use crate::testing::{context, peer};
 
     fn ms(count: u64) -> Duration {
         Duration::from_millis(count)
-    }
-
-    fn peer(index: u8) -> Identity {
-        secret(index).identity()
     }
 
     /// A detector that has heard validators 1 to 7, and a heartbeat from 1.

@@ -136,6 +136,11 @@ impl Quota {
             && tree.ancestry(vouched, 0).into_iter().map(bytes).sum::<u64>() >= self.eighths(self.total_max())
     }
 
+    /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
+    pub fn shuns(&self, cx: &Context, ballot: &Ballot) -> bool {
+        ballot.sets.len() > 1 && (cx.members.has_rivals() || self.is_overdrawn())
+    }
+
     /// Whether a ledger orders only essential entries while it is solo.
     pub fn is_restricted(&self, ledger: LedgerId) -> bool {
         self.owes(Payer::Solo(ledger), RESTRICTED_LEADER)

@@ -1,194 +1,158 @@
-//! A replica's state, and the dispatch of its inputs. Each module below holds one concern's handlers.
+//! Routes each input to the modules that it concerns, and what they return to the next. It has no rule of its own, and
+//! no other module sees it.
+//!
+//! A module either owns state, or is a set of steps over the modules that its struct borrows: [`crate::facts`] to read,
+//! and [`crate::learner`], [`crate::voting`], [`crate::traffic`], [`crate::gathering`] and [`crate::egress`] to act. None
+//! of those calls another, so every chain of consequences can be read here.
 
-mod catch_up;
-mod deciding;
-mod executing;
-mod gathering;
-mod gossip;
-mod guests;
-mod heartbeats;
-mod leading;
-mod mirroring;
-mod proposals;
-mod reads;
-mod recovery;
-mod rejoining;
-mod repair;
-mod salvage;
-mod seals;
-mod snapshots;
-mod status;
-mod views;
-mod voting;
-mod waypoints;
-
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Position, Proof, Quorum, Sets,
-    Statement, Vote,
+    Application, Ballot, Block, Disk, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Party,
+    Position, Proof, Quorum, Seal, Sets, Signature, Statement, Vote,
 };
 
-pub use self::repair::Repairs;
-pub use self::salvage::Anchor;
-pub use self::status::{LedgerStatus, PartitionStatus};
-use crate::acceptor::{Chains, Mark};
+use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
-use crate::disclosure;
+use crate::credentials::Credentials;
+use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP};
+use crate::egress::egress;
+use crate::executor::{Executor, Failure, surroundings};
 use crate::extracts::Extracts;
+use crate::facts::facts;
 use crate::followers::Followers;
-use crate::mempool::{Mempool, Refusal, Route, Surroundings};
-use crate::orphans::Orphans;
+use crate::gathering::{Gathering, Sum};
+use crate::gossip::{self, Gossip, HANDOVERS_PER_MESSAGE_MAX, Subscriptions};
+use crate::learner::{Unused, learner};
+use crate::mempool::{self, Mempool, Refusal};
+use crate::offers::Offers;
+use crate::orphans::Whole;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{Pacemaker, View};
 use crate::peers::FailureDetector;
-use crate::proposer::Proposer;
-use crate::quota::Quota;
-use crate::rejoin::Rejoin;
-use crate::safety::chain::Chain;
+use crate::penalties::Penalties;
+use crate::proposer::{self, Content, Proposer, Start};
+use crate::quota::{Payer, Quota};
+use crate::reader::Reader;
+use crate::rejoin::{self, Claim, Rejoin, Step};
+use crate::safety::certs::{Authenticated, Verified};
+use crate::safety::chain::{Chain, Consequence};
+use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
-use crate::sync::{Ancestry, Archive, Fetcher, Snapshots, WantedPieces};
+use crate::storage::{self, Offer, Refused, Replayed, Storage};
+use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher};
+use crate::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::verdicts::{Known, Verdicts};
-use crate::wal::{Stranded, Wal};
-use crate::{Lack, Message, Now, Output, Record, Standing, VoteRefusal, WINDOW};
+use crate::voting::{sign, voting};
+use crate::wal::Survey;
+use crate::{
+    Anchor, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output, PartitionStatus,
+    Proposal, Record, Repairs, Status, authenticators, salvage,
+};
 
-/// How often timeouts are looked at while anything is outstanding, and otherwise.
-const BUSY_STEP: Duration = Duration::from_millis(25);
-const RELAXED_STEP: Duration = Duration::from_millis(75);
-/// A correct hub passes on a false sum for each block in flight, until it has found the voter at fault.
-const FALSEHOODS_MAX: u32 = 64;
-const FALSEHOOD_PENALTY: Duration = Duration::from_millis(200);
-const IDLE_STEP: Duration = Duration::from_millis(250);
-
-/// How one ledger's current ballot stands at this replica.
-struct Side {
-    /// The block of this chain that was executed last.
-    latest: Hash,
-    standing: Standing,
-    /// The height that a leader must reach for some restarted validator's sake.
-    pad_to: Height,
-    /// The newest proposal of the current ballot.
-    proposed: Option<Mark>,
-    /// The last proposal of the term before, if that worked until its leader stopped.
-    inherited: Option<Hash>,
-    /// Proposals that await this replica's 1b, oldest first.
-    offers: VecDeque<Statement>,
-}
-
-impl Side {
-    fn new(root: Hash, standing: Standing) -> Side {
-        Side { latest: root, standing, pad_to: 0, proposed: None, inherited: None, offers: VecDeque::new() }
-    }
-}
-
-#[derive(Default)]
-struct Peer {
-    last_vote: Option<Vote>,
-    /// When it was last sent a status that it hadn't asked for.
-    prompted_at: Option<Duration>,
-    caught: bool,
-    /// When it will have worked off the pairings that its false signatures have cost.
-    forgiven_at: Duration,
-    /// Since when a question for reads has had no useful answer.
-    unanswered_since: Option<Duration>,
-    /// It was sent this follower's credentials.
-    introduced: bool,
-}
+/// How much of the log is replayed in one turn once a hole is filled.
+const RECORDS_PER_TURN_MAX: usize = 64;
+const FILLERS_MAX: usize = 3;
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
     cx: Context,
     outbox: Outbox,
     app: A,
-    disk: D,
     next_step: Duration,
     /// A step is due then too, unless a heartbeat comes first.
     look_at: Option<Duration>,
-    /// Those who are about to lead, and have been offered what waits.
-    heirs: Vec<Identity>,
-    /// While the log is replayed: the position of the record in hand, which must not be appended again.
-    replaying: Option<Position>,
+    /// A proposal whose execution waits until the driver has had a chance to send it on, and its sender.
+    unfinished: Option<(Identity, Arc<Proposal>, Whole)>,
 
-    voter: Voter,
-    /// The offers whose refusal has been noted, each with its latest reason.
-    refused: BTreeMap<Hash, VoteRefusal>,
-    sides: BTreeMap<LedgerId, Side>,
-    chain: Chain,
-    orphans: Orphans,
-    archive: Archive,
-    ancestry: Ancestry,
-    extracts: Extracts,
     aggregator: Aggregator,
-    peers: BTreeMap<Identity, Peer>,
-    followers: Followers,
+    ancestry: Ancestry,
+    chain: Chain,
+    credentials: Credentials,
     detector: FailureDetector,
+    executor: Executor,
+    extracts: Extracts,
+    fetcher: Fetcher,
+    followers: Followers,
+    gossip: Gossip,
+    mempool: Mempool,
+    offers: Offers,
     overlay: Overlay,
     pacemaker: Pacemaker,
-    waypoints: Vec<waypoints::Vouched>,
-    verdicts: Verdicts,
+    penalties: Penalties,
     proposer: Proposer,
-    mempool: Mempool,
-    gossip: gossip::Gossip,
-    /// A proposal whose execution waits until the driver has had a chance to send it on.
-    unfinished: Option<proposals::Unfinished>,
-    fetching: Fetcher,
-    snapshots: Snapshots,
-    wanted_pieces: WantedPieces,
-    wal: Wal,
-    stranded: Stranded,
-    reads: reads::Reads,
-    rejoin: Rejoin,
     quota: Quota,
+    reader: Reader,
+    rejoin: Rejoin,
+    storage: Storage<D>,
+    subscriptions: Subscriptions,
+    verdicts: Verdicts,
+    voter: Voter,
 }
 
+/// A turn.
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Handles a message from an authenticated peer. Anything wrong with it is ignored.
     pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
         self.cx.now = now;
         self.finish_proposal();
         self.cx.members.begin_message();
-        if !self.knows(&from) {
-            return self.on_stranger(from, message);
+        let is_known = self.knows(&from);
+        if is_known {
+            self.detector.on_message(&self.cx, from);
         }
-        self.detector.on_message(&self.cx, from);
         match message {
-            Message::Proposal(proposal) => self.on_proposal(from, proposal),
-            Message::Vote(vote, seals) => self.on_vote(from, vote, seals),
-            Message::SealedPolka { polka, seal } => self.on_sealed_polka(from, polka, seal),
-            Message::Quorum(quorum) => self.on_quorum(from, quorum),
-            Message::Spoiled(statement) => self.on_spoiled(&statement),
-            Message::PartialPolka(votes) => self.on_partial_polka(from, votes),
-            Message::Submit(entry) => self.on_submit(from, entry),
-            Message::Complain(entry) => self.on_complaint(from, entry),
-            Message::Status(status) => self.on_status(from, *status),
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
-            Message::Unknown => self.peers.entry(from).or_default().introduced = false,
+            _ if !is_known => self.with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message)),
+            Message::Proposal(proposal) => self.on_proposal(from, proposal),
+            Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
+            Message::SealedPolka { polka, seal } => self.on_authenticated_polka(from, polka, seal),
+            Message::Quorum(quorum) => self.on_quorum(from, quorum),
+            Message::Spoiled(statement) => self.gathering().on_spoiled(&statement),
+            Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
+            Message::Submit(entry) => self.on_submit(from, entry),
+            Message::Complain(entry) => self.on_complaint(from, entry),
+            Message::Status(status) => self.on_status(from, &status),
+            Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals } => self.on_follow(from, proposals),
-            Message::Fetch { above, block } => self.on_fetch(from, above, block),
+            Message::Fetch { above, block } => {
+                self.outbox.send([from], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, block));
+            }
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
-            Message::Snapshot { manifest, quorum } => self.on_snapshot(from, manifest, quorum, None),
-            Message::Export { manifest, quorum, guide } => self.on_snapshot(from, manifest, quorum, Some(guide)),
-            Message::FetchPiece(hash) => self.on_fetch_piece(from, hash),
-            Message::Piece(piece) | Message::ExportedPiece(piece) => self.on_piece(from, piece),
+            Message::Snapshot { manifest, quorum } => self.on_offer(from, Offer { manifest, quorum, guide: None }),
+            Message::Export { manifest, quorum, guide } => {
+                self.on_offer(from, Offer { manifest, quorum, guide: Some(guide) });
+            }
+            Message::FetchPiece(hash) => {
+                let answer = egress!(self).answer_fetch_piece(&from, &hash);
+                answer.into_iter().for_each(|answer| self.outbox.send([from], answer));
+            }
+            Message::Piece(piece) | Message::ExportedPiece(piece) => {
+                if self.with_storage(|storage, around| storage.on_piece(around, from, piece)) {
+                    self.fetch_pieces();
+                }
+            }
             Message::FetchHeaders { ledger, block, height } => {
-                let headers = self.archive.headers_below(self.chain.tree(), &mut self.disk, ledger, (block, height));
+                let headers = self.storage.headers_below(self.chain.tree(), ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Ask { round } => self.on_ask(from, round),
-            Message::Answer { round, heights } => self.on_answer(from, round, &heights),
+            Message::Answer { round, heights } => self.reader.on_answer(&self.cx, from, round, &heights),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
-            Message::Timeouts(votes) => self.on_timeouts(from, votes),
+            Message::Timeouts(votes) => {
+                learner!(self).on_timeouts(from, votes).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+            }
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
         }
@@ -197,19 +161,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether a message is part of a validator's ordinary work on blocks, and can cost little unless it is real. A
     /// driver should ration all others by the time that they take.
     pub fn is_routine(&self, from: &Identity, message: &Message) -> bool {
-        // Other sets than the latest take a while to look up, and enclosed ones far longer.
-        let is_latest = |ballot: &Ballot| self.cx.members.placement_of(&ballot.sets).is_some();
-        let is_plain = |quorum: &Quorum| quorum.enclosed.is_empty() && is_latest(&quorum.statement.ballot);
         let is_routine = match message {
-            Message::Proposal(proposal) => is_latest(&proposal.ballot) && proposal.quorums.iter().all(is_plain),
-            Message::Heartbeat(heartbeat) => heartbeat.quorums.iter().all(is_plain),
-            Message::Vote(vote, _) => is_latest(&vote.statement.ballot),
-            Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. } => is_plain(quorum),
-            Message::Ack { lack, .. } => !matches!(lack, Lack::Proposals { resend: true, .. }),
-            Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } | Message::Pong { .. } => true,
-            Message::Blocks { .. } => self.fetching.was_asked(from),
-            Message::Piece(_) => !self.wanted_pieces.is_empty(),
-            _ => false,
+            Message::Blocks { .. } => self.fetcher.was_asked(from),
+            Message::Piece(_) => !self.storage.wanted_pieces().is_empty(),
+            _ => message.is_routine(|ballot| self.cx.members.placement_of(&ballot.sets).is_some()),
         };
         is_routine && self.cx.members.everyone().committee.index_of(from).is_some()
     }
@@ -220,12 +175,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.knows(&peer) {
             return;
         }
-        self.peers.entry(peer).or_default().introduced = false;
-        if !self.detector.on_broken(&self.cx, peer) {
-            return;
+        self.credentials.show_again(&peer);
+        if self.detector.on_broken(&self.cx, peer) {
+            self.followers.unsubscribe(&peer);
+            self.fetcher.give_up_on(&peer);
+            self.subscribe();
+            self.next_step = now.monotonic;
         }
-        self.on_source_down(&peer);
-        self.next_step = now.monotonic;
     }
 
     /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
@@ -234,14 +190,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.finish_proposal();
         self.prune();
         self.review_quota();
-        self.audit_due();
+        for statement in self.aggregator.take_due(now.monotonic) {
+            self.gathering().audit(statement).into_iter().for_each(|cert| self.learn(cert));
+        }
         self.replay_stranded();
         self.execute_wanted();
-        self.vote_on_offers();
+        voting!(self).vote_on_offers(&self.app);
         self.lead();
-        self.fetch_wanted();
+        self.executor.fetch_wanted(&mut surroundings!(self), &mut self.detector, &self.overlay);
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
-        self.advance_reads();
+        self.reader.on_tick(facts!(self), &mut self.outbox);
         let known = self.cx.ledgers().iter().map(|&ledger| Known {
             ledger,
             view: self.pacemaker.view(ledger),
@@ -250,70 +208,104 @@ impl<A: Application, D: Disk> Replica<A, D> {
         });
         self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
         if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
-            self.advance_start();
-            self.watch_heirs();
-            self.with_mempool(Mempool::on_timer);
-            self.watch_views();
-            self.keep_in_touch();
-            self.repair();
-            self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
-            // The root stands still while a ledger is solo, and its decided blocks must not use up its voters' aggregator.
-            let root = self.chain.tree().root().height();
-            let floor = |ballot: &Ballot| self.chain.decided_in(ballot).saturating_sub(WINDOW).max(root);
-            self.aggregator.sweep(floor, now.monotonic);
+            self.step();
             self.next_step = now.monotonic + IDLE_STEP;
         }
         if self.is_busy() {
             self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
         }
-        self.look_at = self.next_look_at();
+        let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
+        self.look_at = self.cx.served().iter().filter_map(look_at).min();
+    }
+
+    /// Looks at the timeouts.
+    fn step(&mut self) {
+        self.advance_start();
+        let heir = |&ledger| self.pacemaker.heir(&self.cx, &self.detector, ledger);
+        self.mempool.on_heirs(&self.cx, self.cx.ledgers().iter().filter_map(heir).collect());
+        self.with_mempool(Mempool::on_timer);
+        // The last quorum that was missing may be that of a ledger which has just turned out to have rival sets.
+        if self.cx.members.has_rivals() {
+            self.enter_certified_term();
+        }
+        for &ledger in self.cx.mine() {
+            let situation = facts!(self).situation(&self.app, &self.mempool, ledger);
+            let aggregators = &self.overlay.route(ledger).aggregators;
+            self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
+        }
+        self.keep_in_touch();
+        self.with_storage(Storage::look_for_damage);
+        self.fetch_pieces();
+        self.with_storage(Storage::advance_repair);
+        self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
+        self.gathering().sweep();
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.mempool.is_empty()
+            || self.fetcher.is_fetching()
+            || !self.storage.wanted_pieces().is_empty()
+            || !self.proposer.is_quiet()
+            || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&self.app, &self.mempool, ledger))
     }
 
     /// When the next tick is due, on the monotonic clock, if no input comes first.
     pub fn deadline(&self) -> Duration {
-        if self.stranded.has_due() {
-            return self.cx.now.monotonic;
+        let now = self.cx.now.monotonic;
+        if self.storage.stranded().has_due() {
+            return now;
         }
         let sooner = [
             self.aggregator.deadline(),
-            self.next_proposal_at(),
-            self.next_heartbeat_at(),
+            self.proposer.ballots().filter_map(|ballot| self.proposal_due(ballot)).min(),
+            self.heartbeat_due(),
             self.look_at,
-            self.next_ask_at(),
+            self.reader.deadline(facts!(self)),
             self.ancestry.deadline(),
             self.verdicts.deadline(),
         ];
         // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let flowing = self.sides.values().all(|side| side.proposed.is_some());
-        let relaxed = flowing && self.mempool.is_empty() && !self.is_behind() && self.next_step > self.cx.now.monotonic;
-        let relaxed_step = self.cx.now.monotonic + RELAXED_STEP;
-        let step = if relaxed { self.next_step.max(relaxed_step) } else { self.next_step };
+        let relaxed =
+            self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching() && self.next_step > now;
+        let step = if relaxed { self.next_step.max(now + RELAXED_STEP) } else { self.next_step };
         sooner.into_iter().flatten().fold(step, Duration::min)
     }
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
-        let mut outputs = Vec::new();
-        for mut output in self.outbox.take() {
-            if let Output::Send { to, message, durable } = &mut output {
-                outputs.extend(self.introduction_to(to));
-                self.cx.members.enclose_disputed_sets(message);
-                // Every message passes here, so no new way of sending blocks can overlook those who have left.
-                for peer in to.extract_if(.., |peer| disclosure::tells_of_blocks(message) && !self.takes_part(peer)) {
-                    let part = disclosure::up_to(message, disclosure::last_height_of(&peer, self.cx.sets()));
-                    outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));
-                }
-                outputs.extend(self.outputs_for_followers(to, message));
-                if to.is_empty() {
-                    continue;
-                }
-            }
-            outputs.push(output);
-        }
-        outputs.extend(self.executed_for_followers());
-        outputs
+        egress!(self).filter(self.outbox.take())
     }
 
+    fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut mempool::Surroundings) -> T) -> T {
+        let (routes, patience) = (facts!(self).routes(), self.detector.patience(&self.cx));
+        let Replica { mempool, cx, outbox, app, chain, .. } = self;
+        step(mempool, &mut mempool::Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience })
+    }
+
+    fn with_storage<T>(&mut self, step: impl FnOnce(&mut Storage<D>, &mut storage::Surroundings) -> T) -> T {
+        let has_started = self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger));
+        let Replica { storage, cx, voter, rejoin, pacemaker, detector, outbox, app, chain, fetcher, .. } = self;
+        let (ancestry, penalties) = (&mut self.ancestry, &mut self.penalties);
+        #[rustfmt::skip]
+        let around = &mut storage::Surroundings {
+            cx, voter, rejoin, pacemaker, detector, has_started, outbox, app, chain, fetcher, ancestry, penalties,
+        };
+        step(storage, around)
+    }
+
+    fn with_gossip<T>(&mut self, step: impl FnOnce(&mut Gossip, &mut gossip::Surroundings) -> T) -> T {
+        let around = &mut gossip::Surroundings { facts: facts!(self), app: &self.app, outbox: &mut self.outbox };
+        step(&mut self.gossip, around)
+    }
+
+    fn gathering(&mut self) -> Gathering<'_> {
+        let (outbox, aggregator, penalties) = (&mut self.outbox, &mut self.aggregator, &mut self.penalties);
+        Gathering { facts: facts!(self), outbox, aggregator, penalties }
+    }
+}
+
+/// What a driver may ask and tell.
+impl<A: Application, D: Disk> Replica<A, D> {
     /// Offers an entry to each leader in turn, until it is decided or [`Output::Dropped`]. Returns its hash.
     ///
     /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
@@ -327,56 +319,36 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.with_mempool(|mempool, around| mempool.carry(around, entry))
     }
 
-    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
-    /// the leader.
-    fn on_submit(&mut self, from: Identity, entry: Entry) {
-        let leads = self.proposer.leads_any();
-        if !leads {
-            self.prompt(from);
+    /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
+    pub fn begin_read(&mut self) -> u64 {
+        let (was_idle, id) = (!self.reader.is_recent(&self.cx), self.reader.begin(&self.cx));
+        if was_idle {
+            self.subscribe();
         }
-        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
-            && let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from)
-        {
-            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
+        id
+    }
+
+    /// Keeps asking for reads that were begun long ago, which would otherwise be given up.
+    pub fn renew_reads(&mut self) {
+        if !self.reader.is_active(&self.cx) {
+            self.begin_read();
         }
     }
 
-    fn on_complaint(&mut self, from: Identity, entry: Entry) {
-        // A follower may only have missed a change of leader. One in several validators is enough to tell it.
-        let (hash, one_in) = (entry.hash(), self.cx.members.validator_count().isqrt().max(1));
-        if usize::from(hash.0[0] ^ self.cx.me.0[0]).is_multiple_of(one_in) && !self.is_validator(&from) {
-            self.prompt(from);
-        }
-        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
-            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
-        }
+    /// Whether the decided state holds all that `ledger` had decided, anywhere, when the read began.
+    pub fn read_is_fresh(&self, id: u64, ledger: LedgerId) -> bool {
+        self.reader.is_fresh(id, ledger)
     }
 
-    fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut Surroundings) -> T) -> T {
-        let route = |(&ledger, side): (_, &Side)| {
-            let ballot = self.ballot_of(ledger);
-            let route = Route {
-                is_current: self.is_current(&ballot),
-                leader_is_down: self.detector.is_down(&self.cx, &self.cx.members.leader(&ballot)),
-                heir: self.pacemaker.heir(&self.cx, &self.detector, ledger),
-                timeout: self.pacemaker.deadline(&self.cx, &self.detector, ledger),
-                lag: self.lag(ledger),
-                has_caught_up: self.has_caught_up(ledger),
-                is_thrifty: self.is_thrifty(ledger),
-                proposed: side.proposed.map(|mark| mark.block),
-                decided: self.chain.decided(ledger).1,
-                ballot,
-            };
-            (ledger, route)
-        };
-        let (routes, patience) = (self.sides.iter().map(route).collect(), self.patience());
-        let Replica { mempool, cx, outbox, app, chain, .. } = self;
-        step(mempool, &mut Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience })
+    /// Hands off whatever this validator leads, now and from here on, since its process is about to stop. It still votes
+    /// and relays. Stop once [`Replica::is_leader`] is false, or after a second if the others can't take over.
+    pub fn step_down(&mut self) {
+        self.proposer.step_down();
     }
 
-    /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.
-    pub fn rejected_entries(&self) -> u64 {
-        self.mempool.rejections()
+    /// Replaces [`Config::seeds`].
+    pub fn set_seeds(&mut self, seeds: Vec<Identity>) {
+        self.cx.config.seeds = seeds;
     }
 
     /// The time of the last input.
@@ -394,11 +366,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub fn disk_mut(&mut self) -> &mut D {
-        &mut self.disk
+        self.storage.disk_mut()
     }
 
     pub fn into_disk(self) -> D {
-        self.disk
+        self.storage.into_disk()
     }
 
     pub fn sets(&self) -> &Sets {
@@ -422,12 +394,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
-        *peer == self.cx.me || self.is_validator(peer) || self.account_of(peer).is_some()
+        self.followers.knows(&self.cx, &self.app, peer)
     }
 
-    /// Whether `peer` is in one of the latest sets, or may follow.
-    fn takes_part(&self, peer: &Identity) -> bool {
-        self.cx.members.everyone().committee.index_of(peer).is_some() || self.account_of(peer).is_some()
+    /// Whether `peer` is in a ledger's latest set, or the one before.
+    pub fn is_validator(&self, peer: &Identity) -> bool {
+        self.cx.members.is_validator(peer)
+    }
+
+    /// The account or operator by whose right `peer` follows.
+    pub fn account_of(&self, peer: &Identity) -> Option<Party> {
+        self.followers.party_of(&self.app, peer)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.proposer.leads_any()
     }
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.
@@ -435,91 +416,956 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.overlay.feeds_others() || self.overlay.is_aggregator(&self.cx)
     }
 
-    fn is_busy(&self) -> bool {
-        !self.mempool.is_empty()
-            || self.is_behind()
-            || !self.wanted_pieces.is_empty()
-            || !self.proposer.is_quiet()
-            || self.cx.mine().iter().any(|&ledger| self.awaits_progress(ledger))
+    pub fn is_joint(&self) -> bool {
+        self.pacemaker.is_joint()
     }
 
-    fn side_mut(&mut self, ledger: LedgerId) -> &mut Side {
-        self.sides.get_mut(&ledger).expect("only the partition's ledgers get this far")
+    /// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
+    pub fn has_started(&self, ledger: LedgerId) -> bool {
+        rejoin::has_started(facts!(self), &self.reader, ledger)
     }
 
-    fn ballot_of(&self, ledger: LedgerId) -> Ballot {
-        self.pacemaker.ballot(&self.cx, ledger)
+    /// Whether this replica was a validator of the partition, and is none now. Its peers soon stop answering it.
+    pub fn has_left(&self) -> bool {
+        self.cx.members.has_left()
     }
 
-    /// Whether all of the ballot's ledgers are in it now.
+    /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
+    pub fn is_lost(&self, ledger: LedgerId) -> bool {
+        salvage::is_lost(facts!(self), ledger)
+    }
+
+    /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it.
+    pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
+        facts!(self).is_on_dropped_fork(ledger)
+    }
+
+    /// Whether damage has taken a piece of a follower's own snapshot. No peer has that, so it must start from an empty disk.
+    pub fn has_lost_its_share(&self) -> bool {
+        self.cx.mirrors && self.storage.wanted_pieces().own() > 0
+    }
+
+    /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.
+    pub fn rejected_entries(&self) -> u64 {
+        self.mempool.rejections()
+    }
+
+    pub fn repairs(&self) -> Repairs {
+        self.storage.repairs()
+    }
+
+    pub fn status(&self) -> PartitionStatus {
+        PartitionStatus {
+            joint: self.is_joint(),
+            committed: self.chain.committed(),
+            behind: self.fetcher.is_fetching(),
+            oldest_pending: self.mempool.oldest_own().map(|since| self.cx.now.monotonic.saturating_sub(since)),
+            repairs: self.repairs(),
+            ledgers: self.cx.ledgers().iter().map(|&l| LedgerStatus::of(facts!(self), &self.reader, l)).collect(),
+        }
+    }
+}
+
+/// Proposals and heartbeats.
+impl<A: Application, D: Disk> Replica<A, D> {
     fn is_current(&self, ballot: &Ballot) -> bool {
-        self.cx.members.placement_of(&ballot.sets).is_some()
-            && (!ballot.is_joint() || ballot.sets.len() == self.cx.ledgers().len())
-            && (ballot.is_joint() || ballot.sets.len() == 1)
-            && ballot.ledgers().all(|ledger| self.pacemaker.view(ledger) == (ballot.term, ballot.round))
+        self.pacemaker.is_current(&self.cx, ballot)
     }
 
-    /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
-    fn is_shunned(&self, ballot: &Ballot) -> bool {
-        ballot.sets.len() > 1 && (self.cx.members.has_rivals() || self.quota.is_overdrawn())
+    fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) {
+        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || self.extracts.distrusts(&from, self.cx.now.monotonic) {
+            return;
+        }
+        if !self.is_current(&proposal.ballot) {
+            self.on_quorums(from, &proposal.quorums);
+            if !self.is_current(&proposal.ballot) {
+                return self.prompt(from);
+            }
+        }
+        let offer = offer_of(&proposal);
+        let Some(whole) = traffic!(self).check(from, &proposal, &offer) else { return };
+        if traffic!(self).relay(&proposal) || !self.offers.is_stale(&offer) {
+            self.accept(&proposal, offer);
+        }
+        self.unfinished = Some((from, proposal, whole));
+        if !self.overlay.feeds_others() {
+            self.finish_proposal();
+        }
     }
 
-    /// Whether a ledger is solo, and orders only essential entries.
-    fn is_thrifty(&self, ledger: LedgerId) -> bool {
-        self.pacemaker.view(ledger).1 > 0 && self.quota.is_restricted(ledger)
+    fn accept(&mut self, proposal: &Proposal, offer: Statement) {
+        self.voter.on_header(&self.cx, offer.block, &proposal.block.header);
+        if traffic!(self).follow_route(proposal) {
+            self.subscribe();
+        }
+        traffic!(self).accept(proposal, offer);
     }
 
-    /// Whether a snapshot is written that the validators in office could still certify.
-    fn is_snapshot_pending(&self) -> bool {
-        self.snapshots.uncertified().is_some_and(|written| written.header.draft.sets() == self.cx.sets().latest_ids())
+    /// The costly part of taking a proposal. A relay does it at its next input or tick, so that the block can leave first.
+    pub fn finish_proposal(&mut self) {
+        let Some((from, proposal, whole)) = self.unfinished.take() else { return };
+        let hash = whole.hash;
+        self.on_quorums(from, &proposal.quorums);
+        self.fetcher.hint(from);
+        self.executor.receive(self.chain.tree(), whole);
+        self.execute_wanted();
+        self.chain.set_followed(&hash, proposal.more);
+        if let Some(node) = self.chain.tree().get(&hash) {
+            self.fetcher.on_fed(node.height(), self.cx.now.monotonic);
+        }
+        self.offers.drop_forks(self.chain.tree(), proposal.ballot.sets[0].ledger);
+        voting!(self).lock_late(&proposal);
+    }
+
+    fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
+        if !self.is_current(&heartbeat.ballot) {
+            return self.prompt(from);
+        }
+        let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
+        if heartbeat.handoff.is_some() {
+            self.next_step = self.cx.now.monotonic;
+        }
+        if chores.report {
+            self.inform(from);
+        }
+        chores.quorums.into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+        if chores.repeat_votes && self.is_current(&heartbeat.ballot) {
+            voting!(self).repeat(&heartbeat.ballot);
+        }
+        if chores.route_changed {
+            self.subscribe();
+        }
+    }
+
+    fn execute_wanted(&mut self) {
+        let mut incomplete = BTreeMap::new();
+        for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
+            match self.executor.reach(&mut surroundings!(self), wanted, &mut incomplete) {
+                Err(Failure::Diverged(height)) => self.diverge(height, 0),
+                Err(Failure::BadExtract(sender, problem)) => self.turn_from(sender, problem),
+                Ok(()) | Err(Failure::Refused) => {}
+            }
+        }
+        self.apply_waiting();
+    }
+
+    fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>, settled_to: Height) {
+        if blocks.len() > 2 * FETCH_BLOCKS_MAX {
+            return;
+        }
+        self.with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
+        if self.fetcher.was_asked(&from) {
+            let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
+            self.on_quorums(from, &arrival.decisions);
+            self.execute_wanted();
+            self.executor.judge(&mut surroundings!(self), from, arrival);
+        }
+    }
+}
+
+/// Leading.
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn lead(&mut self) {
+        for ballot in &self.proposer.ballots().cloned().collect::<Vec<_>>() {
+            match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), &self.app, ballot)) {
+                Some(Start::Propose(block, quorums)) => self.propose(ballot, block, quorums),
+                Some(Start::Build(links)) => self.build(ballot, links, Content::Entries),
+                None => {}
+            }
+            if self.proposal_due(ballot).is_some_and(|due| due <= self.cx.now.monotonic) {
+                for _ in 0..FILLERS_MAX {
+                    if self.proposer.get(ballot).is_some_and(|lead| lead.needs_filler(facts!(self), ballot)) {
+                        self.extend(ballot, Content::Nothing);
+                    }
+                }
+                self.extend(ballot, Content::Entries);
+            }
+        }
+        self.send_heartbeats();
+    }
+
+    fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
+        self.proposer.get(ballot)?.proposal_due(facts!(self), &self.app, &self.mempool, ballot)
+    }
+
+    fn extend(&mut self, ballot: &Ballot, content: Content) {
+        if let Some(links) = self.proposal_due(ballot).and_then(|_| self.proposer.get(ballot)?.next_links(ballot)) {
+            self.build(ballot, links, content);
+        }
+    }
+
+    fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
+        let Some(lead) = self.proposer.get_mut(ballot) else { return };
+        match (lead.is_new(), lead.build(facts!(self), (&mut self.app, &mut self.mempool), ballot, links, content)) {
+            (is_new, Ok(built)) => {
+                let block = self.executor.adopt_own(&mut surroundings!(self), built);
+                self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
+            }
+            (_, Err(problem)) => {
+                self.proposer.abandon(ballot);
+                self.outbox.note(Note::InvalidBlock(problem));
+            }
+        }
+    }
+
+    fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {
+        let verdict = proposer::verdict(facts!(self), &block.header.draft);
+        let (settles, more) = (verdict.is_some(), proposer::promises_more(facts!(self), ballot, &block));
+        quorums.extend(verdict.into_iter().flatten());
+        let route = self.proposer.plan_route(&mut traffic!(self), ballot, block.header.draft.height, more);
+        let mut proposal =
+            Proposal { ballot: ballot.clone(), block, route, more, signature: Signature([0; 64]), quorums };
+        proposal.sign(&self.cx.config.network, &self.cx.config.secret);
+        let (offer, proposal) = (offer_of(&proposal), Arc::new(proposal));
+        let hash = offer.block;
+
+        voting!(self).lock_late(&proposal);
+        if self.proposer.get_mut(ballot).is_some_and(|lead| lead.turns_bulky(&self.cx, proposal.block.size())) {
+            // The warning must not queue behind the block.
+            self.proposer.beat_at_once();
+            self.send_heartbeats();
+        }
+        traffic!(self).relay(&proposal);
+        self.accept(&proposal, offer);
+        self.chain.set_followed(&hash, more);
+        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(&self.cx, &proposal, hash, settles));
+        voting!(self).vote_on_offers(&self.app);
+    }
+
+    fn heartbeat_due(&self) -> Option<Duration> {
+        self.proposer.heartbeat_due(&self.cx, |ballot| self.chain.decided_in(ballot))
+    }
+
+    fn send_heartbeats(&mut self) {
+        if self.heartbeat_due().is_none_or(|at| self.cx.now.monotonic < at) {
+            return;
+        }
+        let mut heartbeats = Vec::new();
+        for ballot in self.proposer.ballots().cloned().collect::<Vec<_>>() {
+            let Some(heartbeat) = self.proposer.heartbeat(&mut traffic!(self), ballot) else { continue };
+            if heartbeat.stalled {
+                self.prove_locks();
+            }
+            heartbeats.push(Heartbeat { quorums: self.proposer.quorums(facts!(self), &heartbeat), ..heartbeat });
+        }
+        self.proposer.send_heartbeats(facts!(self), &mut self.outbox, heartbeats);
+    }
+
+    fn on_ack(&mut self, from: Identity, ballot: &Ballot, lack: Lack) {
+        if self.is_current(ballot) {
+            self.proposer.on_ack(&self.cx, &self.detector, &from, ballot, lack);
+            if let Lack::Proposals { from: height, resend: true } = lack {
+                self.overlay.resend(&self.cx, &mut self.outbox, ballot, from, height);
+            }
+        }
+    }
+
+    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
+    /// the leader.
+    fn on_submit(&mut self, from: Identity, entry: Entry) {
+        let leads = self.proposer.leads_any();
+        if !leads {
+            self.prompt(from);
+        }
+        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
+            && let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from)
+        {
+            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
+        }
+    }
+
+    fn on_complaint(&mut self, from: Identity, entry: Entry) {
+        let hash = entry.hash();
+        if gossip::should_tell_complainer(&self.cx, &from, &hash) {
+            self.prompt(from);
+        }
+        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
+        }
+    }
+}
+
+/// Votes, quorums, and what follows from them.
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn on_vote(&mut self, from: Identity, vote: Vote, macs: Vec<Seal>) {
+        let (statement, Statement { kind, ballot, .. }) = (&vote.statement, &vote.statement);
+        if ballot.sets.len() > self.cx.ledgers().len() {
+            return;
+        } else if ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
+            return self.prompt(from);
+        } else if *kind == Kind::Wish && !self.pacemaker.is_ahead(ballot) {
+            return self.inform(from);
+        }
+        let is_repeated = *kind == Kind::Wish && self.aggregator.has_vote(&from, statement);
+        match self.gathering().count(from, &vote, macs) {
+            Sum::Unaudited(sum) => self.pass_on(&sum),
+            Sum::Audited(cert) if *kind == Kind::Wish => self.on_timeout_quorum(cert),
+            Sum::Audited(cert) => {
+                self.fetcher.hint(from);
+                self.learn(cert);
+            }
+            Sum::Short if *kind == Kind::OneB && self.proposer.leads(ballot) => {
+                self.gathering().show_partial_polka(statement);
+            }
+            Sum::Short | Sum::Useless => {}
+        }
+        if is_repeated {
+            self.gathering().show_timeouts(statement);
+        }
+        if matches!(kind, Kind::OneB | Kind::TwoA) {
+            self.proposer.on_vote(&self.cx, &from, statement);
+            self.gossip.on_vote(from, vote);
+        }
+    }
+
+    fn pass_on(&mut self, sum: &Authenticated) {
+        let statement = &sum.quorum().statement;
+        self.announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
+        if statement.kind == Kind::OneB {
+            self.believe(sum);
+        }
+        let needs_decisions = self.proposer.leads(&statement.ballot) || self.reader.is_recent(&self.cx);
+        self.gathering().plan_audit(statement, needs_decisions);
+    }
+
+    fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        self.proposer.on_quorum(&self.cx, &quorum.statement);
+        if quorum.statement.kind == Kind::OneB {
+            self.mempool.on_polka(&self.cx, &quorum.statement.block);
+        }
+        self.gathering().announce(quorum, ledgers);
+    }
+
+    fn on_timeout_quorum(&mut self, cert: Verified) {
+        let (ledger, view) = (cert.ledgers()[0], self.pacemaker.view(cert.ledgers()[0]));
+        self.learn(cert);
+        if self.pacemaker.view(ledger) != view {
+            self.gathering().announce_view(ledger);
+        }
+    }
+
+    fn on_authenticated_polka(&mut self, from: Identity, polka: Quorum, mac: Seal) {
+        match authenticators::check(&self.cx, &self.chain, &self.pacemaker, &polka, mac) {
+            Some(polka) => self.believe(&polka),
+            None => self.on_quorum(from, polka),
+        }
+    }
+
+    fn believe(&mut self, polka: &Authenticated) {
+        learner!(self).believe(polka);
+        voting!(self).lock_on(&polka.quorum().statement, Record::Sealed(polka.quorum().clone()));
+    }
+
+    /// Verifies the highest polkas that were believed for their MACs, so that this replica's status has them.
+    pub fn prove_locks(&mut self) {
+        for ledger in self.cx.ledgers().to_vec() {
+            self.chain.take_unverified(ledger).into_iter().for_each(|polka| self.on_quorum(self.cx.me, polka));
+        }
+    }
+
+    fn on_quorums(&mut self, from: Identity, quorums: &[Quorum]) {
+        quorums.iter().for_each(|quorum| self.on_quorum(from, quorum.clone()));
+    }
+
+    fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
+        match learner!(self).verify(from, quorum) {
+            Ok(cert) => {
+                self.fetcher.hint(from);
+                self.learn(cert);
+            }
+            Err(Unused::UnknownSets) => self.prompt(from),
+            Err(Unused::Ignored | Unused::Forged) => {}
+        }
+    }
+
+    fn learn(&mut self, cert: Verified) {
+        let (quorum, statement, signers) = (cert.quorum(), cert.statement(), cert.ledgers());
+        if !self.storage.is_replaying() && rejoin::has_unlogged_vote(&self.cx, &self.voter, quorum) {
+            self.on_unlogged_vote(statement);
+        }
+        let Some(payer) = self.quota.payer_of_quorum(quorum, signers) else { return };
+        match statement.kind {
+            Kind::Snapshot => return self.on_snapshot_quorum(quorum),
+            Kind::Wish => return self.follow_view(quorum, signers, payer),
+            Kind::OneB | Kind::TwoA => {}
+        }
+        let trusted = learner!(self).trusted(statement, signers);
+        if trusted.len() < signers.len() && learner!(self).shows_newer_view(statement) {
+            self.follow_view(quorum, signers, payer);
+        }
+        let Some(cert) = cert.narrowed_to(&trusted).filter(|cert| !self.chain.knows(cert.statement(), &trusted)) else {
+            return;
+        };
+        let is_remembered = self.chain.remember(&cert);
+        if is_remembered {
+            self.quota.charge_for_quorum(payer, cert.quorum());
+        }
+        self.follow_view(cert.quorum(), &trusted, payer);
+        // One that isn't remembered is news each time, and aggregators that disagree on the route would pass it round for ever.
+        if is_remembered && !self.aggregator.was_passed_on(cert.statement()) {
+            self.announce(cert.quorum(), &trusted);
+        }
+        learner!(self).raise(cert).iter().for_each(|cert| self.apply(cert));
+    }
+
+    fn apply_waiting(&mut self) {
+        self.executor.sweep_anchors(self.chain.tree());
+        self.chain.take_ready().iter().for_each(|cert| self.apply(cert));
+    }
+
+    /// Acts on a polka or decision whose block has been executed.
+    fn apply(&mut self, cert: &Verified) {
+        self.chain.raise(cert);
+        let Some(node) = self.chain.block_of(cert) else { return };
+        let (statement, block, next_sets) = (cert.statement(), node.block.clone(), node.next_sets.clone());
+        if statement.kind == Kind::TwoA {
+            let position = self.storage.log(Record::Quorum(cert.quorum().clone()));
+            self.chain.record_decision(cert, position).into_iter().for_each(|consequence| self.act_on(consequence));
+            for set in next_sets.into_iter().filter(|set| cert.ledgers().contains(&set.id.ledger)) {
+                self.adopt_handover(Handover { set, header: block.header.clone(), decision: cert.quorum().clone() });
+            }
+        } else if cert.is_complete() {
+            self.chain.record_polka(cert);
+            if !self.aggregator.was_passed_on(statement) {
+                voting!(self).lock_in_view(cert);
+            }
+        } else {
+            return;
+        }
+        for hash in self.chain.assure_by_overlap(self.cx.sets(), &statement.block) {
+            self.block(&hash).cloned().into_iter().for_each(|block| self.outbox.emit(Output::Overlap { hash, block }));
+        }
+    }
+
+    fn act_on(&mut self, consequence: Consequence) {
+        match consequence {
+            Consequence::Decided { ledger, block, committed } => self.on_decided(ledger, block, committed),
+            Consequence::Forked(ledger) => self.outbox.note(Note::LedgerForked(ledger)),
+            Consequence::Settled { root, above } => self.quota.on_settled(&self.chain.tree().ancestry([root], above)),
+        }
+    }
+
+    fn on_decided(&mut self, ledger: LedgerId, hash: Hash, committed: bool) {
+        let node = self.chain.tree().get(&hash).expect("only executed blocks are decided");
+        let (cx, block) = (&self.cx, node.block.clone());
+        self.mempool.on_decided(node, ledger);
+        self.verdicts.on_decided(&block.header.draft);
+        self.quota.on_decided(node);
+        self.app.decide(ledger, &hash);
+        self.rejoin.on_decided(cx, ledger, &block);
+        let joint = committed && self.pacemaker.view(ledger).1 == 0;
+        for &ledger in cx.ledgers().iter().filter(|&&other| joint || other == ledger) {
+            let overdue = |since: Duration| cx.now.monotonic > since + 2 * self.detector.patience(cx);
+            let starving = self.mempool.oldest_watched(ledger).is_some_and(overdue);
+            self.pacemaker.on_decided(cx, ledger, &block, committed, starving);
+        }
+        self.outbox.emit(Output::Decided { ledger, hash, block: block.clone() });
+        if committed {
+            self.outbox.emit(Output::Committed { hash, block });
+        }
+    }
+
+    /// Moves the root up, and what lies below it into the archive.
+    fn prune(&mut self) {
+        let Some((height, root)) = self.chain.due_root() else { return };
+        self.storage.on_settled(&mut self.outbox, &mut self.chain, (height, root));
+        self.quota.on_pruned(&self.chain.prune());
+        self.app.prune(&root);
+        self.voter.forget_below(height);
+        self.executor.on_new_root(&self.chain);
     }
 
     fn review_quota(&mut self) {
-        if self.quota.on_certified(self.snapshots.certified_height()) {
+        if self.quota.on_certified(self.storage.snapshots().certified_height()) {
             self.chain.forget_dead();
         }
         self.quota.review(&self.cx, &mut self.outbox, self.chain.tree(), self.chain.blocks_with_quorums());
-        if let Some(written) = self.snapshots.uncertified().filter(|_| !self.cx.mine().is_empty())
+        if let Some(written) = self.storage.snapshots().uncertified().filter(|_| !self.cx.mine().is_empty())
             && self.quota.take_snapshot_vote(self.cx.now.monotonic)
         {
-            self.send_vote(written.statement());
+            let statement = written.statement();
+            voting!(self).send(statement);
+        }
+    }
+}
+
+/// New views and new validators.
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Takes in a verified quorum of `ledgers`, of any kind of vote in a ballot, and enters the view that it shows.
+    fn follow_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId], payer: Payer) {
+        let ballot = &quorum.statement.ballot;
+        if !quorum.statement.is_timeout_for_term() {
+            return self.enter_view((ballot.term, ballot.round), ledgers, std::slice::from_ref(quorum), payer);
+        }
+        self.pacemaker.on_term_quorum(&self.cx, quorum.clone());
+        self.enter_certified_term();
+    }
+
+    fn enter_certified_term(&mut self) {
+        if let Some((term, certificate)) = self.pacemaker.certified_term(&self.cx) {
+            let ledgers: Vec<_> = certificate.iter().map(|quorum| quorum.statement.ballot.sets[0].ledger).collect();
+            self.enter_view((term, 0), &ledgers, &certificate, Payer::Joint);
         }
     }
 
-    fn patience(&self) -> Duration {
-        self.detector.patience(&self.cx)
-    }
-
-    /// How late this replica may be sent a ledger's blocks. It is zero unless it rests.
-    fn lag(&self, ledger: LedgerId) -> Duration {
-        self.overlay.lag(&self.cx, &self.ballot_of(ledger))
-    }
-
-    /// Runs a check of a peer's signatures, unless too many of them have been false lately.
-    fn check_signatures<T>(&mut self, peer: Identity, check: impl FnOnce(&Self) -> Option<T>) -> Option<T> {
-        let now = self.cx.now.monotonic;
-        if self.peers.get(&peer).is_some_and(|peer| peer.forgiven_at > now + FALSEHOODS_MAX * FALSEHOOD_PENALTY) {
-            return None;
-        }
-        let checked = check(self);
-        if checked.is_none() {
-            let peer = self.peers.entry(peer).or_default();
-            peer.forgiven_at = peer.forgiven_at.max(now) + FALSEHOOD_PENALTY;
-        }
-        checked
-    }
-
-    fn log(&mut self, record: Record) -> Position {
-        let record = match record {
-            Record::Votes(votes) => {
-                let best = self.cx.mine().iter().filter_map(|&ledger| self.chain.best(ledger));
-                let polkas = leading::distinct(best.chain(self.stranded.polkas()));
-                let sealed =
-                    leading::distinct(self.cx.ledgers().iter().filter_map(|&ledger| self.chain.unverified(ledger)));
-                Record::Voter { votes, lost: self.lost_ledgers(), polkas, sealed }
+    fn enter_view(&mut self, view: View, ledgers: &[LedgerId], certificate: &[Quorum], payer: Payer) {
+        let entered = learner!(self).enter_view(view, ledgers, certificate, payer);
+        if !entered.is_empty() {
+            for quorum in certificate {
+                self.outbox.send(self.followers.subscribers(false), Message::Quorum(quorum.clone()));
             }
-            other => other,
+            self.on_new_ballots(&entered);
+        }
+    }
+
+    /// The view or the sets of these ledgers have changed, and so perhaps their leader.
+    fn on_new_ballots(&mut self, ledgers: &[LedgerId]) {
+        if self.storage.is_replaying() {
+            return;
+        }
+        self.prove_locks();
+        let mut ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| facts!(self).ballot(ledger)).collect();
+        let new_leaders = traffic!(self).on_new_ballots(ledgers, &ballots);
+        ballots.retain(|ballot| self.is_current(ballot));
+        self.proposer.on_new_ballots(&self.cx, &self.overlay, ballots.into_iter());
+        if !self.cx.mine().is_empty() {
+            self.send_status(new_leaders, false);
+        }
+        self.subscribe();
+        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
+        self.outbox.emit(Output::Changed);
+        self.next_step = self.cx.now.monotonic;
+    }
+
+    fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
+        let before = self.cx.sets().latest_ids();
+        for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
+            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(Handover::clone(handover)) {
+                self.on_quorum(from, handover.decision.clone());
+            }
+        }
+        if self.cx.sets().latest_ids() != before {
+            self.send_status([from], true);
+        }
+    }
+
+    /// Moves a ledger to its next set. Returns whether the handover was valid and new.
+    fn adopt_handover(&mut self, mut handover: Handover) -> bool {
+        let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
+        let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
+        let handover = Arc::new(handover);
+        if !readable || !self.cx.members.adopt(&handover) {
+            if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
+                self.expose(&handover);
+            }
+            return false;
+        }
+        self.storage.log(Record::Handover(handover));
+        if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
+            let everyone = self.cx.members.everyone().clone();
+            self.send_status(everyone.members().filter(|member| old.committee.index_of(member).is_none()), true);
+        }
+        // A joint ballot changes for every ledger when one of them hands over.
+        let changed: Vec<_> = facts!(self).ballot(ledger).ledgers().collect();
+        changed.iter().for_each(|&ledger| self.pacemaker.on_handover(&self.cx, ledger));
+        self.reader.restart();
+        self.on_new_ballots(&changed);
+        true
+    }
+
+    fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
+        if self.cx.members.on_line(from, handover, line, &mut self.outbox) {
+            self.expose(handover);
+        }
+    }
+
+    /// Tells everyone that a ledger has signed two sets under one number.
+    fn expose(&mut self, rival: &Arc<Handover>) {
+        if self.cx.members.add_rival(rival) {
+            self.storage.log(Record::Rival(rival.clone()));
+            self.outbox.note(Note::RivalSets(rival.set.id.ledger));
+            let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));
+            self.send_status(everyone.collect::<Vec<_>>(), true);
+            self.outbox.emit(Output::Changed);
+        }
+    }
+}
+
+/// Statuses, followers and reads.
+impl<A: Application, D: Disk> Replica<A, D> {
+    fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
+        self.with_gossip(|gossip, around| gossip.send_status(around, to, reply));
+    }
+
+    /// Exchanges statuses with a peer that seems to know more or less than this replica.
+    fn prompt(&mut self, peer: Identity) {
+        self.with_gossip(|gossip, around| gossip.send_unasked(around, peer, true));
+    }
+
+    /// The same, for a peer that knows less.
+    fn inform(&mut self, peer: Identity) {
+        self.with_gossip(|gossip, around| gossip.send_unasked(around, peer, false));
+    }
+
+    fn on_status(&mut self, from: Identity, status: &Status) {
+        let Some(comparison) = gossip::compare(&self.cx, &mut self.outbox, from, status) else { return };
+        for claim in Claim::all_in(status) {
+            if let Some(statement) = claim.prove(&self.cx, &self.voter, &mut self.penalties, from) {
+                self.on_unlogged_vote(statement);
+            }
+        }
+        gossip::news(facts!(self), status).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+        if !comparison.is_behind {
+            self.proposer.on_report(from, &status.sides);
+            self.rejoin.on_status(&self.cx, from, &status.sides);
+        }
+        self.with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
+    }
+
+    fn keep_in_touch(&mut self) {
+        self.followers.on_timer(&self.cx);
+        if self.subscriptions.expire(self.cx.now.monotonic) {
+            self.subscribe();
+        }
+        let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
+        if self.with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
+            let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(&self.cx));
+            let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(&self.app, &self.mempool, l));
+            self.detector.probe(&self.cx, &mut self.outbox, peers);
+        }
+    }
+
+    fn subscribe(&mut self) {
+        self.subscriptions.update(facts!(self), &mut self.outbox, &self.extracts, self.reader.is_recent(&self.cx));
+    }
+
+    fn on_follow(&mut self, from: Identity, proposals: bool) {
+        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+            self.followers.subscribe(&self.cx, from, payer, proposals);
+        }
+        self.overlay.release(&mut self.outbox, &from);
+        self.send_status([from], false);
+    }
+
+    fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
+        let heard_at = |peer: &Identity| self.detector.heard_at(peer);
+        let evicted = self.followers.on_introduction(&self.cx, &self.app, (from, key, signature), heard_at);
+        if let Some(peer) = &evicted.filter(|peer| !self.is_validator(peer)) {
+            self.credentials.show_again(peer);
+            self.detector.forget(peer);
+            self.gossip.forget(peer);
+            self.penalties.forget(peer);
+            self.reader.forget(peer);
+        }
+    }
+
+    /// A validator has sent a bad extract. It may also just have missed one of this follower's credentials.
+    fn turn_from(&mut self, validator: Identity, problem: String) {
+        self.outbox.note(Note::BadExtract(validator, problem));
+        self.extracts.distrust(validator, self.cx.now.monotonic);
+        self.credentials.show_again(&validator);
+        self.fetcher.pass_over(validator);
+        self.subscribe();
+    }
+
+    fn on_ask(&mut self, from: Identity, round: u64) {
+        for no_op in self.reader.on_ask(facts!(self), &mut self.outbox, from, round) {
+            if !self.mempool.contains(&no_op.hash()) {
+                _ = self.submit(no_op);
+            }
+        }
+    }
+}
+
+/// Snapshots.
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Takes the result of a [`crate::SnapshotJob`], whose pieces are all durable.
+    pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
+        self.cx.now = now;
+        if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
+            voting!(self).send(statement);
+        }
+        self.compare_snapshot();
+        self.with_storage(Storage::drop_unused_pieces);
+        self.storage.start_snapshot(&mut self.outbox);
+    }
+
+    fn on_snapshot_quorum(&mut self, quorum: &Quorum) {
+        if self.storage.on_snapshot_quorum(&self.cx, quorum) {
+            self.gathering().announce_snapshot(quorum);
+            self.compare_snapshot();
+        }
+    }
+
+    fn compare_snapshot(&mut self) {
+        self.with_storage(Storage::compare_snapshot).into_iter().for_each(|height| self.diverge(height, height));
+    }
+
+    /// The state was found wrong at `height`. Nothing is voted on or answered until a snapshot from `least` up replaces it.
+    fn diverge(&mut self, height: Height, least: Height) {
+        if self.storage.diverge(&mut self.outbox, height, least) {
+            self.start_over();
+        }
+    }
+
+    fn on_offer(&mut self, from: Identity, offer: Offer) {
+        match self.with_storage(|storage, around| storage.on_offer(around, from, offer)) {
+            Ok(false) => return,
+            Ok(true) => {}
+            Err(problem) => self.turn_from(from, problem),
+        }
+        self.fetch_pieces();
+    }
+
+    fn fetch_pieces(&mut self) {
+        if let Some(snapshot) = self.with_storage(Storage::end_download) {
+            self.install(snapshot);
+            self.with_storage(Storage::resume_own_download);
+        }
+        self.with_storage(Storage::ask_for_pieces);
+    }
+
+    fn install(&mut self, snapshot: Certified) {
+        let logged = self.storage.logged_above(self.chain.tree(), snapshot.height());
+        let doubted = self.ancestry.doubted(&self.cx, self.chain.tree(), &snapshot.manifest.header);
+        if !self.restore(&snapshot.manifest) {
+            return;
+        }
+        // For a ledger that hasn't vouched, this may be another past. It counts once it has led to that ledger's handover.
+        if doubted.into_iter().any(|ledger| self.rejoin.is_ready(ledger)) {
+            self.start_over();
+        }
+        self.with_storage(|storage, around| storage.on_installed(around, snapshot, logged));
+        let ledgers = self.cx.ledgers().to_vec();
+        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, &ledgers));
+    }
+
+    fn restore(&mut self, manifest: &Arc<Manifest>) -> bool {
+        let is_restored = self.storage.restore(&mut self.outbox, &mut self.app, &mut self.chain, manifest);
+        if is_restored {
+            self.executor.on_new_root(&self.chain);
+            self.quota.on_restored();
+        }
+        is_restored
+    }
+}
+
+/// Starting and rejoining.
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Opens a replica on a new application and a log, which it replays.
+    ///
+    /// An empty log is taken for a lost one. One with just [`Record::Born`] is intact, and may be an old copy like any other.
+    pub fn open(config: Config, mut app: A, mut disk: D, now: Now) -> Result<Replica<A, D>, OpenError> {
+        let survey = Survey::of(&mut disk)?;
+        let mirrors = !config.accounts.is_empty() && app.views().is_some();
+        let cx = Context { mirrors, ..Context::new(config, now) };
+        let tree = Tree::at_origin(&cx.config.network, cx.config.partition);
+        let mut replica = Replica {
+            outbox: Outbox::default(),
+            app,
+            next_step: now.monotonic,
+            look_at: None,
+            unfinished: None,
+            aggregator: Aggregator::default(),
+            ancestry: Ancestry::default(),
+            credentials: Credentials::default(),
+            detector: FailureDetector::default(),
+            executor: Executor::new(&cx, &tree),
+            chain: Chain::new(tree),
+            extracts: Extracts::default(),
+            fetcher: Fetcher::default(),
+            followers: Followers::default(),
+            gossip: Gossip::default(),
+            mempool: Mempool::default(),
+            offers: Offers::new(&cx),
+            overlay: Overlay::new(&cx),
+            pacemaker: Pacemaker::new(&cx),
+            penalties: Penalties::default(),
+            proposer: Proposer::default(),
+            quota: Quota::new(cx.config.timing.allowance, cx.ledgers().len()),
+            reader: Reader::new(&cx.config.nonce),
+            rejoin: Rejoin::new(cx.config.nonce, cx.ledgers().iter().map(|&l| (l, survey.standing(l))).collect()),
+            storage: Storage::new(disk, &survey),
+            subscriptions: Subscriptions::default(),
+            verdicts: Verdicts::default(),
+            voter: Voter::from_log(survey.acceptor.clone(), cx.ledgers()),
+            cx,
         };
-        self.replaying.unwrap_or_else(|| self.wal.append(&record, &mut self.disk))
+        replica.outbox.mute(true);
+        replica.replay(&survey)?;
+        replica.outbox.mute(false);
+        replica.storage.end_replay();
+        voting!(replica).log_votes();
+        replica.with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
+        replica.report_start();
+        Ok(replica)
+    }
+
+    fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
+        self.cx.members.restore(&survey.handovers, survey.rivals.clone());
+        for &ledger in self.cx.ledgers() {
+            self.chain.recall_unverified(ledger, survey.sealed.get(&ledger).cloned());
+        }
+        self.storage.recall_snapshots(survey);
+        survey.bases().any(|base| self.storage.has_pieces(base) && self.restore(base));
+        self.storage.archive_blocks_below_base(self.chain.tree(), survey);
+        self.review_quota();
+        let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
+        for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
+            let mut next = Some(position);
+            while let Some(position) = next {
+                self.replay_record(position, &mut refused)?;
+                self.chain.release();
+                self.prune();
+                next = self.storage.next_unstranded();
+            }
+        }
+        survey.polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
+        self.storage.keep_votes(self.chain.tree(), survey);
+        self.recall_votes();
+        Ok(())
+    }
+
+    /// Carries on with the log where a hole had stopped the replay.
+    fn replay_stranded(&mut self) {
+        for _ in 0..RECORDS_PER_TURN_MAX {
+            let Some(position) = self.storage.next_unstranded() else { return self.recall_votes() };
+            // If a block that is refused here was decided, it comes again from a peer and shows the state to be wrong.
+            let _ = self.replay_record(position, &mut Refused::new());
+        }
+    }
+
+    fn replay_record(&mut self, position: Position, refused: &mut Refused) -> Result<(), OpenError> {
+        match self.storage.read_back(self.chain.tree(), position, refused)? {
+            Some(Replayed::Block(hash, block)) => {
+                let (height, whole) = (block.header.draft.height, Whole::check(&self.cx, block, None));
+                // A leader whose state had diverged has logged blocks that nobody voted for.
+                if whole.is_none_or(|whole| self.executor.execute(&mut surroundings!(self), whole, true).is_err()) {
+                    self.storage.give_up_on(&hash);
+                    refused.insert(hash, height);
+                }
+                self.apply_waiting();
+            }
+            Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
+            Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn learn_logged(&mut self, quorum: Quorum) {
+        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| self.learn(cert));
+    }
+
+    fn recall_votes(&mut self) {
+        for polka in self.storage.recall_votes(&self.chain, &mut self.voter) {
+            let is_news = |cert: &Verified| !self.chain.knows(cert.statement(), cert.ledgers());
+            Verified::from_log(self.cx.sets(), polka).filter(is_news).into_iter().for_each(|cert| self.learn(cert));
+        }
+    }
+
+    /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
+    fn report_start(&mut self) {
+        let ledgers = self.cx.ledgers().to_vec();
+        for &ledger in &ledgers {
+            let hash = self.chain.decided(ledger).1;
+            if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
+                self.outbox.emit(Output::Decided { ledger, hash, block });
+            }
+        }
+        self.pacemaker.restart(&self.cx);
+        self.on_new_ballots(&ledgers);
+        self.storage.start_snapshot(&mut self.outbox);
+    }
+
+    fn advance_start(&mut self) {
+        let waiting: Vec<_> = self.cx.ledgers().iter().copied().filter(|&ledger| !self.has_started(ledger)).collect();
+        if waiting.is_empty() || self.storage.snapshots().has_diverged() {
+            return;
+        }
+        let (query, mut unheard) = (self.rejoin.is_query_due(self.cx.now.monotonic), Vec::new());
+        for ledger in waiting {
+            match rejoin::next_step(facts!(self), &self.reader, ledger, query) {
+                Some(Step::Read) => _ = self.begin_read(),
+                Some(Step::Resume) => {
+                    self.voter.on_rejoined(&self.chain, ledger);
+                    self.outbox.note(Note::Rejoined(ledger));
+                    self.resume(ledger, false);
+                }
+                Some(Step::TrustLog) => {
+                    self.resume(ledger, true);
+                    self.begin_read();
+                }
+                Some(Step::Ask) => {
+                    unheard.extend(self.rejoin.ask(self.cx.sets().latest(ledger), self.cx.now.monotonic));
+                    if let Some(marker) = rejoin::marker_to_offer(facts!(self), &self.mempool, ledger)
+                        && let Ok(hash) = self.submit(marker)
+                    {
+                        self.rejoin.note_offered(ledger, hash);
+                    }
+                }
+                None => {}
+            }
+        }
+        self.send_status(unheard, true);
+    }
+
+    fn resume(&mut self, ledger: LedgerId, trusted: bool) {
+        self.rejoin.finish(ledger, trusted).iter().for_each(|marker| self.mempool.remove(marker));
+        voting!(self).log_votes();
+        self.outbox.emit(Output::Changed);
+    }
+
+    fn on_unlogged_vote(&mut self, statement: &Statement) {
+        if self.rejoin.on_unlogged_vote(&self.cx, &mut self.outbox, &mut self.voter, statement) {
+            self.start_over();
+        }
+        voting!(self).log_votes();
+    }
+
+    /// Stops voting and answering, as at a start.
+    fn start_over(&mut self) {
+        let markers = self.rejoin.start_over(&self.cx, &mut self.outbox, &self.chain);
+        markers.iter().for_each(|marker| self.mempool.remove(marker));
+    }
+}
+
+/// The recovery of a ledger by its operator.
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub fn send_roll_call(&mut self, to: impl IntoIterator<Item = Identity>, bytes: bytes::Bytes) {
+        self.outbox.send(to, Message::RollCall(bytes));
+    }
+
+    /// Asks every validator for its highest quorums. Their blocks are then fetched as usual.
+    pub fn canvass(&mut self) {
+        self.prove_locks();
+        let everyone = self.cx.members.everyone().clone();
+        self.send_status(everyone.members(), true);
+    }
+
+    /// The block of the ledger's highest polka, or why nothing can be built on it.
+    pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
+        salvage::anchor(facts!(self), ledger)
+    }
+
+    /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.
+    pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
+        self.on_quorums(self.cx.me, &anchor.quorums);
+        let built = salvage::build(facts!(self), &mut self.app, ledger, anchor, entry)?;
+        Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
+    }
+
+    /// Signs the decision of a block from [`Replica::build_recovery`]. The vote may leave only once the log is synced.
+    ///
+    /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun.
+    pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
+        let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
+        let ledger = anchor.ballot.sets[0].ledger;
+        if !self.voter.end_epoch(ledger, &ending) {
+            return Err(salvage::LOCKED.into());
+        }
+        self.rejoin.on_epoch_ended(ledger);
+        voting!(self).log_votes();
+        Ok(sign(&self.cx, statement))
     }
 }

@@ -1,5 +1,7 @@
 //! What the modules' unit tests share: two ledgers of four validators, and blocks that nobody executes.
 
+mod modules;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -7,6 +9,7 @@ use std::time::Duration;
 
 use chimera_types::*;
 
+pub(crate) use self::modules::Modules;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::safety::certs::Verified;
@@ -20,6 +23,10 @@ pub const JOINT: PartitionId = 2;
 pub fn secret(index: u8) -> &'static Secret {
     static SECRETS: LazyLock<Vec<Secret>> = LazyLock::new(|| (0..16).map(|n| Secret::from_seed([n; 32])).collect());
     &SECRETS[usize::from(index)]
+}
+
+pub fn peer(index: u8) -> Identity {
+    secret(index).identity()
 }
 
 pub fn set(ledger: LedgerId, epoch: Epoch, members: std::ops::Range<u8>) -> Arc<ValidatorSet> {
@@ -93,6 +100,11 @@ pub fn joint_ballot(term: u32) -> Ballot {
 
 pub fn solo_ballot(ledger: LedgerId, round: u32) -> Ballot {
     Ballot { term: 0, round, sets: vec![SetId { ledger, epoch: 0 }] }
+}
+
+/// In the first term.
+pub fn one_b(height: Height, block: Hash) -> Statement {
+    Statement { kind: Kind::OneB, ballot: joint_ballot(0), height, block }
 }
 
 /// These validators' votes on a statement.

@@ -95,7 +95,7 @@ pub(crate) struct Route {
     pub lag: Duration,
     pub has_caught_up: bool,
     /// The ledger orders only vital entries.
-    pub is_thrifty: bool,
+    pub is_restricted: bool,
     /// The newest proposal, and the decided block.
     pub proposed: Option<Hash>,
     pub decided: Hash,
@@ -112,21 +112,24 @@ pub(crate) struct Surroundings<'a> {
     pub patience: Duration,
 }
 
+/// What a leader must know to place an entry, if it is of use in this partition.
+pub(crate) fn screen(cx: &Context, app: &mut dyn Application, entry: &Entry) -> Result<Admission, Rejection> {
+    let admission = match entry {
+        _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
+        Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, vital: false },
+        Entry::SnapshotRequest => return Err(Rejection::Invalid),
+        _ => app.admit(entry)?,
+    };
+    let fits = admission.work <= BLOCK_WORK_MAX && admission.owner.is_none_or(|owner| cx.ledgers().contains(&owner));
+    if fits { Ok(admission) } else { Err(Rejection::Invalid) }
+}
+
 impl Surroundings<'_> {
-    /// Whether a leader should queue an entry now, and what it must know to place it.
-    pub fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
-        let admission = match entry {
-            _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
-            Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, vital: false },
-            Entry::SnapshotRequest => return Err(Rejection::Invalid),
-            _ => self.app.admit(entry)?,
-        };
-        match admission.owner.map(|owner| self.routes.get(&owner)) {
-            _ if admission.work > BLOCK_WORK_MAX => Err(Rejection::Invalid),
-            Some(None) => Err(Rejection::Invalid),
-            Some(Some(route)) if route.is_thrifty && !admission.vital => Err(Rejection::Early),
-            _ => Ok(admission),
-        }
+    /// The same, for an entry that a leader should queue now.
+    fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let admission = screen(self.cx, self.app, entry)?;
+        let is_restricted = admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted);
+        if is_restricted && !admission.vital { Err(Rejection::Early) } else { Ok(admission) }
     }
 
     /// A marker makes a ledger spend blocks, so only its own validators may send one.
@@ -168,6 +171,8 @@ pub(crate) struct Mempool {
     /// How long an author's entry had waited for the current leader when a new era made it stale.
     arrears: BTreeMap<Party, Duration>,
     rejections: u64,
+    /// Those who are about to lead, and have been offered what waits.
+    heirs: Vec<Identity>,
 }
 
 /// Taking entries in.
@@ -376,9 +381,12 @@ impl Mempool {
     }
 
     /// Offers again what no block holds, since somebody else is about to lead.
-    pub fn on_new_heir(&mut self, cx: &Context) {
-        let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
-        offered.for_each(|item| item.offer_at = cx.now.monotonic);
+    pub fn on_heirs(&mut self, cx: &Context, heirs: Vec<Identity>) {
+        if heirs.iter().any(|heir| !self.heirs.contains(heir)) {
+            let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
+            offered.for_each(|item| item.offer_at = cx.now.monotonic);
+        }
+        self.heirs = heirs;
     }
 
     /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
@@ -397,12 +405,17 @@ impl Mempool {
     /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores this replica.
     pub fn on_timer(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
-        let thrifty: Vec<_> = around.routes.iter().filter(|(_, route)| route.is_thrifty).map(|(&l, _)| l).collect();
-        self.queue.sweep(now, &thrifty);
+        let restricted: Vec<_> =
+            around.routes.iter().filter(|(_, route)| route.is_restricted).map(|(&l, _)| l).collect();
+        self.queue.sweep(now, &restricted);
         let mut due = Vec::new();
         for (&arrival, item) in &mut self.tracked {
             let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
-            if item.admission.take_if(|a| !a.vital && a.owner.is_some_and(|owner| thrifty.contains(&owner))).is_some() {
+            if item
+                .admission
+                .take_if(|a| !a.vital && a.owner.is_some_and(|owner| restricted.contains(&owner)))
+                .is_some()
+            {
                 (item.offered_at, item.included_in) = (None, None);
             }
             item.included_in.take_if(|block| !around.is_alive(ledger, block));

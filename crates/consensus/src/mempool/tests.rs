@@ -35,7 +35,7 @@ impl Bench {
             timeout: TIMEOUT,
             lag: Duration::ZERO,
             has_caught_up: true,
-            is_thrifty: false,
+            is_restricted: false,
             proposed: None,
             decided: self.forest.root(),
         };

@@ -28,7 +28,7 @@ impl Pacemaker {
     /// Who will lead next, if the current leader is silent or hands off.
     pub fn heir(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Option<Identity> {
         let pace = &self.paces[&ledger];
-        let leader = cx.members.leader(&self.ballot(cx, ledger));
+        let leader = self.leader(cx, ledger);
         let gone = detector.is_suspected(cx, &leader);
         let exit = Exit::first_from(pace.view);
         let since = detector.overdue_at(cx, &leader).filter(|_| detector.is_silent(cx, &leader));
@@ -44,7 +44,7 @@ impl Pacemaker {
 
     /// When the leader's silence will call for the next look.
     pub fn next_look_at(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Option<Duration> {
-        let (pace, leader) = (&self.paces[&ledger], cx.members.leader(&self.ballot(cx, ledger)));
+        let (pace, leader) = (&self.paces[&ledger], self.leader(cx, ledger));
         let next = (1..=SKIPS_MAX)
             .filter(|_| pace.doubted_at.is_some())
             .map(|steps| Exit::Term.leader(cx, ledger, pace.view, steps));
@@ -61,7 +61,7 @@ impl Pacemaker {
         situation: &Situation,
     ) -> Option<TimeoutReason> {
         let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
-        let (leader, deadline) = (cx.members.leader(&self.ballot(cx, ledger)), self.deadline(cx, detector, ledger));
+        let (leader, deadline) = (self.leader(cx, ledger), self.deadline(cx, detector, ledger));
         let expired = |since: Duration| now >= since + deadline + situation.lag;
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
@@ -107,7 +107,7 @@ impl Pacemaker {
             let served = !pace.owes_block && (situation.omitted_since.is_none() || age >= least + SOLO_WORK_MAX);
             return (served && age >= least && !cx.members.has_rivals()).then_some(TimeoutReason::SoloWorkDone);
         }
-        let slow = detector.is_slow(&cx.members.leader(&self.ballot(cx, ledger)));
+        let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
         // A correct leader has handed off long before.
         let overstays = pace.busy_since.is_some_and(|since| cx.now.monotonic >= since + 2 * TENURE);

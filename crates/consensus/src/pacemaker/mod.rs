@@ -15,7 +15,7 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Ballot, Block, LedgerId, Quorum};
+use chimera_types::{Ballot, Block, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
 use self::tenure::Evictions;
@@ -148,6 +148,23 @@ impl Pacemaker {
         cx.members.ballot_at(ledger, self.view(ledger))
     }
 
+    pub fn leader(&self, cx: &Context, ledger: LedgerId) -> Identity {
+        cx.members.leader(&self.ballot(cx, ledger))
+    }
+
+    /// Whether all of the ballot's ledgers are in it now.
+    pub fn is_current(&self, cx: &Context, ballot: &Ballot) -> bool {
+        cx.members.placement_of(&ballot.sets).is_some()
+            && ballot.sets.len() == if ballot.is_joint() { cx.ledgers().len() } else { 1 }
+            && ballot.ledgers().all(|ledger| self.view(ledger) == (ballot.term, ballot.round))
+    }
+
+    /// Whether every ledger is in round 0 of the same term.
+    pub fn is_joint(&self) -> bool {
+        let term = self.paces.values().next().map_or(0, |pace| pace.view.0);
+        self.paces.values().all(|pace| pace.view == (term, 0))
+    }
+
     pub fn certificate(&self, ledger: LedgerId) -> &[Quorum] {
         &self.paces[&ledger].certificate
     }
@@ -221,7 +238,7 @@ impl Pacemaker {
         if old.view >= view || !certificate.iter().all(|quorum| is_credible(cx, &quorum.statement.ballot, ledger)) {
             return false;
         }
-        let (leader, was_solo, is_solo) = (cx.members.leader(&self.ballot(cx, ledger)), old.view.1 > 0, view.1 > 0);
+        let (leader, was_solo, is_solo) = (self.leader(cx, ledger), old.view.1 > 0, view.1 > 0);
         // A leader that is gone or gives way says nothing about the deadline. Nor does a solo round that did its work.
         let left = old.handoff.is_some() || detector.is_suspected(cx, &leader);
         let served = was_solo && !is_solo && old.fruitful_at.is_some();

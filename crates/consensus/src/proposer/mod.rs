@@ -1,6 +1,8 @@
 //! The ballots that this validator leads: when each may open, when its next block and heartbeat are due, and when it is
-//! handed off. The replica executes and signs what is proposed.
+//! handed off.
 
+mod building;
+mod heartbeats;
 mod opening;
 mod tempo;
 #[cfg(test)]
@@ -12,7 +14,8 @@ use std::time::Duration;
 
 use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
 
-pub(crate) use self::opening::{Opening, Tip, can_inherit};
+pub(crate) use self::building::{Content, Start, promises_more, verdict};
+use self::opening::{Opening, Tip};
 use self::tempo::Tempo;
 use self::window::Window;
 use crate::acceptor::Mark;
@@ -37,11 +40,11 @@ const BEATS_PER_AVERAGE: u32 = 48;
 
 /// A ballot's newest proposal.
 #[derive(Clone, Copy)]
-pub(crate) struct Proposed {
-    pub height: Height,
-    pub block: Hash,
+struct Proposed {
+    height: Height,
+    block: Hash,
     /// It promised another.
-    pub more: bool,
+    more: bool,
     bytes: usize,
 }
 
@@ -73,17 +76,8 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn last(&self) -> Option<Proposed> {
-        self.last
-    }
-
-    pub fn first(&self) -> Height {
-        self.first
-    }
-
-    /// The size beyond which the next block takes no further entry.
-    pub fn block_bytes(&self) -> usize {
-        self.window.block_bytes()
+    fn has_promised_more(&self) -> bool {
+        self.last.is_some_and(|last| last.more)
     }
 
     pub fn turns_bulky(&mut self, cx: &Context, bytes: usize) -> bool {
@@ -200,7 +194,7 @@ impl Lead {
             now < self.built_at + HEARTBEAT / 2
         };
         let routine = is_assured
-            && self.last.is_some_and(|last| last.more)
+            && self.has_promised_more()
             && !heartbeat.stalled
             && heartbeat.handoff.is_none()
             && now < self.standbys_beat_at + STANDBY_HEARTBEAT;

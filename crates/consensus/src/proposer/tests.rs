@@ -1,5 +1,6 @@
 use chimera_types::{Link, SetId};
 
+use super::opening::can_inherit;
 use super::*;
 use crate::Timing;
 use crate::durations::{BASELINE_MAX, BASELINE_WINDOW};

@@ -68,6 +68,13 @@ impl Ancestry {
         trusted.iter().any(|ledger| cx.mine().is_empty() || cx.mine().contains(ledger))
     }
 
+    /// This validator's ledgers whose sets at a snapshot it can't vouch for.
+    pub fn doubted(&mut self, cx: &Context, tree: &Tree, header: &Header) -> Vec<LedgerId> {
+        let (block, own) =
+            (header.hash(), header.draft.sets().into_iter().filter(|set| cx.mine().contains(&set.ledger)));
+        own.filter(|&set| !self.trusts(cx, tree, set, &block)).map(|set| set.ledger).collect()
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         let waiting = self.traces.values().filter(|trace| trace.wanted && trace.next.is_some());
         waiting.map(|trace| trace.asked.map_or(Duration::ZERO, |(_, until)| until)).min()

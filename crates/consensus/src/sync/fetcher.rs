@@ -46,8 +46,8 @@ pub(crate) struct Fetcher {
 /// The block to go for next.
 pub(crate) struct Aim {
     pub block: Hash,
-    /// Whether to go by way of its waypoints. Nobody may have their ancestors any more.
-    pub by_waypoints: bool,
+    /// Whether to go by way of its sync anchors. Nobody may have their ancestors any more.
+    pub by_anchors: bool,
 }
 
 /// What to ask for.
@@ -133,12 +133,12 @@ impl Fetcher {
         self.turn += 1;
         let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
         if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
-            return Aim { block, by_waypoints: false };
+            return Aim { block, by_anchors: false };
         }
         let [side, any, kind, detour, ..] = Hash::of("chimera/1/fetch", &self.turn).0.map(usize::from);
         let decided = decisions[side % decisions.len()].filter(|block| kind % 4 > 0 && is_wanted(block));
         let block = decided.unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
-        Aim { block, by_waypoints: self.helper.is_some() || detour % 4 > 0 }
+        Aim { block, by_anchors: self.helper.is_some() || detour % 4 > 0 }
     }
 
     pub fn ask(

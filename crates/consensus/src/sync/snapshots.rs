@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Hash, Height, Identity, Quorum, Statement};
+use chimera_types::{Aggregate, Hash, Height, Identity, Quorum, Signers, Statement};
 
+use crate::context::Context;
 use crate::{Manifest, Message, SnapshotJob};
 
 /// With no piece for this long, peers have probably moved on to a newer snapshot.
@@ -20,6 +21,11 @@ pub(crate) struct Certified {
 }
 
 impl Certified {
+    /// A follower's snapshot is only its own share of the state, so no quorum is ever on it. It vouches for it itself.
+    pub fn by_follower(manifest: Arc<Manifest>) -> Certified {
+        Certified { quorum: Quorum::new(manifest.statement(), Signers::default(), Aggregate([0; 48])), manifest }
+    }
+
     pub fn height(&self) -> Height {
         self.quorum.statement.height
     }
@@ -116,6 +122,11 @@ impl Snapshots {
     /// The newest snapshot on this disk, if it still lacks its quorum.
     pub fn uncertified(&self) -> Option<&Arc<Manifest>> {
         self.written.as_ref().filter(|_| self.written_height() > self.certified_height() && !self.has_diverged())
+    }
+
+    /// Whether a snapshot is written that the validators in office could still certify.
+    pub fn is_pending(&self, cx: &Context) -> bool {
+        self.uncertified().is_some_and(|written| written.header.draft.sets() == cx.sets().latest_ids())
     }
 
     /// The newest snapshot on this disk, with a quorum of the same height, unless that is known to be its own.

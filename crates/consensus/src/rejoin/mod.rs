@@ -5,15 +5,24 @@
 //! It then sits out a window of heights, so that it never signs twice at one height. Only when the ledger can't move
 //! without it does it trust its log, and then only if its peers, the *witnesses*, show no vote that the log lacks.
 
+mod rollback;
+mod steps;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, ValidatorSet};
+use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, Statement, ValidatorSet};
 
-use crate::Standing;
+pub(crate) use self::rollback::{Claim, has_unlogged_vote};
+pub(crate) use self::steps::{Step, has_started, marker_to_offer, next_step};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::safety::chain::Chain;
+use crate::safety::voter::Voter;
+use crate::{Note, Output, SideStatus, Standing};
 
 /// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(3);
 /// How long unheard members get. The only witness may be the farthest, and a connection to it may lose two packets.
 const WITNESS_WAIT: Duration = Duration::from_secs(4);
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,6 +35,7 @@ struct Hearing {
 }
 
 pub(crate) struct Rejoin {
+    standings: BTreeMap<LedgerId, Standing>,
     nonce: Hash,
     /// When the first turn began. Replaying the log may have taken long.
     since: Option<Duration>,
@@ -42,27 +52,72 @@ pub(crate) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(nonce: Hash) -> Rejoin {
+    pub fn new(nonce: Hash, standings: BTreeMap<LedgerId, Standing>) -> Rejoin {
         let (hearings, markers, resume_at, trusted, reached) = Default::default();
-        Rejoin { nonce, since: None, query_at: Duration::ZERO, hearings, markers, resume_at, trusted, reached }
+        Rejoin {
+            standings,
+            nonce,
+            since: None,
+            query_at: Duration::ZERO,
+            hearings,
+            markers,
+            resume_at,
+            trusted,
+            reached,
+        }
+    }
+
+    pub fn standing(&self, ledger: LedgerId) -> Standing {
+        self.standings[&ledger]
+    }
+
+    pub fn is_ready(&self, ledger: LedgerId) -> bool {
+        self.standing(ledger) == Standing::Ready
+    }
+
+    pub fn lost_ledgers(&self) -> Vec<LedgerId> {
+        self.standings.keys().copied().filter(|&ledger| self.standing(ledger) == Standing::Lost).collect()
     }
 
     /// Begins again, with a nonce that no block has. Returns the markers that are no longer of use.
     ///
     /// A resumed virtual machine has the memory of one that ran on, so the new nonce depends on the clocks.
-    pub fn start_over(&mut self, clocks: (Duration, u64), decided: BTreeMap<LedgerId, Height>) -> Vec<Hash> {
-        let nonce = Hash::of("chimera/1/rejoin", &(self.nonce, clocks.0.as_nanos(), clocks.1));
-        let old = std::mem::replace(self, Rejoin::new(nonce));
+    pub fn start_over(&mut self, cx: &Context, outbox: &mut Outbox, chain: &Chain) -> Vec<Hash> {
+        let nonce = Hash::of("chimera/1/rejoin", &(self.nonce, cx.now.monotonic.as_nanos(), cx.now.wall_ms));
+        let lowered =
+            |(&ledger, &standing)| (ledger, if standing == Standing::Ready { Standing::Starting } else { standing });
+        let old = std::mem::replace(self, Rejoin::new(nonce, self.standings.iter().map(lowered).collect()));
         let highest = |(ledger, height): (_, Height)| (ledger, height.max(old.reached(ledger)));
-        self.reached = decided.into_iter().map(highest).collect();
+        self.reached = chain.decided_heights().map(highest).collect();
+        outbox.emit(Output::Changed);
         old.markers.into_values().collect()
     }
 
-    pub fn reached(&self, ledger: LedgerId) -> Height {
+    /// This key has cast a vote that the log lacks. Returns whether that is news, and the replica must start over.
+    pub fn on_unlogged_vote(&mut self, cx: &Context, outbox: &mut Outbox, voter: &mut Voter, vote: &Statement) -> bool {
+        let ledgers = rollback::unlogged(cx, voter, vote);
+        let is_news = ledgers.iter().any(|&ledger| self.standing(ledger) != Standing::Lost);
+        // Then nobody can show this vote again as proof of another rollback.
+        ledgers.iter().for_each(|&ledger| voter.recall(ledger, vote));
+        if is_news {
+            self.standings.values_mut().for_each(|standing| *standing = Standing::Lost);
+            outbox.note(Note::RolledBack);
+        }
+        is_news
+    }
+
+    /// The log refuses every vote in the ledger's epoch from now on, so none that it lacks can matter.
+    pub fn on_epoch_ended(&mut self, ledger: LedgerId) {
+        if self.standing(ledger) == Standing::Lost {
+            self.standings.insert(ledger, Standing::Starting);
+        }
+    }
+
+    fn reached(&self, ledger: LedgerId) -> Height {
         self.reached.get(&ledger).copied().unwrap_or(0)
     }
 
-    pub fn is_trusted(&self, ledger: LedgerId) -> bool {
+    fn is_trusted(&self, ledger: LedgerId) -> bool {
         self.trusted.contains(&ledger)
     }
 
@@ -77,38 +132,46 @@ impl Rejoin {
     }
 
     /// Whether witnesses have yet to answer the first query.
-    pub fn is_early(&self, now: Duration) -> bool {
+    fn is_early(&self, now: Duration) -> bool {
         self.since.is_none_or(|since| now < since + QUERY_INTERVAL)
     }
 
-    pub fn marker(&self, ledger: LedgerId) -> Entry {
+    fn marker(&self, ledger: LedgerId) -> Entry {
         Entry::Marker { ledger, nonce: self.nonce, rejoin: true }
-    }
-
-    pub fn offered_marker(&self, ledger: LedgerId) -> Option<&Hash> {
-        self.markers.get(&ledger)
     }
 
     pub fn note_offered(&mut self, ledger: LedgerId, marker: Hash) {
         self.markers.insert(ledger, marker);
     }
 
-    pub fn on_decided(&mut self, ledger: LedgerId, block: &Block, window: Height) {
-        if block.entries.contains(&self.marker(ledger)) {
-            self.resume_at.entry(ledger).or_insert(block.header.draft.height + window);
+    pub fn on_decided(&mut self, cx: &Context, ledger: LedgerId, block: &Block) {
+        if !self.is_ready(ledger) && block.entries.contains(&self.marker(ledger)) {
+            self.resume_at.entry(ledger).or_insert(block.header.draft.height + cx.config.timing.window);
         }
     }
 
-    pub fn resume_at(&self, ledger: LedgerId) -> Option<Height> {
+    fn resume_at(&self, ledger: LedgerId) -> Option<Height> {
         self.resume_at.get(&ledger).copied()
     }
 
-    pub fn on_witness(&mut self, set: SetId, witness: Identity, standing: Standing) {
+    pub fn on_status(&mut self, cx: &Context, from: Identity, sides: &[SideStatus]) {
+        for side in sides {
+            let starting = self.standings.get(&side.set.ledger) == Some(&Standing::Starting);
+            if starting && side.set == cx.sets().latest(side.set.ledger).id {
+                self.on_witness(side.set, from, side.standing);
+            }
+        }
+    }
+
+    fn on_witness(&mut self, set: SetId, witness: Identity, standing: Standing) {
         self.hearings.entry(set).or_default().standings.insert(witness, standing);
     }
 
-    /// The members to ask for their status.
+    /// The members to ask for their status. A lost log needs no witnesses.
     pub fn ask(&mut self, set: &ValidatorSet, now: Duration) -> Vec<Identity> {
+        if self.standing(set.id.ledger) != Standing::Starting {
+            return Vec::new();
+        }
         let hearing = self.hearings.entry(set.id).or_default();
         hearing.asked_at.get_or_insert(now);
         let members = set.validators.iter().map(|validator| validator.card.identity);
@@ -116,7 +179,7 @@ impl Rejoin {
     }
 
     /// Whether the witnesses have had their say, and the ledger needs `me` or has stood still since `progressed_at`.
-    pub fn may_trust_log(&self, set: &ValidatorSet, me: Identity, progressed_at: Duration, now: Duration) -> bool {
+    fn may_trust_log(&self, set: &ValidatorSet, me: Identity, progressed_at: Duration, now: Duration) -> bool {
         let hearing = self.hearings.get(&set.id);
         let weight = |counts: &dyn Fn(Option<Standing>) -> bool| -> u64 {
             let others = set.validators.iter().filter(|validator| validator.card.identity != me);
@@ -134,6 +197,7 @@ impl Rejoin {
 
     /// It votes for a ledger again. Returns its marker, if one is still on offer.
     pub fn finish(&mut self, ledger: LedgerId, trusted: bool) -> Option<Hash> {
+        self.standings.insert(ledger, Standing::Ready);
         self.trusted.extend(trusted.then_some(ledger));
         self.hearings.retain(|set, _| set.ledger != ledger);
         self.markers.remove(&ledger)
@@ -145,6 +209,11 @@ mod tests {
     use chimera_types::{Card, Secret, Validator};
 
     use super::*;
+    use crate::testing::{Forest, context};
+
+    fn starting() -> Rejoin {
+        Rejoin::new(Hash::ZERO, [(0, Standing::Starting)].into())
+    }
 
     fn four() -> (ValidatorSet, Vec<Identity>) {
         let card = |seed| Card::new(format!("v{seed}"), "r".into(), "v:0".into(), &Secret::from_seed([seed; 32]));
@@ -155,7 +224,7 @@ mod tests {
 
     #[test]
     fn a_log_is_trusted_once_every_member_is_heard_or_has_had_its_time() {
-        let ((set, members), mut rejoin, zero) = (four(), Rejoin::new(Hash::ZERO), Duration::ZERO);
+        let ((set, members), mut rejoin, zero) = (four(), starting(), Duration::ZERO);
         assert!(rejoin.is_query_due(zero) && rejoin.ask(&set, zero).len() == 4);
         rejoin.on_witness(set.id, members[1], Standing::Starting);
         assert!(!rejoin.may_trust_log(&set, members[0], zero, 10 * WITNESS_WAIT), "two are no quorum");
@@ -169,10 +238,11 @@ mod tests {
     #[test]
     fn two_runs_of_one_memory_image_start_over_with_different_markers() {
         let marker = |wall_ms| {
-            let mut rejoin = Rejoin::new(Hash::ZERO);
-            rejoin.start_over((Duration::ZERO, wall_ms), BTreeMap::new());
+            let (mut cx, mut rejoin) = (context(0), starting());
+            cx.now.wall_ms = wall_ms;
+            rejoin.start_over(&cx, &mut Outbox::default(), &Chain::new(Forest::new().tree));
             rejoin.marker(0)
         };
-        assert!(marker(1) != marker(2) && marker(1) != Rejoin::new(Hash::ZERO).marker(0));
+        assert!(marker(1) != marker(2) && marker(1) != starting().marker(0));
     }
 }

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_types::{Application, Block, Damage, Disk, Hash, Height, Identity, Kind, Position, Quorum};
+use chimera_types::{Block, Damage, Disk, Entry, Hash, Height, Identity, Kind, Position, Quorum};
 
-use super::Replica;
-use super::leading::distinct;
+use super::{Storage, Surroundings};
 use crate::orphans::Whole;
+use crate::safety::chain::Chain;
 use crate::{Note, Output, Record};
 
 /// What a replica has yet to put right. It is all zero while its disk and its state are whole.
@@ -22,7 +22,7 @@ pub struct Repairs {
     pub diverged: bool,
 }
 
-impl<A: Application, D: Disk> Replica<A, D> {
+impl<D: Disk> Storage<D> {
     pub fn repairs(&self) -> Repairs {
         let gaps = self.wal.open_gaps();
         let holes = if gaps > 0 { self.stranded.holes().count() } else { 0 };
@@ -30,75 +30,73 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Repairs { gaps, blocks, pieces: self.wanted_pieces.own(), diverged }
     }
 
-    /// Logs all that outlives blocks again, and returns where that begins.
-    pub(super) fn restate(&mut self) -> Position {
-        let first = self.log_votes();
-        let certified = self.snapshots.certified().cloned();
-        let snapshot = certified.map(|own| [Record::Snapshot(own.manifest), Record::Quorum(own.quorum)]);
-        let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
-        records.extend(self.cx.sets().history().into_iter().map(Record::Handover));
-        records.extend(self.cx.members.rivals().cloned().map(Record::Rival));
-        let quorums = distinct(self.highest_quorums());
-        records.extend(quorums.into_iter().map(Record::Quorum).chain(self.wal.repairs()));
-        records.into_iter().for_each(|record| _ = self.log(record));
-        first
-    }
-
-    pub(super) fn repair(&mut self) {
-        let (damage, now) = (self.disk.take_damage(), self.cx.now.monotonic);
-        self.on_damage(damage, 0);
+    /// Takes what the disk has found since the last look.
+    pub fn look_for_damage(&mut self, around: &mut Surroundings) {
+        let damage = self.disk.take_damage();
+        self.on_damage(around, damage, 0);
         if self.wanted_pieces.own() > 0 {
             self.review_pieces();
         }
-        self.fetch_pieces();
+    }
+
+    /// The same at a start, when the log had these gaps.
+    pub fn look_for_damage_at_start(&mut self, around: &mut Surroundings, gaps: Vec<Range<Position>>) {
+        self.resume_own_download(around);
+        let mut damage = self.disk.take_damage();
+        damage.gaps.extend(gaps);
+        self.on_damage(around, damage, self.wanted_pieces.own());
+    }
+
+    /// Asks for lost blocks, and reports when nothing is missing any more.
+    pub fn advance_repair(&mut self, around: &mut Surroundings) {
+        let now = around.cx.now.monotonic;
         if self.archive.is_repair_due(now) {
-            let peer = self.next_peer();
-            self.ask_for_lost_blocks(peer);
+            let peer = around.fetcher.next_peer(around.cx, around.detector);
+            self.ask_for_lost_blocks(around, peer);
         }
         let Repairs { gaps, blocks, pieces, .. } = self.repairs();
         if self.wal.is_repairing() && blocks + pieces == 0 && !self.stranded.has_due() {
             self.wal.end_repair();
             self.wal.repairs().filter(|_| gaps > 0).into_iter().for_each(|record| _ = self.log(record));
-            self.outbox.note(Note::Repaired);
-            self.outbox.emit(Output::Changed);
+            around.outbox.note(Note::Repaired);
+            around.outbox.emit(Output::Changed);
         }
         if self.wal.wants_votes(now) {
-            self.log_votes();
+            self.log_votes(around.cx, around.chain, around.voter, around.rejoin);
         }
     }
 
     /// So many pieces are `absent` besides, or among those that were found damaged.
-    pub(super) fn on_damage(&mut self, Damage { gaps, pieces }: Damage, absent: usize) {
+    fn on_damage(&mut self, around: &mut Surroundings, Damage { gaps, pieces }: Damage, absent: usize) {
         self.drop_damaged_pieces(&pieces);
-        gaps.iter().for_each(|gap| self.replace_records(gap));
+        gaps.iter().for_each(|gap| self.replace_records(around.chain, gap));
         let (gaps, pieces) = (self.wal.note_gaps(gaps).len(), pieces.len().max(absent));
         if gaps + pieces == 0 {
             return;
         }
         if gaps > 0 {
-            self.restate();
+            self.restate(around);
         }
         self.review_pieces();
         self.wal.begin_repair();
-        self.outbox.note(Note::Damaged { gaps, pieces });
-        self.outbox.emit(Output::Changed);
+        around.outbox.note(Note::Damaged { gaps, pieces });
+        around.outbox.emit(Output::Changed);
     }
 
     /// The blocks above the root are in memory. Those below must come from a peer.
-    fn replace_records(&mut self, gap: &Range<Position>) {
+    fn replace_records(&mut self, chain: &mut Chain, gap: &Range<Position>) {
         self.stranded.lose(gap);
         self.archive.lose(gap, self.snapshots.certified_height());
-        let root = self.chain.tree().root().hash;
-        let hit =
-            self.chain.tree().nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
+        let root = chain.tree().root().hash;
+        let hit = chain.tree().nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
         let mut hit: Vec<_> = hit.map(|node| (node.height(), node.hash)).collect();
         hit.sort_unstable();
         for (_, hash) in hit {
-            let Some(node) = self.chain.tree().get(&hash) else { continue };
+            let Some(node) = chain.tree().get(&hash) else { continue };
             let decisions = node.decisions.iter().map(|decision| Record::Quorum(decision.quorum.clone()));
             let records = [Record::Block(node.block.clone())].into_iter().chain(decisions);
             let positions: Vec<_> = records.map(|record| self.wal.append(&record, &mut self.disk)).collect();
-            self.chain.relocate(&hash, &positions);
+            chain.relocate(&hash, &positions);
         }
     }
 
@@ -107,20 +105,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.archive.find_holes(top, bottom, &mut self.disk);
     }
 
-    fn ask_for_lost_blocks(&mut self, peer: Identity) {
-        if let Some(question) = self.archive.ask(peer, self.cx.now.monotonic) {
-            self.outbox.send([peer], question);
+    fn ask_for_lost_blocks(&mut self, around: &mut Surroundings, peer: Identity) {
+        if let Some(question) = self.archive.ask(peer, around.cx.now.monotonic) {
+            around.outbox.send([peer], question);
         }
     }
 
     /// Takes from an answer the blocks that the archive has lost, and a decision for them.
-    pub(super) fn take_lost_blocks(&mut self, from: Identity, blocks: &[Arc<Block>], quorums: &[Quorum]) {
+    pub fn take_lost_blocks(
+        &mut self,
+        around: &mut Surroundings,
+        from: Identity,
+        blocks: &[Arc<Block>],
+        quorums: &[Quorum],
+    ) {
         if !self.archive.take_answer(&from) {
             return;
         }
-        let lost = blocks.iter().filter(|block| self.archive.has_lost(&block.header.hash()));
-        let found: Vec<_> = lost.cloned().filter_map(|block| Whole::check(&self.cx, block, Some(from))).collect();
-        let found: Vec<_> = found.into_iter().filter_map(|whole| self.rechecked(whole)).collect();
+        let (cx, lost) = (around.cx, blocks.iter().filter(|block| self.archive.has_lost(&block.header.hash())));
+        let found: Vec<_> = lost.cloned().filter_map(|block| Whole::check(cx, block, Some(from))).collect();
+        let found: Vec<_> = found.into_iter().filter_map(|whole| rechecked(around, whole)).collect();
         for Whole { hash, block, .. } in &found {
             let position = self.log(Record::Block(block.clone()));
             self.archive.add_block(block.header.draft.height, *hash, position);
@@ -132,14 +136,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
             statement.kind == Kind::TwoA && enclosed.is_empty() && found.iter().any(is_it)
         };
         if let Some(decision) = quorums.iter().rfind(decides)
-            && self.check_signatures(from, |replica| replica.cx.sets().verify(decision).ok()).is_some()
+            && around.penalties.check(cx, from, || cx.sets().verify(decision).ok()).is_some()
         {
             let position = self.log(Record::Quorum(decision.clone()));
             self.archive.add_decision(decision.statement.height, position);
         }
         match found.is_empty() {
-            true => self.fetching.pass_over(from),
-            false => self.ask_for_lost_blocks(from),
+            true => around.fetcher.pass_over(from),
+            false => self.ask_for_lost_blocks(around, from),
         }
     }
+}
+
+/// A block that is fetched again only for the log's sake, once its extract is checked, if it is one.
+fn rechecked(around: &mut Surroundings, whole: Whole) -> Option<Whole> {
+    let ([Entry::Extract(extract)], true) = (&whole.block.entries[..], around.cx.mirrors) else { return Some(whole) };
+    let entries = vec![Entry::Extract(around.app.views()?.recheck(&whole.hash, extract)?)];
+    Some(Whole { block: Arc::new(Block { header: whole.block.header.clone(), entries }), ..whole })
 }

@@ -1,0 +1,99 @@
+//! Lets a validator believe a polka without a pairing.
+//!
+//! With its 1b, a voter sends each aggregator a MAC for every validator of that aggregator's region. The aggregator adds
+//! up each recipient's MACs as it adds up the signatures. A right sum shows the recipient that all those voters did vote,
+//! so the polka is real and a 2a is safe. It doesn't show that the aggregate signature is good, which matters only when
+//! the polka must be shown to a new leader, and is checked then.
+
+use chimera_types::{Identity, Kind, Quorum, Seal, SealKeys, Statement};
+
+use crate::Message;
+use crate::acceptor::Chains;
+use crate::aggregator::Aggregator;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::pacemaker::Pacemaker;
+use crate::placement::Placement;
+use crate::safety::certs::Authenticated;
+use crate::safety::chain::Chain;
+
+fn keys<'a>(cx: &Context, placement: &'a Placement) -> &'a [Option<SealKeys>] {
+    let keys = |peer: Identity| SealKeys::new(cx.config.network.scheme(), &cx.config.secret, &peer);
+    placement.seal_keys.get_or_init(|| placement.members().map(keys).collect())
+}
+
+/// This validator's MACs on a 1b, for the members of an aggregator's region in their order.
+pub(crate) fn make(cx: &Context, aggregator: &Identity, statement: &Statement) -> Vec<Seal> {
+    let placement = cx.members.placement_of(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
+    let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(aggregator)?))) else {
+        return Vec::new();
+    };
+    let (keys, digest) = (keys(cx, placement), statement.digest(&cx.config.network, cx.config.partition));
+    let mac = |&seat: &usize| keys[seat].as_ref().map_or(Seal::default(), |keys| keys.make(&digest));
+    placement.regions[rank].seats.iter().map(mac).collect()
+}
+
+/// How many a vote for this aggregator must have.
+pub(crate) fn expected(cx: &Context, statement: &Statement) -> Option<usize> {
+    let placement = cx.members.placement_of(&statement.ballot.sets)?;
+    Some(placement.regions[placement.region_of(&cx.me)?].members.len())
+}
+
+/// Sends a polka to each of `to` that this aggregator has MACs for, and leaves the others in `to`.
+pub(crate) fn send(cx: &Context, outbox: &mut Outbox, sums: &mut Aggregator, polka: &Quorum, to: &mut Vec<Identity>) {
+    let Some(placement) = cx.members.placement_of(&polka.statement.ballot.sets) else { return };
+    let Some((rank, macs)) = placement.region_of(&cx.me).zip(sums.seals(polka)) else { return };
+    for (member, seal) in placement.regions[rank].members.iter().zip(macs) {
+        if let Some(place) = to.iter().position(|peer| peer == member) {
+            outbox.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });
+        }
+    }
+}
+
+/// `None` if the polka must be verified after all.
+pub(crate) fn check(
+    cx: &Context,
+    chain: &Chain,
+    pacemaker: &Pacemaker,
+    polka: &Quorum,
+    mac: Seal,
+) -> Option<Authenticated> {
+    let statement = Some(&polka.statement).filter(|s| s.kind == Kind::OneB && suffice(cx, chain, pacemaker, s))?;
+    Authenticated::check(cx.sets(), keys(cx, cx.members.placement(&statement.ballot)), polka, mac)
+}
+
+/// MACs serve only for ordinary blocks, and only once a quorum of the same ballot was verified. So every lock has a
+/// provable polka of its own rank below it, which buries all older locks.
+pub(crate) fn suffice(cx: &Context, chain: &Chain, pacemaker: &Pacemaker, statement: &Statement) -> bool {
+    let Statement { kind, ballot, height, block } = statement;
+    let ordinary = chain.tree().get(block).is_some_and(|node| {
+        node.height() == *height
+            && node.draft().sets() == ballot.sets
+            && !node.draft().is_merge()
+            && node.next_sets.is_empty()
+    });
+    let proven = |ledger| chain.polka(ledger).is_some_and(|best| Some(best.rank) == ballot.rank(ledger));
+    matches!(kind, Kind::OneB | Kind::TwoA)
+        && ordinary
+        && pacemaker.is_current(cx, ballot)
+        && ballot.ledgers().all(proven)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Modules, context, one_b, quorum, verified};
+
+    #[test]
+    fn every_voters_mac_stands_for_a_pairing_once_the_ballot_has_a_verified_polka() {
+        let (mut modules, [first, second]) = Modules::with_blocks(0);
+        let (polka, me) = (quorum(one_b(2, second), 0..8), modules.cx.me);
+        let place = modules.cx.members.everyone().regions[0].members.iter().position(|member| *member == me).unwrap();
+        let mac_of = |voter| make(&context(voter), &me, &polka.statement)[place];
+        let sum = |voters: u8| (0..voters).map(mac_of).fold(Seal::default(), |sum, mac| sum ^ mac);
+        let passes = |m: &Modules, voters| check(&m.cx, &m.chain, &m.pacemaker, &polka, sum(voters)).is_some();
+        assert!(!passes(&modules, 8));
+        modules.chain.raise(&verified(one_b(1, first), 0..8));
+        assert!(passes(&modules, 8) && !passes(&modules, 7));
+    }
+}

@@ -1,0 +1,128 @@
+//! The last stop of every message, so that no new way of sending blocks can overlook those who may not see them.
+
+use std::collections::BTreeMap;
+
+use chimera_types::{Application, Disk, Hash, Identity};
+
+use crate::context::Context;
+use crate::credentials::Credentials;
+use crate::extracts::{Extracts, has_contents};
+use crate::followers::Followers;
+use crate::safety::tree::Tree;
+use crate::storage::Storage;
+use crate::{Message, Output, disclosure};
+
+pub(crate) struct Egress<'a, D> {
+    pub cx: &'a Context,
+    pub tree: &'a Tree,
+    pub followers: &'a Followers,
+    pub app: &'a mut dyn Application,
+    pub extracts: &'a mut Extracts,
+    pub credentials: &'a mut Credentials,
+    pub storage: &'a mut Storage<D>,
+}
+
+/// The [`Egress`] of anything that has those modules as fields.
+macro_rules! egress {
+    ($owner:expr) => {
+        $crate::egress::Egress {
+            cx: &$owner.cx,
+            tree: $owner.chain.tree(),
+            followers: &$owner.followers,
+            app: &mut $owner.app,
+            extracts: &mut $owner.extracts,
+            credentials: &mut $owner.credentials,
+            storage: &mut $owner.storage,
+        }
+    };
+}
+pub(crate) use egress;
+
+impl<D: Disk> Egress<'_, D> {
+    /// Gives each recipient what it may see of a message, after this follower's credentials if it needs them.
+    pub fn filter(&mut self, unfiltered: Vec<Output>) -> Vec<Output> {
+        let (cx, mut outputs) = (self.cx, Vec::new());
+        for mut output in unfiltered {
+            if let Output::Send { to, message, durable } = &mut output {
+                outputs.extend(self.credentials.introduce_to(cx, to));
+                cx.members.enclose_disputed_sets(message);
+                for peer in to.extract_if(.., |peer| disclosure::tells_of_blocks(message) && !self.takes_part(peer)) {
+                    let part = disclosure::up_to(message, disclosure::last_height_of(&peer, cx.sets()));
+                    outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));
+                }
+                outputs.extend(self.extract_for_followers(to, message));
+                if to.is_empty() {
+                    continue;
+                }
+            }
+            outputs.push(output);
+        }
+        outputs.extend(self.executed_for_followers());
+        outputs
+    }
+
+    fn is_member(&self, peer: &Identity) -> bool {
+        self.cx.members.everyone().committee.index_of(peer).is_some()
+    }
+
+    /// Whether `peer` is in one of the latest sets, or may follow.
+    fn takes_part(&self, peer: &Identity) -> bool {
+        self.is_member(peer) || self.followers.party_of(self.app, peer).is_some()
+    }
+
+    fn is_shown_extracts(&mut self, peer: &Identity) -> bool {
+        !self.is_member(peer) && self.app.views().is_some()
+    }
+
+    /// Takes the followers out of those whom a message is for, and returns what they get in its place.
+    fn extract_for_followers(&mut self, to: &mut Vec<Identity>, message: &Message) -> Vec<Output> {
+        if self.cx.mirrors && has_contents(message) {
+            to.clear();
+        }
+        let (followers, mut audiences) = (self.followers, BTreeMap::<_, Vec<_>>::new());
+        for peer in to.extract_if(.., |peer| has_contents(message) && self.is_shown_extracts(peer)) {
+            audiences.entry(followers.keys_of(&peer)).or_default().push(peer);
+        }
+        let Some(views) = self.app.views() else { return Vec::new() };
+        let mut sources = self.storage.sources(views, self.tree);
+        let convert = |audience: (_, Vec<_>)| {
+            let message = self.extracts.convert(&mut sources, &audience, message, self.cx.now.monotonic)?;
+            Some(Output::Send { to: audience.1, message, durable: false })
+        };
+        audiences.into_iter().filter_map(convert).collect()
+    }
+
+    /// The proposals that followers have been waiting for, as far as they are executed now.
+    fn executed_for_followers(&mut self) -> Vec<Output> {
+        let Some(views) = self.app.views().filter(|_| self.extracts.has_waiting()) else { return Vec::new() };
+        let ready = self.extracts.take_executed(&self.storage.sources(views, self.tree), self.cx.now.monotonic);
+        ready.into_iter().map(|(to, message)| Output::Send { to, message, durable: false }).collect()
+    }
+
+    /// A follower gets only pieces of its own share.
+    pub fn answer_fetch_piece(&mut self, from: &Identity, piece: &Hash) -> Option<Message> {
+        let follows = !self.cx.mirrors && self.is_shown_extracts(from) && self.takes_part(from);
+        match self.app.views().filter(|_| follows) {
+            Some(views) => self.storage.sources(views, self.tree).piece(piece, &self.followers.keys_of(from)),
+            None => self.storage.answer_fetch_piece(piece),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Modules, peer};
+
+    #[test]
+    fn blocks_reach_members_and_no_unknown_peer() {
+        let (mut modules, [block]) = Modules::with_blocks(0);
+        let message = modules.storage.answer_fetch(&modules.cx, modules.chain.tree(), 0, Some(block));
+        let sent = Output::Send { to: vec![peer(1), peer(9)], message, durable: false };
+        let has_blocks = |output| match output {
+            Output::Send { to, message: Message::Blocks { blocks, .. }, .. } if !blocks.is_empty() => to,
+            _ => Vec::new(),
+        };
+        assert_eq!(egress!(modules).filter(vec![sent]).into_iter().flat_map(has_blocks).collect::<Vec<_>>(), [peer(1)]);
+    }
+}

@@ -1,0 +1,106 @@
+//! Tells the fetcher which blocks are missing, and takes in those that come.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{Block, Disk, Hash, Height, Identity, Kind, Quorum, Sets};
+
+use super::{Executor, Surroundings};
+use crate::orphans::{Lineage, Whole};
+use crate::overlay::Overlay;
+use crate::peers::FailureDetector;
+use crate::safety::tree::{Node, Tree};
+use crate::sync::{Aim, Answer, FETCH_BLOCKS_MAX, Question};
+
+/// How far a replica has got: the sum of its decided heights, and the highest missing ancestor of each wanted block.
+type Progress = (Height, Vec<Option<Hash>>);
+
+/// An answer whose blocks have been taken in, and not yet executed.
+pub(crate) struct Arrival {
+    before: Progress,
+    /// If its blocks reach down to the tree: the height up to which they are settled.
+    grounded: Option<Height>,
+    /// The last decision of each ledger, which decides all before it.
+    pub decisions: Vec<Quorum>,
+}
+
+impl Executor {
+    fn missing(&self, tree: &Tree, block: Hash, incomplete: &mut BTreeMap<Hash, Hash>) -> Option<Hash> {
+        match self.orphans.lineage(block, tree, incomplete) {
+            Lineage::Missing(hash) => Some(hash),
+            Lineage::Complete(_) | Lineage::Dead => None,
+        }
+    }
+
+    pub fn fetch_wanted(
+        &mut self,
+        around: &mut Surroundings<impl Disk>,
+        detector: &mut FailureDetector,
+        overlay: &Overlay,
+    ) {
+        let (cx, wanted) = (around.cx, self.wanted(around));
+        if wanted.is_empty() {
+            return around.fetcher.finish();
+        }
+        if !around.fetcher.is_due(cx, detector, &wanted) || around.storage.snapshots().holds_up_blocks() {
+            return;
+        }
+        let decisions: Vec<_> = cx.ledgers().iter().map(|&l| Some(around.chain.decision(l)?.statement.block)).collect();
+        let Aim { block, by_anchors } = around.fetcher.aim(&wanted, &decisions);
+        let target = if by_anchors { self.anchors.lowest_before(around, block) } else { block };
+        let (target, tree) = (self.anchors.shorten_the_way(around, &self.orphans, target), around.chain.tree());
+        let executed = self.sides.values().filter_map(|side| tree.get(&side.latest)).map(Node::height).min();
+        let question = Question {
+            target,
+            missing: self.missing(tree, target, &mut BTreeMap::new()),
+            executed: executed.filter(|&height| height < wanted[0].0),
+            root: tree.root().height(),
+        };
+        let ballot = around.pacemaker.ballot(cx, cx.ledgers()[0]);
+        around.fetcher.ask(cx, around.outbox, detector, question, |peer| overlay.calls_absent(cx, &ballot, peer));
+    }
+
+    fn progress(&self, around: &Surroundings<impl Disk>) -> Progress {
+        let (tree, mut incomplete) = (around.chain.tree(), BTreeMap::new());
+        let missing = self.wanted(around).into_iter().map(|(_, hash)| self.missing(tree, hash, &mut incomplete));
+        (around.chain.decided_heights().map(|(_, height)| height).sum(), missing.collect())
+    }
+
+    pub fn on_blocks(
+        &mut self,
+        around: &Surroundings<impl Disk>,
+        from: Identity,
+        blocks: Vec<Arc<Block>>,
+        quorums: Vec<Quorum>,
+        settled_to: Height,
+    ) -> Arrival {
+        let (before, tree) = (self.progress(around), around.chain.tree());
+        let highest = blocks.iter().map(|block| &block.header).max_by_key(|header| header.draft.height);
+        let (height, tip) = highest.map_or((0, tree.root().hash), |header| (header.draft.height, header.hash()));
+        let wholes = blocks.into_iter().filter_map(|block| Whole::check(around.cx, block, Some(from)));
+        wholes.for_each(|whole| self.receive(tree, whole));
+        let is_grounded = matches!(self.orphans.lineage(tip, tree, &mut BTreeMap::new()), Lineage::Complete(_));
+        let decisions = last_decisions(around.cx.sets(), quorums);
+        Arrival { before, grounded: is_grounded.then_some(settled_to.min(height)), decisions }
+    }
+
+    /// Tells the fetcher what came of an answer.
+    pub fn judge(&self, around: &mut Surroundings<impl Disk>, from: Identity, arrival: Arrival) {
+        let decided = around.chain.decided_heights().map(|(_, height)| height).max().unwrap_or(0);
+        let answer =
+            Answer { grounded: arrival.grounded, progressed: self.progress(around) != arrival.before, decided };
+        around.fetcher.on_answer(from, answer, around.cx.now.monotonic);
+    }
+}
+
+fn last_decisions(sets: &Sets, quorums: Vec<Quorum>) -> Vec<Quorum> {
+    let (mut covered, mut decisions) = (Vec::new(), Vec::new());
+    for quorum in quorums.into_iter().rev().take(FETCH_BLOCKS_MAX).filter(|q| q.statement.kind == Kind::TwoA) {
+        let ledgers = sets.weigh(&quorum).unwrap_or_default();
+        if !covered.contains(&ledgers) {
+            covered.push(ledgers);
+            decisions.push(quorum);
+        }
+    }
+    decisions
+}

@@ -1,0 +1,225 @@
+//! Questions that take several modules to answer. Whoever holds [`Facts`] can read those modules, and change none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, LedgerId, Quorum};
+
+use crate::acceptor::Chains;
+use crate::context::Context;
+use crate::executor::Executor;
+use crate::followers::Followers;
+use crate::mempool::{Mempool, Route};
+use crate::offers::Offers;
+use crate::overlay::Overlay;
+use crate::pacemaker::{Pacemaker, Situation};
+use crate::peers::FailureDetector;
+use crate::quota::Quota;
+use crate::rejoin::Rejoin;
+use crate::safety::chain::Chain;
+use crate::safety::voter::Voter;
+use crate::sync::Snapshots;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Facts<'a> {
+    pub cx: &'a Context,
+    pub chain: &'a Chain,
+    pub voter: &'a Voter,
+    pub pacemaker: &'a Pacemaker,
+    pub detector: &'a FailureDetector,
+    pub overlay: &'a Overlay,
+    pub offers: &'a Offers,
+    pub executor: &'a Executor,
+    pub rejoin: &'a Rejoin,
+    pub quota: &'a Quota,
+    pub followers: &'a Followers,
+    pub snapshots: &'a Snapshots,
+}
+
+/// The [`Facts`] of anything that has those modules as fields. It borrows only them, which a method couldn't.
+macro_rules! facts {
+    ($owner:expr) => {
+        $crate::facts::Facts {
+            cx: &$owner.cx,
+            chain: &$owner.chain,
+            voter: &$owner.voter,
+            pacemaker: &$owner.pacemaker,
+            detector: &$owner.detector,
+            overlay: &$owner.overlay,
+            offers: &$owner.offers,
+            executor: &$owner.executor,
+            rejoin: &$owner.rejoin,
+            quota: &$owner.quota,
+            followers: &$owner.followers,
+            snapshots: $owner.storage.snapshots(),
+        }
+    };
+}
+pub(crate) use facts;
+
+impl Facts<'_> {
+    pub fn ballot(&self, ledger: LedgerId) -> Ballot {
+        self.pacemaker.ballot(self.cx, ledger)
+    }
+
+    pub fn is_current(&self, ballot: &Ballot) -> bool {
+        self.pacemaker.is_current(self.cx, ballot)
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.detector.patience(self.cx)
+    }
+
+    /// How late this replica may be sent a ledger's blocks. It is zero unless it is a standby.
+    fn lag(&self, ledger: LedgerId) -> Duration {
+        self.overlay.lag(self.cx, &self.ballot(ledger))
+    }
+
+    /// Whether a ledger is solo, and orders only essential entries.
+    pub fn is_restricted(&self, ledger: LedgerId) -> bool {
+        self.pacemaker.view(ledger).1 > 0 && self.quota.is_restricted(ledger)
+    }
+
+    /// Whether the highest decision known for a ledger has been executed.
+    pub fn has_caught_up(&self, ledger: LedgerId) -> bool {
+        let handed_over = self.cx.sets().handovers(ledger).last().map(|handover| handover.header.draft.height);
+        let highest = self.chain.decision(ledger).map(|decision| decision.statement.height).max(handed_over);
+        highest.is_none_or(|height| height <= self.chain.decided(ledger).0)
+    }
+
+    /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it. A disk
+    /// that returns after a recovery can have those. A partner's word doesn't count here, since it could be false.
+    pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
+        let (height, block) = self.chain.decided(ledger);
+        let Some(handover) = self.cx.sets().handovers(ledger).last() else { return false };
+        let link = || self.chain.tree().get(&block)?.child_link(ledger);
+        (self.cx.ledgers().len() == 1 || self.cx.mine().contains(&ledger))
+            && height >= handover.header.draft.height
+            && link().is_some_and(|link| {
+                link.set < handover.set.id
+                    || (height == handover.header.draft.height && block != handover.header.hash())
+            })
+    }
+
+    /// What shows that this ballot has begun, and why it builds where it does.
+    pub fn justification(&self, ballot: &Ballot) -> Vec<Quorum> {
+        let quorums = ballot.ledgers().flat_map(|ledger| self.chain.highest_quorums(ledger));
+        let certificates = ballot.ledgers().flat_map(|ledger| self.pacemaker.certificate(ledger));
+        distinct(certificates.chain(quorums).chain(self.chain.unanimous()))
+    }
+
+    /// Whether this replica is keeping up with a ballot whose leader has just promised another block.
+    pub fn is_flowing(&self, ballot: &Ballot) -> bool {
+        let promised = |ledger| {
+            let lately = |at: Duration| self.cx.now.monotonic < at + self.patience() / 2 + self.lag(ledger);
+            self.pacemaker.promised_at(ledger).is_some_and(lately)
+                && self.offers.proposed(ledger).is_some_and(|mark| {
+                    Some(mark.rank) == ballot.rank(ledger) && self.chain.tree().contains(&mark.block)
+                })
+        };
+        self.is_current(ballot) && ballot.ledgers().all(promised) && !self.offers.are_piling_up()
+    }
+
+    /// Whether the current ballot has something left to decide.
+    fn has_undecided(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
+        let ballot = self.ballot(ledger);
+        let voted = self.voter.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
+        let marks = [voted, self.offers.proposed(ledger), self.chain.polka(ledger)];
+        let goal = marks.iter().flatten().map(|mark| mark.height).max();
+        // Entries are screened against the block executed last. An abandoned one can hide them until the next.
+        let hidden = self.executor.latest(ledger) != self.chain.decided(ledger).1 && mempool.carries_early();
+        // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
+        let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
+        let overdue = ballot.is_joint() && app.due_ms().is_some_and(is_overdue);
+        hidden || overdue || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.chain.decided(ledger).0 < goal))
+    }
+
+    pub fn awaits_progress(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
+        self.pacemaker.is_waiting(ledger) || self.has_undecided(app, mempool, ledger)
+    }
+
+    /// Whether the ledger's highest polka is on an undecided solo handover. No term can build on that.
+    fn has_solo_handover_open(&self, ledger: LedgerId) -> bool {
+        let best = self.chain.polka(ledger).filter(|best| best.height > self.chain.decided(ledger).0);
+        best.and_then(|best| self.chain.tree().get(&best.block))
+            .is_some_and(|node| node.hands_over(ledger) && node.draft().links.len() < self.cx.ledgers().len())
+    }
+
+    /// What the pacemaker judges a ledger's view by.
+    pub fn situation(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> Situation {
+        let (cx, ballot, is_ready) = (self.cx, self.ballot(ledger), self.rejoin.is_ready(ledger));
+        Situation {
+            rejoining: !is_ready,
+            rests: self.overlay.rests(cx, &ballot),
+            undecided: self.has_undecided(app, mempool, ledger),
+            omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
+            restarted: is_ready && self.voter.is_spent(ledger, &ballot),
+            lag: self.lag(ledger),
+            shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),
+            needs_solo: self.has_solo_handover_open(ledger),
+            reluctance: self.quota.reluctance(ledger),
+        }
+    }
+
+    /// Where the mempool sends each ledger's entries.
+    pub fn routes(&self) -> BTreeMap<LedgerId, Route> {
+        let (cx, detector) = (self.cx, self.detector);
+        let route = |&ledger: &LedgerId| {
+            let ballot = self.ballot(ledger);
+            let route = Route {
+                is_current: self.is_current(&ballot),
+                leader_is_down: detector.is_down(cx, &cx.members.leader(&ballot)),
+                heir: self.pacemaker.heir(cx, detector, ledger),
+                timeout: self.pacemaker.deadline(cx, detector, ledger),
+                lag: self.lag(ledger),
+                has_caught_up: self.has_caught_up(ledger),
+                is_restricted: self.is_restricted(ledger),
+                proposed: self.offers.proposed(ledger).map(|mark| mark.block),
+                decided: self.chain.decided(ledger).1,
+                ballot,
+            };
+            (ledger, route)
+        };
+        cx.ledgers().iter().map(route).collect()
+    }
+}
+
+/// What shows each ledger's view, its highest polka and its highest decision.
+pub(crate) fn highest_quorums<'a>(
+    cx: &'a Context,
+    chain: &'a Chain,
+    pacemaker: &'a Pacemaker,
+) -> impl Iterator<Item = &'a Quorum> {
+    let certificates = cx.ledgers().iter().flat_map(|&ledger| pacemaker.certificate(ledger));
+    certificates.chain(cx.ledgers().iter().flat_map(|&ledger| chain.highest_quorums(ledger)))
+}
+
+pub(crate) fn distinct<'a>(quorums: impl Iterator<Item = &'a Quorum>) -> Vec<Quorum> {
+    let mut found = Vec::new();
+    for quorum in quorums {
+        if !found.contains(quorum) {
+            found.push(quorum.clone());
+        }
+    }
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Hash, Kind, Statement};
+
+    use crate::testing::{A, Modules, one_b, verified};
+
+    #[test]
+    fn a_proposal_leaves_something_to_decide_and_an_unexecuted_decision_something_to_catch_up_with() {
+        let (mut modules, [block]) = Modules::with_blocks(0);
+        let state = |m: &Modules| (facts!(m).situation(&m.app, &m.mempool, A).undecided, facts!(m).has_caught_up(A));
+        assert_eq!(state(&modules), (false, true));
+        modules.offers.accept(one_b(1, block), false);
+        assert_eq!(state(&modules), (true, true));
+        let decision = |height, block| verified(Statement { kind: Kind::TwoA, ..one_b(height, block) }, 0..8);
+        modules.chain.record_decision(&decision(1, block), 0);
+        modules.chain.raise_decision(&decision(2, Hash::ZERO));
+        assert_eq!(state(&modules), (false, false));
+    }
+}

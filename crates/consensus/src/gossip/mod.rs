@@ -1,0 +1,217 @@
+//! Keeps replicas in touch: statuses, the news of handovers, and subscriptions.
+
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX, LedgerId, Quorum, SetId, Vote};
+
+pub(crate) use self::subscriptions::Subscriptions;
+use crate::context::Context;
+use crate::durations::PROBE_INTERVAL;
+use crate::facts::{Facts, distinct, highest_quorums};
+use crate::outbox::Outbox;
+use crate::{Message, SideStatus, Status};
+
+/// While a ledger is quiet, one in this many statuses also goes to one of its validators.
+const SECOND_OPINION_TURNS: usize = 4;
+const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
+/// A message takes no further handover once it has this size, since an unknown peer's frames must be small.
+const HANDOVER_BYTES_FULL: usize = 128 << 10;
+/// Each ledger may be in another term, whose certificate has a quorum of every ledger.
+const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 1;
+/// How many of the next leaders a replica keeps in touch with.
+const HEIRS: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Gossip {
+    status_at: Duration,
+    turn: usize,
+    /// When each was last sent a status that it hadn't asked for.
+    prompted_at: BTreeMap<Identity, Duration>,
+    /// Each is shown its own, so that it can tell whether its log is old.
+    last_votes: BTreeMap<Identity, Vote>,
+}
+
+/// What a status is made from, and where it goes.
+pub(crate) struct Surroundings<'a> {
+    pub facts: Facts<'a>,
+    pub app: &'a dyn Application,
+    pub outbox: &'a mut Outbox,
+}
+
+/// How a peer's sets compare with this replica's.
+#[derive(Clone, Copy)]
+pub(crate) struct Comparison {
+    /// The peer knows of a set that this replica doesn't.
+    pub is_behind: bool,
+    /// It lacked handovers, and has been sent some.
+    informed: bool,
+}
+
+impl Gossip {
+    pub fn on_vote(&mut self, from: Identity, vote: Vote) {
+        // A log may lack the last 1b votes of a ballot, so a 2a is the better sign of an old disk.
+        let is_better =
+            |last: &Vote| (last.statement.kind, &last.statement.ballot) == (Kind::TwoA, &vote.statement.ballot);
+        if vote.statement.kind == Kind::TwoA || !self.last_votes.get(&from).is_some_and(is_better) {
+            self.last_votes.insert(from, vote);
+        }
+    }
+
+    pub fn forget(&mut self, peer: &Identity) {
+        self.prompted_at.remove(peer);
+        self.last_votes.remove(peer);
+    }
+
+    pub fn send_status(&self, around: &mut Surroundings, to: impl IntoIterator<Item = Identity>, reply: bool) {
+        let Facts { cx, chain, pacemaker, voter, rejoin, followers, snapshots, .. } = around.facts;
+        let report = |&ledger: &LedgerId| {
+            let (set, (term, round)) = (cx.sets().latest(ledger).id, pacemaker.view(ledger));
+            let (line, disputed) = (cx.sets().line(set).unwrap_or(Hash::ZERO), cx.members.is_disputed(ledger));
+            let (standing, lock) = (rejoin.standing(ledger), voter.votes(ledger).lock);
+            SideStatus { set, line, disputed, term, round, standing, lock }
+        };
+        let sides: Vec<_> = cx.ledgers().iter().map(report).collect();
+        let quorums = distinct(highest_quorums(cx, chain, pacemaker).chain(snapshots.newest_quorum()));
+        for peer in to.into_iter().filter(|peer| *peer != cx.me).collect::<BTreeSet<_>>() {
+            let your_vote = self.last_votes.get(&peer).cloned();
+            let quorums = if followers.knows(cx, around.app, &peer) { quorums.clone() } else { Vec::new() };
+            let status = Status { reply, sides: sides.clone(), quorums, your_vote };
+            around.outbox.send([peer], Message::Status(Box::new(status)));
+        }
+    }
+
+    /// Sends a status to a peer that seems to know more or less than this replica, at a limited rate.
+    pub fn send_unasked(&mut self, around: &mut Surroundings, peer: Identity, reply: bool) {
+        let (now, delay) = (around.facts.cx.now.monotonic, around.facts.detector.ambient_delay());
+        if self.prompted_at.get(&peer).is_none_or(|&at| now >= at + PROMPT_INTERVAL + 2 * delay) {
+            self.prompted_at.insert(peer, now);
+            self.send_status(around, [peer], reply);
+        }
+    }
+
+    /// Answers a status that has been acted on.
+    pub fn answer(&mut self, around: &mut Surroundings, from: Identity, status: &Status, comparison: Comparison) {
+        if status.reply {
+            self.send_status(around, [from], false);
+        } else if comparison.is_behind || comparison.informed {
+            self.send_unasked(around, from, true);
+        }
+    }
+
+    /// An unknown peer may be a validator of a set that this replica hasn't heard of, or one that retired long ago.
+    pub fn on_unknown_peer(&self, around: &mut Surroundings, from: Identity, message: &Message) {
+        let cx = around.facts.cx;
+        match message {
+            Message::Status(status) if status.sides.len() == cx.ledgers().len() => {
+                cx.members.compare_lines(from, &status.sides, around.outbox);
+                let behind = status.sides.iter().any(|side| cx.sets().get(side.set).is_none());
+                if !send_handovers(cx, around.outbox, from, status) && behind && status.reply {
+                    self.send_status(around, [from], false);
+                }
+            }
+            Message::Follow { .. } | Message::Ask { .. } | Message::Submit(_) | Message::Fetch { .. } => {
+                around.outbox.send([from], Message::Unknown);
+            }
+            Message::Proposal(_) | Message::Quorum(_) | Message::Vote(..) => self.send_status(around, [from], false),
+            _ => {}
+        }
+    }
+
+    /// Sends the routine statuses, if they are due, and returns whether they were.
+    pub fn on_timer(&mut self, around: &mut Surroundings, leads_solo: bool) -> bool {
+        let Facts { cx, pacemaker, detector, .. } = around.facts;
+        let (now, everyone) = (cx.now.monotonic, cx.members.everyone());
+        if now < self.status_at {
+            return false;
+        }
+        self.status_at = now + PROBE_INTERVAL;
+        self.turn += 1;
+        let ballot = pacemaker.ballot(cx, cx.ledgers()[self.turn / 2 % cx.ledgers().len()]);
+        let leader = cx.members.leader(&ballot);
+        // Asking the next leaders keeps connections ready for them.
+        let heir = everyone.leader(ballot.term.saturating_add(1 + (self.turn / 2 % HEIRS) as u32), 0);
+        let mut peers = vec![if self.turn.is_multiple_of(2) { leader } else { heir }];
+        if leader != cx.me && !detector.heard_within(cx, &leader, 3 * PROBE_INTERVAL) {
+            let turn = self.turn + usize::from(cx.me.0[0]);
+            peers.push(everyone.member(turn));
+            peers.extend(cx.config.seeds.iter().cycle().nth(turn % cx.config.seeds.len().max(1)));
+        }
+        // Leaders may all be a Byzantine partner's, and say that nothing has happened.
+        let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * PROBE_INTERVAL);
+        if quiet && self.turn.is_multiple_of(SECOND_OPINION_TURNS) {
+            let (turn, sides) = (self.turn / SECOND_OPINION_TURNS, cx.ledgers().len());
+            let validators = &cx.sets().latest(cx.ledgers()[turn % sides]).validators;
+            peers.push(validators[(turn / sides + usize::from(cx.me.0[0])) % validators.len()].card.identity);
+        }
+        // A solo leader tells its partners, who may have been cut off and know nothing.
+        if leads_solo {
+            peers.extend(everyone.members().filter(|member| !detector.heard_within(cx, member, 2 * PROBE_INTERVAL)));
+        }
+        self.send_status(around, peers, true);
+        true
+    }
+}
+
+/// Sends a peer the handovers that its status lacks. `None` for a status of the wrong shape.
+pub(crate) fn compare(cx: &Context, outbox: &mut Outbox, from: Identity, status: &Status) -> Option<Comparison> {
+    if status.sides.len() != cx.ledgers().len() || status.quorums.len() > QUORUMS_PER_STATUS_MAX {
+        return None;
+    }
+    cx.members.compare_lines(from, &status.sides, outbox);
+    let unknown = |side: &SideStatus| !cx.members.is_disputed(side.set.ledger) && cx.sets().get(side.set).is_none();
+    Some(Comparison { informed: send_handovers(cx, outbox, from, status), is_behind: status.sides.iter().any(unknown) })
+}
+
+/// The quorums of a status that are worth a look. While proposals flow they bring all that is needed, and each newer
+/// quorum here would cost a pairing.
+pub(crate) fn news(facts: Facts, status: &Status) -> Vec<Quorum> {
+    let routine = |Quorum { statement, .. }: &Quorum| {
+        matches!(statement.kind, Kind::OneB | Kind::TwoA) && facts.is_flowing(&statement.ballot)
+    };
+    status.quorums.iter().filter(|quorum| !routine(quorum)).cloned().collect()
+}
+
+/// Returns whether the peer lacked any.
+fn send_handovers(cx: &Context, outbox: &mut Outbox, to: Identity, status: &Status) -> bool {
+    // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
+    let follows = |side: &&SideStatus| cx.sets().line(side.set) == Some(side.line);
+    let lacks = |id: SetId| {
+        status.sides.iter().filter(follows).any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch)
+    };
+    if !cx.sets().latest_ids().into_iter().any(lacks) {
+        return false;
+    }
+    let missing = cx.sets().history().into_iter().filter(|handover| lacks(handover.set.id));
+    let mut bytes = 0;
+    let fitting = missing.take(HANDOVERS_PER_MESSAGE_MAX).take_while(|handover| {
+        let room = bytes < HANDOVER_BYTES_FULL;
+        bytes += borsh::object_length(handover).unwrap_or(HANDOVER_BYTES_FULL);
+        room
+    });
+    outbox.send([to], Message::Handovers(fitting.collect()));
+    true
+}
+
+/// A follower that complains may only have missed a change of leader. One in several validators is enough to tell it.
+pub(crate) fn should_tell_complainer(cx: &Context, from: &Identity, entry: &Hash) -> bool {
+    let one_in = cx.members.validator_count().isqrt().max(1);
+    usize::from(entry.0[0] ^ cx.me.0[0]).is_multiple_of(one_in) && !cx.members.is_validator(from)
+}
+
+/// Whom to probe while there is work on a ledger: its leader, the successor, and an aggregator to compare them with.
+pub(crate) fn peers_to_probe(facts: Facts, has_work: impl Fn(LedgerId) -> bool) -> Vec<Identity> {
+    let (cx, mut peers) = (facts.cx, Vec::new());
+    let turn = (cx.now.wall_ms / 1_000) as usize + usize::from(cx.me.0[0]);
+    for &ledger in cx.ledgers().iter().filter(|&&ledger| has_work(ledger)) {
+        let (ballot, aggregators) = (facts.ballot(ledger), &facts.overlay.route(ledger).aggregators);
+        peers.extend([cx.members.leader(&ballot), cx.members.successor(&ballot)]);
+        peers.extend(aggregators.get(1 + turn % aggregators.len().saturating_sub(1).max(1)));
+    }
+    peers
+}

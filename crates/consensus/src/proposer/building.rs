@@ -1,0 +1,233 @@
+//! Makes the blocks that a lead calls for: where they go, which entries they take, and what they settle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Block, Draft, Entry, Hash, Header, Height, LedgerId, Link, Quorum, Rules};
+
+use super::Lead;
+use super::opening::{Opening, Tip, can_inherit};
+use crate::acceptor::Chains;
+use crate::durations::progress_deadline;
+use crate::executor::Built;
+use crate::facts::{Facts, distinct};
+use crate::mempool::Mempool;
+use crate::safety::settling::settleable;
+use crate::safety::tree::Node;
+
+/// Undecided blocks that a leader allows itself, in sixteenths of the window. With [`SETTLE_SIXTEENTHS`], it is less.
+const IN_FLIGHT_SIXTEENTHS: Height = 8;
+/// Validators verify a decision, and record it, after this much of the window at the latest.
+const SETTLE_SIXTEENTHS: Height = 7;
+const VERDICT_ATTEMPTS_MAX: usize = 2;
+const ROUNDS_BEFORE_FRUGAL: u32 = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Content {
+    Entries,
+    Nothing,
+}
+
+/// How a ballot begins.
+pub(crate) enum Start {
+    /// With a block that is executed already, and the quorums that justify it.
+    Propose(Arc<Block>, Vec<Quorum>),
+    Build(Vec<Link>),
+}
+
+impl Lead {
+    /// `None` while it must wait, and once it has begun.
+    pub fn start(&self, facts: Facts, app: &impl Application, ballot: &Ballot) -> Option<Start> {
+        let Facts { cx, chain, voter, pacemaker, detector, offers, .. } = facts;
+        if self.last.is_some() || !ballot.ledgers().all(|ledger| facts.has_caught_up(ledger)) {
+            return None;
+        }
+        // Whoever is locked on a polka has its block, and will serve it soon.
+        if self.age(cx) < facts.patience() && ballot.ledgers().any(|ledger| chain.awaits_polka(ledger)) {
+            return None;
+        }
+        let tip = |ledger: LedgerId| Tip {
+            ledger,
+            decided: chain.decided(ledger),
+            polka: chain.polka(ledger),
+            lock: voter.votes(ledger).lock,
+        };
+        let (tips, first): (Vec<_>, _) = (ballot.ledgers().map(tip).collect(), ballot.sets[0].ledger);
+        let is_left = |last: &&Node| {
+            let credible = |ledger| {
+                offers.inherited(ledger) == Some(last.hash)
+                    && voter.check_credible(cx, chain, app, ledger, last).is_ok()
+            };
+            ballot.ledgers().all(credible) && can_inherit(chain.tree(), ballot, &tips, last)
+        };
+        if let Some(last) = offers.inherited(first).and_then(|last| chain.tree().get(&last)).filter(is_left) {
+            // The block extends every lock, so no polka is needed. Voters may have missed the last verdict, though.
+            let certificate = ballot.ledgers().flat_map(|ledger| pacemaker.certificate(ledger));
+            return Some(Start::Propose(last.block.clone(), distinct(certificate.chain(chain.unanimous()))));
+        }
+        let backoff = pacemaker.deadline(cx, detector, first) - progress_deadline(facts.patience());
+        Some(match self.opening(cx, detector, chain.tree(), (ballot, &tips), backoff / 4)? {
+            Opening::Repropose(hash) => {
+                Start::Propose(chain.tree().get(&hash)?.block.clone(), facts.justification(ballot))
+            }
+            Opening::Build(links) => Start::Build(links),
+        })
+    }
+
+    fn tip<'a>(&self, facts: Facts<'a>) -> Option<&'a Node> {
+        facts.chain.tree().get(&self.last?.block)
+    }
+
+    /// When the next block of an open ballot should be made, if anything calls for one and nothing forbids it.
+    pub fn proposal_due(
+        &self,
+        facts: Facts,
+        app: &dyn Application,
+        mempool: &Mempool,
+        ballot: &Ballot,
+    ) -> Option<Duration> {
+        let (cx, tip) = (facts.cx, self.tip(facts)?);
+        let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
+        let merging = ballot.is_joint() && tip.draft().is_merge();
+        if !handed_over || (merging && !tip.committed) || tip.height() >= height_limit(facts, ballot) {
+            return None;
+        }
+        let work = merging
+            || is_padding(facts, ballot, tip.height())
+            || needs_snapshot(facts, ballot)
+            || mempool.has_work_for(cx, ballot, self.is_frugal(facts, ballot));
+        let expiry = match ballot.sets[0].ledger {
+            _ if ballot.is_joint() => app.due_ms(),
+            ledger => {
+                app.solo_due_ms(ledger).filter(|_| !facts.is_restricted(ledger) && !self.is_frugal(facts, ballot))
+            }
+        };
+        let expiry = expiry.map(|due| cx.now.monotonic + Duration::from_millis(due.saturating_sub(cx.now.wall_ms)));
+        self.block_due(cx, facts.detector, work, expiry)
+    }
+
+    /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that
+    /// isn't essential. So once solo rounds keep failing, each begins with only essential entries.
+    fn is_frugal(&self, facts: Facts, ballot: &Ballot) -> bool {
+        !ballot.is_joint()
+            && facts.pacemaker.failed_rounds(ballot.sets[0].ledger) >= ROUNDS_BEFORE_FRUGAL
+            && self.age(facts.cx) < facts.patience() / 2
+    }
+
+    /// While a validator waits for the chain to grow, empty blocks go just ahead of the next, and one vote covers them all.
+    /// They must leave room for the block with entries.
+    pub fn needs_filler(&self, facts: Facts, ballot: &Ballot) -> bool {
+        let next = self.tip(facts).map(|tip| tip.height() + 1);
+        next.is_some_and(|next| is_padding(facts, ballot, next) && next < height_limit(facts, ballot))
+    }
+
+    /// The links of a block on top of the last proposal.
+    pub fn next_links(&self, ballot: &Ballot) -> Option<Vec<Link>> {
+        self.last.map(|last| ballot.sets.iter().map(|&set| Link { set, parent: last.block }).collect())
+    }
+
+    /// Executes a new block on these parents.
+    pub fn build(
+        &mut self,
+        facts: Facts,
+        (app, mempool): (&mut dyn Application, &mut Mempool),
+        ballot: &Ballot,
+        links: Vec<Link>,
+        content: Content,
+    ) -> Result<Built, String> {
+        let (cx, tree, (stale, may_be_early)) = (facts.cx, facts.chain.tree(), self.verdict_due(facts.cx));
+        let parents: Vec<&Node> = links.iter().filter_map(|link| tree.get(&link.parent)).collect();
+        let mut draft = Draft {
+            partition: cx.config.partition,
+            height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
+            time_ms: cx.now.wall_ms.max(tree.time_floor_ms(&links)),
+            settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
+            body: Hash::ZERO,
+            links,
+        };
+        let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
+        let after_merge = ballot.is_joint() && parent.draft().is_merge();
+        // Entries wait for the block after, since the merge's child begins the era that they must name.
+        let bare = content == Content::Nothing || draft.is_merge() || after_merge;
+        let (frugal, bytes_aim) = (self.is_frugal(facts, ballot), self.window.block_bytes());
+        let mut picked = match bare || (ballot.is_joint() && facts.quota.must_settle(facts.snapshots.is_pending(cx))) {
+            true => Default::default(),
+            false => mempool.pick(cx, ballot, frugal, bytes_aim, tree.chain(ledger, &parent.hash)),
+        };
+        if !bare && needs_snapshot(facts, ballot) {
+            picked.add_if_room(Entry::SnapshotRequest);
+        }
+        let early = picked.has_own_business && may_be_early;
+        draft.settled = height_to_settle(facts, ballot, &draft, parent, stale || early);
+        // Under rules that this program lacks, execution fails and the lead is given up.
+        let rules = Rules::for_new_block(app.agreed_rules(&draft));
+        draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
+        let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+        self.on_built(cx, execution.work.iter().map(|(_, work)| work).sum(), early);
+        let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
+        Ok(Built { block: Arc::new(block), entry_hashes: picked.hashes, execution })
+    }
+}
+
+/// Whether some restarted validator waits for the chain to grow beyond `height`.
+fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
+    ballot.ledgers().any(|ledger| height < facts.executor.pad_to(ledger))
+}
+
+fn needs_snapshot(facts: Facts, ballot: &Ballot) -> bool {
+    ballot.is_joint() && facts.quota.is_log_long() && !facts.snapshots.is_pending(facts.cx)
+}
+
+/// How high a leader may propose before more is decided.
+fn height_limit(facts: Facts, ballot: &Ballot) -> Height {
+    facts.chain.decided_in(ballot) + sixteenths(facts, IN_FLIGHT_SIXTEENTHS)
+}
+
+fn sixteenths(facts: Facts, count: Height) -> Height {
+    facts.cx.config.timing.window * count / 16
+}
+
+/// Verdicts cost validators a pairing, so they are recorded seldom. A move can't take a unit whose cancellation is
+/// unsettled, so one is `wanted` early for it.
+fn height_to_settle(facts: Facts, ballot: &Ballot, draft: &Draft, parent: &Node, wanted: bool) -> Height {
+    if draft.is_merge() {
+        return draft.settled;
+    }
+    if ballot.is_joint() && parent.draft().is_merge() {
+        return parent.height();
+    }
+    let settleable = settleable(facts.chain, draft, parent);
+    let due =
+        settleable != draft.settled && (wanted || settleable >= draft.settled + sixteenths(facts, SETTLE_SIXTEENTHS));
+    if due && !is_wary_of_verdicts(facts, ballot, parent) { settleable } else { draft.settled }
+}
+
+/// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader
+/// gets a block decided first, and once verdicts have failed repeatedly it leaves them to the merge.
+fn is_wary_of_verdicts(facts: Facts, ballot: &Ballot, parent: &Node) -> bool {
+    let (tree, ledger, settled) = (facts.chain.tree(), ballot.sets[0].ledger, parent.draft().settled);
+    let failed = |node: &&Node| {
+        let [link] = node.draft().links[..] else { return false };
+        let below = tree.get(&link.parent).map(|below| below.draft().settled);
+        link.set.ledger == ledger && node.draft().settled > settled && below == Some(settled)
+    };
+    ballot.round > 1
+        && (!facts.pacemaker.is_fruitful(ledger) || tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
+}
+
+/// The decisions that show the block at `draft.settled` committed. `None` unless the draft settles more than its parent.
+pub(crate) fn verdict(facts: Facts, draft: &Draft) -> Option<Vec<Quorum>> {
+    let (tree, link) = (facts.chain.tree(), draft.links[0]);
+    tree.get(&link.parent).filter(|parent| parent.draft().settled < draft.settled)?;
+    if let Some(unanimous) = facts.chain.unanimous().filter(|_| tree.raises_base(draft)) {
+        return Some(vec![unanimous.clone()]);
+    }
+    let settled = tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
+    Some(settled.and_then(|node| tree.proof(&node.hash, facts.cx.sets())).map_or_else(Vec::new, |proof| proof.quorums))
+}
+
+/// Whether a proposal promises another. Solo blocks are few, and their decisions go to every ledger at once.
+pub(crate) fn promises_more(facts: Facts, ballot: &Ballot, Block { header, entries }: &Block) -> bool {
+    let gated = header.draft.is_merge() || !header.results.handovers.is_empty();
+    ballot.is_joint() && !gated && (is_padding(facts, ballot, header.draft.height) || !entries.is_empty())
+}

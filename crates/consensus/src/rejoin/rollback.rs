@@ -1,0 +1,90 @@
+//! Finds votes of this validator's key that its log doesn't have.
+
+use std::sync::Arc;
+
+use chimera_types::{Committee, Identity, Kind, LedgerId, Quorum, SetId, Statement, Vote};
+
+use crate::Status;
+use crate::context::Context;
+use crate::penalties::Penalties;
+use crate::safety::voter::Voter;
+
+/// Something that a peer says this key has signed.
+pub(crate) enum Claim<'a> {
+    Vote(&'a Vote),
+    Quorum(&'a Quorum),
+}
+
+impl<'a> Claim<'a> {
+    pub fn all_in(status: &'a Status) -> impl Iterator<Item = Claim<'a>> {
+        status.your_vote.iter().map(Claim::Vote).chain(status.quorums.iter().map(Claim::Quorum))
+    }
+
+    /// What was signed, if the log lacks that vote and the signature is real.
+    pub fn prove(
+        self,
+        cx: &Context,
+        voter: &Voter,
+        penalties: &mut Penalties,
+        from: Identity,
+    ) -> Option<&'a Statement> {
+        match self {
+            Claim::Vote(vote) if !unlogged(cx, voter, &vote.statement).is_empty() => penalties.check(cx, from, || {
+                let is_real = vote.signed_by(&cx.config.secret.vote_key(), &cx.config.network, cx.config.partition);
+                is_real.then_some(&vote.statement)
+            }),
+            Claim::Quorum(quorum) if has_unlogged_vote(cx, voter, quorum) && cx.members.can_afford(quorum) => {
+                penalties.check(cx, from, || cx.sets().verify(quorum).ok().map(|_| &quorum.statement))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Whether a quorum names this key, for a vote that the log lacks.
+pub(crate) fn has_unlogged_vote(cx: &Context, voter: &Voter, quorum: &Quorum) -> bool {
+    let has_own_key = |voters: Arc<Committee>| {
+        let members = voters.members();
+        // A partner's set can give this identity another vote key.
+        let mut seats = (voters.index_of(&cx.me).unwrap_or(members.len())..members.len())
+            .take_while(|&seat| members[seat].card.identity == cx.me);
+        seats.any(|seat| quorum.signers.contains(seat) && members[seat].card.vote_key == cx.config.secret.vote_key())
+    };
+    !unlogged(cx, voter, &quorum.statement).is_empty() && cx.sets().signatories(quorum).is_ok_and(has_own_key)
+}
+
+/// The ledgers for which a vote of this key on `statement` would be later than the log, and than the last rejoin.
+pub(super) fn unlogged(cx: &Context, voter: &Voter, statement: &Statement) -> Vec<LedgerId> {
+    let (sets, ids) = (cx.sets(), &statement.ballot.sets);
+    let is_later = |id: &SetId| cx.ledgers().contains(&id.ledger) && voter.has_forgotten(id.ledger, statement);
+    let is_member = |id: &SetId| sets.get(*id).map(|set| set.weight_of(&cx.me) > 0);
+    // A set that the log doesn't have may be why this key voted.
+    let counts = if ids.iter().any(|id| is_member(id) == Some(true)) { Some(true) } else { None };
+    // But damage may have taken just the handover, and then the log has the vote under one of the ledgers.
+    if counts.is_none() && !ids.iter().all(is_later) {
+        return Vec::new();
+    }
+    let is_vote = matches!(statement.kind, Kind::OneB | Kind::TwoA);
+    ids.iter().filter(|id| is_vote && is_later(id) && is_member(id) == counts).map(|id| id.ledger).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::Hash;
+
+    use super::*;
+    use crate::Standing;
+    use crate::testing::{A, Modules, one_b, peer, quorum};
+
+    #[test]
+    fn only_a_real_quorum_with_this_keys_vote_shows_the_log_to_be_old_and_only_once() {
+        let (Modules { cx, mut voter, mut penalties, mut rejoin, mut outbox, .. }, []) = Modules::with_blocks(0);
+        let statement = Statement { kind: Kind::TwoA, ..one_b(5, Hash::ZERO) };
+        let (real, others) = (quorum(statement.clone(), 0..8), quorum(statement.clone(), 1..8));
+        let forged = Quorum { signature: others.signature, ..real.clone() };
+        let mut proves = |voter: &Voter, q| Claim::Quorum(q).prove(&cx, voter, &mut penalties, peer(1)).is_some();
+        assert_eq!([&others, &forged, &real].map(|quorum| proves(&voter, quorum)), [false, false, true]);
+        assert!(rejoin.on_unlogged_vote(&cx, &mut outbox, &mut voter, &statement));
+        assert!(rejoin.standing(A) == Standing::Lost && !proves(&voter, &real));
+    }
+}

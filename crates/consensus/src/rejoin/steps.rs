@@ -1,0 +1,68 @@
+//! What a replica does next, until it has caught up with a ledger and may vote for it.
+
+use chimera_types::{Entry, LedgerId};
+
+use super::PATIENCE;
+use crate::Standing;
+use crate::acceptor::Chains;
+use crate::facts::Facts;
+use crate::mempool::Mempool;
+use crate::reader::Reader;
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Step {
+    /// It may vote, or needn't, and a read will show when it has caught up.
+    Read,
+    /// The ledger has decided its marker, and a window of blocks after it.
+    Resume,
+    /// The ledger can't move without it, and no witness shows a vote that its log lacks.
+    TrustLog,
+    /// It asks the witnesses, and offers its marker.
+    Ask,
+}
+
+/// Whether this replica has caught up with a ledger since it started, and so may answer clients about it.
+pub(crate) fn has_started(facts: Facts, reader: &Reader, ledger: LedgerId) -> bool {
+    let (rejoin, fresh) = (facts.rejoin, reader.has_been_fresh(ledger));
+    let started = match facts.cx.mine().contains(&ledger) {
+        true => rejoin.is_ready(ledger) && (fresh || !rejoin.is_trusted(ledger)),
+        false => fresh,
+    };
+    started
+        && !facts.snapshots.has_diverged()
+        && !facts.is_on_dropped_fork(ledger)
+        && facts.chain.decided(ledger).0 >= rejoin.reached(ledger)
+}
+
+/// For a ledger that hasn't started. Peers are asked only if it is time for a `query`.
+pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: bool) -> Option<Step> {
+    let Facts { cx, chain, pacemaker, rejoin, .. } = facts;
+    let (votes, set) = (cx.mine().contains(&ledger), cx.sets().latest(ledger));
+    // A snapshot that only a partner has vouched for may be of another past, however high it is.
+    let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link(ledger);
+    if !votes || rejoin.is_ready(ledger) {
+        (query && (votes || cx.mine().is_empty() || reader.is_active(cx))).then_some(Step::Read)
+    } else if rejoin.resume_at(ledger).is_some_and(|height| chain.decided(ledger).0 >= height) {
+        Some(Step::Resume)
+    } else if rejoin.standing(ledger) == Standing::Starting
+        && rejoin.may_trust_log(set, cx.me, pacemaker.progressed_at(ledger), cx.now.monotonic)
+        && facts.has_caught_up(ledger)
+        && next_link().is_some_and(|link| link.set == set.id)
+    {
+        Some(Step::TrustLog)
+    } else {
+        query.then_some(Step::Ask)
+    }
+}
+
+pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId) -> Option<Entry> {
+    let (rejoin, now) = (facts.rejoin, facts.cx.now.monotonic);
+    // A leader that takes over after the marker may not know to pad, and is asked again.
+    let padding = rejoin.resume_at(ledger).is_some() && now < facts.pacemaker.progressed_at(ledger) + PATIENCE / 3;
+    let offered = rejoin.markers.get(&ledger).is_some_and(|marker| mempool.contains(marker));
+    // When a whole set starts together, nobody needs a marker.
+    let early = rejoin.standing(ledger) == Standing::Starting
+        && facts.voter.votes(ledger).voted.is_none()
+        && rejoin.is_early(now);
+    (!(padding || early || offered) && facts.has_caught_up(ledger)).then(|| rejoin.marker(ledger))
+}

@@ -1,0 +1,116 @@
+//! A replica's part in the recovery of a ledger that has lost too many disks to decide anything.
+//!
+//! The ledger's validators sign, by hand and outside any ballot, the decision of one handover block on top of the highest
+//! polka. Nothing here runs unless an operator's command calls it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{
+    Application, Ballot, Block, Draft, Entry, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, Statement,
+};
+
+use crate::Standing;
+use crate::acceptor::{Chains, Ending};
+use crate::executor::Built;
+use crate::facts::Facts;
+
+pub(crate) const LOCKED: &str = "this validator is locked on a later block, or has signed another plan";
+
+/// The last block that a recovery keeps.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    pub height: Height,
+    pub block: Hash,
+    pub time_ms: u64,
+    /// The last block that is known to be decided.
+    pub decided: Height,
+    /// The ballot in whose name the handover is signed.
+    pub ballot: Ballot,
+    /// The highest polka and decision, for a signer that hasn't seen them.
+    pub quorums: Vec<Quorum>,
+}
+
+/// The block of the ledger's highest polka, or why nothing can be built on it.
+pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
+    let Facts { cx, chain, .. } = facts;
+    let (set, decided) = (cx.sets().latest(ledger).id, chain.decided(ledger));
+    let best = chain.polka(ledger).filter(|best| best.height > decided.0);
+    let (height, block) = best.map_or(decided, |best| (best.height, best.block));
+    let node = chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
+    let node =
+        node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
+    if !chain.tree().extends(ledger, &block, &decided.1) || facts.is_on_dropped_fork(ledger) {
+        return Err("the highest polka and the last decided block are on different forks".into());
+    }
+    if node.child_link(ledger).is_none_or(|link| link.set != set) {
+        return Err("a change of validators was being decided".into());
+    }
+    let (term, round) = facts.pacemaker.view(ledger);
+    let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
+    let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
+    let quorums = chain.highest_quorums(ledger).cloned().collect();
+    Ok(Anchor { height, block, time_ms, decided: decided.0, ballot, quorums })
+}
+
+/// Executes the block of `entry` on top of the plan's anchor, if that is this replica's too. Every signer gets the same.
+pub(crate) fn build(
+    facts: Facts,
+    app: &mut dyn Application,
+    ledger: LedgerId,
+    planned: &Anchor,
+    entry: Entry,
+) -> Result<Built, String> {
+    let own = anchor(facts, ledger)?;
+    if (own.block, &own.ballot.sets) != (planned.block, &planned.ballot.sets) {
+        let (planned, own) = (planned.height, own.height);
+        return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
+    }
+    let parent = facts.chain.tree().get(&own.block).ok_or("the block is gone")?;
+    let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
+    let (partition, height, settled) = (facts.cx.config.partition, own.height + 1, parent.draft().settled);
+    let mut draft = Draft { partition, height, links, time_ms: own.time_ms, settled, body: Hash::ZERO };
+    let rules = Rules::for_new_block(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
+    draft.body = rules.body_digest(&entry_hashes);
+    let entries = vec![entry];
+    let execution = app.execute(&draft, &entries)?;
+    let header = Header { draft, results: execution.results.clone() };
+    Ok(Built { block: Arc::new(Block { header, entries }), entry_hashes, execution })
+}
+
+/// The decision of a block from [`build`], and what the voter must allow before it is signed.
+pub(crate) fn decision(
+    facts: Facts,
+    planned: &Anchor,
+    header: &Header,
+    abandon: bool,
+) -> Result<(Statement, Ending), String> {
+    let (set, height, block) = (planned.ballot.sets[0], header.draft.height, header.hash());
+    let own = Some(anchor(facts, set.ledger)?).filter(|own| own.block == planned.block).ok_or(LOCKED)?;
+    let (highest, is_lost) = (facts.chain.polka(set.ledger), is_lost(facts, set.ledger));
+    let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
+    Ok((Statement { kind: Kind::TwoA, ballot: planned.ballot.clone(), height, block }, ending))
+}
+
+/// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
+pub(crate) fn is_lost(facts: Facts, ledger: LedgerId) -> bool {
+    facts.rejoin.standing(ledger) == Standing::Lost
+        || facts.voter.record().ended_blindly(ledger, facts.cx.sets().latest(ledger).id.epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::facts::facts;
+    use crate::testing::{A, Modules, one_b, verified};
+
+    #[test]
+    fn the_anchor_is_the_highest_polkas_block_and_there_is_none_while_a_decided_block_is_missing() {
+        let (mut modules, [first, _]) = Modules::with_blocks(0);
+        modules.chain.raise(&verified(one_b(1, first), 0..8));
+        let found = anchor(facts!(modules), A).unwrap();
+        assert_eq!((found.block, found.decided, found.ballot.round), (first, 0, 1));
+        modules.chain.raise_decision(&verified(Statement { kind: Kind::TwoA, ..one_b(3, Hash::ZERO) }, 0..8));
+        assert!(anchor(facts!(modules), A).is_err());
+    }
+}

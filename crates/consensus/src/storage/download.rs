@@ -1,0 +1,205 @@
+//! Fetches a peer's snapshot and installs it, when blocks are gone or the state is wrong.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum};
+
+use super::{Storage, Surroundings};
+use crate::outbox::Outbox;
+use crate::safety::chain::Chain;
+use crate::safety::tree::{Node, Tree};
+use crate::sync::{Archive, Certified};
+use crate::{Manifest, Message, Note, Output};
+
+/// A peer's snapshot, whose quorum hasn't been checked.
+pub(crate) struct Offer {
+    pub manifest: Arc<Manifest>,
+    pub quorum: Quorum,
+    /// For a follower: what leads from the snapshot's pieces to those of its own share.
+    pub guide: Option<Bytes>,
+}
+
+impl<D: Disk> Storage<D> {
+    /// Returns whether a download has begun, or that the guide was false.
+    pub fn on_offer(
+        &mut self,
+        around: &mut Surroundings,
+        from: Identity,
+        Offer { manifest, mut quorum, guide }: Offer,
+    ) -> Result<bool, String> {
+        let (cx, height) = (around.cx, manifest.header.draft.height);
+        // Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
+        if self.archive.take_answer(&from)
+            && height > self.snapshots.certified_height()
+            && self.archive.knows(&manifest.header.hash())
+            && manifest.statement() == quorum.statement
+            && quorum.enclosed.is_empty()
+            && cx.members.is_of_every_ledger(&quorum)
+            && cx.sets().verify(&quorum).is_ok()
+        {
+            self.certify(around, Certified { manifest, quorum });
+            return Ok(false);
+        }
+        let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
+        let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
+        let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
+        let (newer, tree) = (self.snapshots.downloading().is_none_or(|old| old.height() < height), around.chain.tree());
+        self.wanted_pieces.on_refusal(&from, cx.now.monotonic);
+        if !asked || !newer || guide.is_some() != cx.mirrors || manifest.statement() != quorum.statement {
+            return Ok(false);
+        }
+        if !self.would_install(tree, &manifest) {
+            if for_blocks && height > tree.root().height() {
+                around.fetcher.skip_to(from, height, cx.now.monotonic);
+            }
+            return Ok(false);
+        }
+        let is_proven = around.ancestry.trusts_snapshot(cx, tree, &manifest.header)
+            && cx.members.unwrap_enclosed(&mut quorum)
+            && cx.members.is_of_every_ledger(&quorum)
+            && cx.members.can_afford(&quorum)
+            && cx.sets().verify(&quorum).is_ok();
+        if is_proven {
+            let share = guide.map(|guide| self.share_of(around.app, &manifest, &guide)).transpose()?;
+            self.download(around, share.unwrap_or(Certified { manifest, quorum }));
+        }
+        Ok(is_proven)
+    }
+
+    /// The follower's own share of a certified snapshot, if the guide leads to it.
+    fn share_of(&mut self, app: &mut dyn Application, whole: &Manifest, guide: &[u8]) -> Result<Certified, String> {
+        let opened = app.views().and_then(|views| views.open_guide(&whole.pieces, guide));
+        let (first, rest) = opened.ok_or("the guide is not that of the snapshot")?;
+        let store = |piece: Bytes| {
+            let hash = Hash::of_bulk(&piece);
+            self.disk.put_piece(hash, piece);
+            hash
+        };
+        let pieces = first.into_iter().map(store).chain(rest).collect();
+        Ok(Certified::by_follower(Arc::new(Manifest { header: whole.header.clone(), pieces })))
+    }
+
+    /// Restoring must take no decision back, unless the state is wrong. A chain that has passed the snapshot by is a
+    /// forked ledger's.
+    fn would_install(&self, tree: &Tree, Manifest { header, .. }: &Manifest) -> bool {
+        match self.snapshots.has_diverged() {
+            true => self.snapshots.ends_divergence(header.draft.height),
+            false => header.draft.height > tree.root().height() && !tree.contains(&header.hash()),
+        }
+    }
+
+    fn download(&mut self, around: &Surroundings, snapshot: Certified) {
+        // Reading finds the damaged ones, which then count as absent.
+        snapshot.manifest.pieces.iter().for_each(|hash| drop(self.disk.piece(hash)));
+        self.snapshots.begin_download(snapshot, around.cx.now.monotonic);
+        self.review_pieces();
+    }
+
+    /// Returns whether it was the last that was wanted.
+    pub fn on_piece(&mut self, around: &mut Surroundings, from: Identity, piece: Bytes) -> bool {
+        if self.wanted_pieces.is_empty() {
+            return false;
+        }
+        let hash = Hash::of_bulk(&piece);
+        if !self.wanted_pieces.receive(&hash) {
+            return false;
+        }
+        self.snapshots.note_progress(around.cx.now.monotonic);
+        self.disk.put_piece(hash, piece);
+        self.ask_for_piece(around, Some(from));
+        self.wanted_pieces.is_empty()
+    }
+
+    /// Asks for one more piece, of a peer that has just delivered or else of the next in turn.
+    fn ask_for_piece(&mut self, around: &mut Surroundings, peer: Option<Identity>) -> Option<()> {
+        let hash = self.wanted_pieces.next()?;
+        let peer = peer.unwrap_or_else(|| around.fetcher.next_peer(around.cx, around.detector));
+        self.wanted_pieces.note_asked(hash, peer, around.cx.now.monotonic);
+        around.outbox.send([peer], Message::FetchPiece(hash));
+        Some(())
+    }
+
+    /// Ends a download that has stalled, is of no more use, or is whole. Returns it in the last case, to be installed.
+    pub fn end_download(&mut self, around: &mut Surroundings) -> Option<Certified> {
+        let now = around.cx.now.monotonic;
+        self.wanted_pieces.expire(now).into_iter().for_each(|peer| around.fetcher.pass_over(peer));
+        let manifest = &self.snapshots.downloading()?.manifest;
+        let whole = !manifest.pieces.iter().any(|piece| self.wanted_pieces.contains(piece));
+        let useful = self.would_install(around.chain.tree(), manifest);
+        if whole && useful {
+            return self.snapshots.end_download();
+        } else if !useful || self.snapshots.has_stalled(now) {
+            self.snapshots.end_download();
+            self.resume_own_download(around);
+        }
+        None
+    }
+
+    /// If damage kept the disk's own certified snapshot from being restored, that follows once it is repaired.
+    pub fn resume_own_download(&mut self, around: &mut Surroundings) {
+        self.review_pieces();
+        let tree = around.chain.tree();
+        let awaited = |own: &&Certified| self.wanted_pieces.own() > 0 && self.would_install(tree, &own.manifest);
+        if let Some(own) = self.snapshots.certified().filter(awaited).cloned() {
+            self.download(around, own);
+        }
+    }
+
+    /// Keeps the questions for pieces going.
+    pub fn ask_for_pieces(&mut self, around: &mut Surroundings) {
+        let now = around.cx.now.monotonic;
+        if self.snapshots.needs_offer(now) {
+            // No piece has this hash, so the peer answers with its snapshot.
+            let peer = around.fetcher.next_peer(around.cx, around.detector);
+            self.snapshots.note_offer_asked(peer, now);
+            around.outbox.send([peer], Message::FetchPiece(Hash::ZERO));
+        }
+        while self.ask_for_piece(around, None).is_some() {}
+    }
+
+    /// The records to replay once a snapshot at `height` is installed. After a divergence the blocks above it are in the
+    /// tree already, and are executed again.
+    pub fn logged_above(&self, tree: &Tree, height: Height) -> Vec<Position> {
+        let mut nodes: Vec<_> = tree.nodes().filter(|node| node.hash != tree.root().hash).collect();
+        nodes.retain(|node| self.snapshots.has_diverged() && node.height() > height);
+        nodes.sort_by_key(|node| node.height());
+        self.archive.positions_above(height).chain(nodes.into_iter().flat_map(Node::positions)).collect()
+    }
+
+    pub fn on_installed(&mut self, around: &mut Surroundings, snapshot: Certified, logged: Vec<Position>) {
+        self.stranded.replay_later(logged);
+        around.outbox.emit(Output::Restored);
+        self.certify(around, snapshot);
+        around.fetcher.finish();
+    }
+
+    pub fn has_pieces(&mut self, manifest: &Manifest) -> bool {
+        manifest.pieces.iter().all(|hash| self.disk.has_piece(hash))
+    }
+
+    /// Replaces the state and the tree with a snapshot whose pieces are on disk.
+    pub fn restore(
+        &mut self,
+        outbox: &mut Outbox,
+        app: &mut dyn Application,
+        chain: &mut Chain,
+        manifest: &Arc<Manifest>,
+    ) -> bool {
+        let mut read = 0;
+        let mut pieces = self.disk.pieces_in_order(&manifest.pieces).inspect(|_| read += 1);
+        let restored = app.restore(&manifest.header, &mut pieces);
+        drop(pieces);
+        if let Err(problem) = restored {
+            outbox.note(Note::BadSnapshot(format!("after {read} of {} pieces: {problem}", manifest.pieces.len())));
+            return false;
+        }
+        let height = manifest.header.draft.height;
+        chain.restart_at(manifest.header.clone());
+        self.archive = Archive::above(height);
+        self.stranded.release(&manifest.header.hash());
+        self.stranded.drop_up_to(height);
+        self.snapshots.on_restored(manifest);
+        true
+    }
+}

@@ -1,0 +1,187 @@
+//! All that a replica has on its disk: the log, the settled blocks in it, and snapshots. Nothing else writes there.
+
+mod download;
+mod repair;
+mod replay;
+mod snapshots;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use chimera_types::{Application, Block, Disk, Hash, Header, Height, LedgerId, Position, Views};
+
+pub(crate) use self::download::Offer;
+pub use self::repair::Repairs;
+pub(crate) use self::replay::{Refused, Replayed};
+use crate::context::Context;
+use crate::extracts::Sources;
+use crate::facts::{distinct, highest_quorums};
+use crate::outbox::Outbox;
+use crate::pacemaker::Pacemaker;
+use crate::peers::FailureDetector;
+use crate::penalties::Penalties;
+use crate::rejoin::Rejoin;
+use crate::safety::chain::Chain;
+use crate::safety::tree::Tree;
+use crate::safety::voter::Voter;
+use crate::sync::{Ancestry, Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Snapshots, WantedPieces};
+use crate::wal::{Stranded, Survey, Wal};
+use crate::{Message, Record};
+
+pub(crate) struct Storage<D> {
+    disk: D,
+    wal: Wal,
+    /// While the log is replayed: the position of the record in hand, which must not be appended again.
+    replaying: Option<Position>,
+    stranded: Stranded,
+    archive: Archive,
+    snapshots: Snapshots,
+    wanted_pieces: WantedPieces,
+}
+
+/// What storage reads and changes, when it replaces what is on the disk.
+pub(crate) struct Surroundings<'a> {
+    pub cx: &'a Context,
+    pub voter: &'a Voter,
+    pub rejoin: &'a Rejoin,
+    pub pacemaker: &'a Pacemaker,
+    pub detector: &'a FailureDetector,
+    /// This replica has caught up with every ledger since it started.
+    pub has_started: bool,
+    pub outbox: &'a mut Outbox,
+    pub app: &'a mut dyn Application,
+    pub chain: &'a mut Chain,
+    pub fetcher: &'a mut Fetcher,
+    pub ancestry: &'a mut Ancestry,
+    pub penalties: &'a mut Penalties,
+}
+
+impl<D: Disk> Storage<D> {
+    /// It appends nothing until [`Storage::end_replay`].
+    pub fn new(disk: D, survey: &Survey) -> Storage<D> {
+        Storage {
+            disk,
+            wal: Wal::new(survey.repaired.clone()),
+            replaying: Some(0),
+            stranded: Stranded::default(),
+            archive: Archive::default(),
+            snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
+            wanted_pieces: WantedPieces::default(),
+        }
+    }
+
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
+    pub fn into_disk(self) -> D {
+        self.disk
+    }
+
+    pub fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
+    }
+
+    pub fn wanted_pieces(&self) -> &WantedPieces {
+        &self.wanted_pieces
+    }
+
+    pub fn stranded(&self) -> &Stranded {
+        &self.stranded
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.replaying.is_some()
+    }
+
+    pub fn log(&mut self, record: Record) -> Position {
+        self.replaying.unwrap_or_else(|| self.wal.append(&record, &mut self.disk))
+    }
+
+    /// Logs a block that has been executed, unless the log had it already.
+    pub fn log_block(&mut self, hash: &Hash, block: &Arc<Block>) -> Position {
+        self.stranded.release(hash).unwrap_or_else(|| self.log(Record::Block(block.clone())))
+    }
+
+    /// A block can't be had, or is invalid.
+    pub fn give_up_on(&mut self, block: &Hash) {
+        self.stranded.abandon(block);
+    }
+
+    pub fn log_votes(&mut self, cx: &Context, chain: &Chain, voter: &Voter, rejoin: &Rejoin) -> Position {
+        let best = cx.mine().iter().filter_map(|&ledger| chain.best(ledger));
+        let polkas = distinct(best.chain(self.stranded.polkas()));
+        let sealed = distinct(cx.ledgers().iter().filter_map(|&ledger| chain.unverified(ledger)));
+        self.log(Record::Voter { votes: voter.record().clone(), lost: rejoin.lost_ledgers(), polkas, sealed })
+    }
+
+    /// Logs all that outlives blocks again, and returns where that begins.
+    fn restate(&mut self, around: &Surroundings) -> Position {
+        let cx = around.cx;
+        let first = self.log_votes(cx, around.chain, around.voter, around.rejoin);
+        let certified = self.snapshots.certified().cloned();
+        let snapshot = certified.map(|own| [Record::Snapshot(own.manifest), Record::Quorum(own.quorum)]);
+        let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
+        records.extend(cx.sets().history().into_iter().map(Record::Handover));
+        records.extend(cx.members.rivals().cloned().map(Record::Rival));
+        let quorums = distinct(highest_quorums(cx, around.chain, around.pacemaker));
+        records.extend(quorums.into_iter().map(Record::Quorum).chain(self.wal.repairs()));
+        records.into_iter().for_each(|record| _ = self.log(record));
+        first
+    }
+
+    /// Archives the blocks up to the next root, and has a snapshot written of the last that was frozen for one.
+    pub fn on_settled(&mut self, outbox: &mut Outbox, chain: &mut Chain, (height, root): (Height, Hash)) {
+        let settled = chain.tree().ancestry([root], chain.tree().root().height());
+        // Below a merge, a block may be no root for the blocks that follow.
+        let frozen = settled.iter().take_while(|node| !node.draft().is_merge()).find(|node| node.frozen.is_some());
+        let frozen = frozen.map(|node| node.hash);
+        for node in settled.iter().rev() {
+            self.archive.add_block(node.height(), node.hash, node.position);
+            node.decisions.iter().for_each(|decision| self.archive.add_decision(node.height(), decision.position));
+        }
+        if let Some(hash) = frozen {
+            self.queue_snapshot(outbox, chain, hash);
+        }
+        self.stranded.drop_up_to(height);
+    }
+
+    /// The answer for a peer that asks for the blocks `above` a height, on the way to `block`.
+    pub fn answer_fetch(&mut self, cx: &Context, tree: &Tree, above: Height, block: Option<Hash>) -> Message {
+        let (mut blocks, mut quorums, mut bytes) = (Vec::new(), Vec::new(), 0);
+        // Damage may have kept this replica from restoring its snapshot, most of which it can still serve.
+        let unrestored = Some(self.snapshots.certified_height()).filter(|&height| height > tree.root().height());
+        if above < unrestored.unwrap_or(self.archive.floor()) {
+            return self.snapshots.offer().unwrap_or(Message::Blocks { blocks, quorums, settled_to: 0 });
+        } else if above < tree.root().height() {
+            return self.archive.read_above(above, &mut self.disk);
+        }
+        let nodes = block.map_or_else(Vec::new, |block| tree.ancestry([block], above));
+        for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
+            blocks.push(node.block.clone());
+            // The asker will serve a long solo chain from its log one day, and needs decisions along it for that.
+            let solo = node.draft().links.len() < cx.ledgers().len() && quorums.is_empty();
+            quorums.extend(node.decisions.first().filter(|_| solo).map(|decision| decision.quorum.clone()));
+            bytes += borsh::object_length(&node.block).unwrap_or(FETCH_BYTES_MAX);
+            if bytes >= FETCH_BYTES_MAX {
+                break;
+            }
+        }
+        Message::Blocks { blocks, quorums, settled_to: 0 }
+    }
+
+    pub fn headers_below(&mut self, tree: &Tree, ledger: LedgerId, top: (Hash, Height)) -> Vec<Header> {
+        self.archive.headers_below(tree, &mut self.disk, ledger, top)
+    }
+
+    /// A piece, or else the newest snapshot, since the asker's may be too old.
+    pub fn answer_fetch_piece(&mut self, hash: &Hash) -> Option<Message> {
+        self.disk.piece(hash).map(Message::Piece).or_else(|| self.snapshots.offer())
+    }
+
+    /// What followers' extracts are made from.
+    pub fn sources<'a>(&'a mut self, views: &'a mut dyn Views, tree: &'a Tree) -> Sources<'a, D> {
+        Sources { views, tree, snapshots: &self.snapshots, disk: &mut self.disk }
+    }
+}

@@ -1,0 +1,127 @@
+//! Reads the log back, at a start and wherever a hole had stopped that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_types::{Block, Disk, Hash, Height, Kind, Position, Quorum};
+
+use super::Storage;
+use crate::acceptor::Chains;
+use crate::safety::chain::Chain;
+use crate::safety::tree::Tree;
+use crate::safety::voter::Voter;
+use crate::sync::{Archive, Certified};
+use crate::wal::Survey;
+use crate::{OpenError, Payer, Record};
+
+/// The logged blocks that this program finds invalid, and their descendants, with the height of the first.
+pub(crate) type Refused = BTreeMap<Hash, Height>;
+
+/// A record that can be acted on now.
+pub(crate) enum Replayed {
+    /// Its parents are in the tree.
+    Block(Hash, Arc<Block>),
+    Quorum(Quorum),
+    Payer(Hash, Payer),
+}
+
+impl<D: Disk> Storage<D> {
+    pub fn recall_snapshots(&mut self, survey: &Survey) {
+        for (manifest, quorum) in survey.certified() {
+            self.snapshots.set_certified(Certified { manifest: manifest.clone(), quorum: quorum.clone() });
+        }
+    }
+
+    /// Damage may have left only a snapshot that has no quorum. Peers can't take that, so they need the blocks below it.
+    pub fn archive_blocks_below_base(&mut self, tree: &Tree, survey: &Survey) {
+        let heights = self.snapshots.certified_height() + 1..=tree.root().height();
+        if heights.is_empty() {
+            return;
+        }
+        self.archive = Archive::patchy_above(self.snapshots.certified_height());
+        for &(position, _) in &survey.chain {
+            match Record::read(&mut self.disk, position) {
+                Some(Record::Block(block)) if heights.contains(&block.header.draft.height) => {
+                    self.archive.add_block(block.header.draft.height, block.header.hash(), position);
+                }
+                Some(Record::Quorum(Quorum { statement, .. }))
+                    if statement.kind == Kind::TwoA && heights.contains(&statement.height) =>
+                {
+                    self.archive.add_decision(statement.height, position);
+                }
+                _ => {}
+            }
+        }
+        self.find_holes((tree.root().height(), tree.root().hash));
+    }
+
+    /// The next record that had to wait for a block, and no longer does.
+    pub fn next_unstranded(&mut self) -> Option<Position> {
+        self.stranded.next_due()
+    }
+
+    /// `None` for a record that is of no use, or must wait for a block.
+    pub fn read_back(
+        &mut self,
+        tree: &Tree,
+        position: Position,
+        refused: &mut Refused,
+    ) -> Result<Option<Replayed>, OpenError> {
+        self.replaying = self.replaying.and(Some(position));
+        let Some(bytes) = self.disk.read(position) else { return Ok(None) };
+        Ok(match borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))? {
+            Record::Block(block) => {
+                let (hash, height) = (block.header.hash(), block.header.draft.height);
+                if height <= tree.root().height() || tree.contains(&hash) {
+                    return Ok(None);
+                }
+                let parents = || block.header.draft.links.iter().map(|link| link.parent);
+                if let Some(first) = parents().find_map(|parent| refused.get(&parent).copied()) {
+                    refused.insert(hash, first);
+                    return Ok(None);
+                }
+                self.stranded.insert(hash, height, position, parents().filter(|parent| !tree.contains(parent)));
+                let is_due = parents().all(|parent| tree.contains(&parent));
+                is_due.then_some(Replayed::Block(hash, block))
+            }
+            Record::Quorum(quorum) if !self.stranded.attach(&quorum.statement.block, position) => {
+                if let Some(&height) = refused.get(&quorum.statement.block) {
+                    return Err(OpenError::Mismatch { height });
+                }
+                Some(Replayed::Quorum(quorum))
+            }
+            Record::Payer(block, payer) if !self.stranded.attach(&block, position) => {
+                Some(Replayed::Payer(block, payer))
+            }
+            _ => None,
+        })
+    }
+
+    /// Keeps the log's votes and polkas, whose blocks may yet have to be fetched.
+    pub fn keep_votes(&mut self, tree: &Tree, survey: &Survey) {
+        self.stranded.keep_polkas(survey.polkas.clone());
+        self.stranded.keep_votes(survey.votes.iter().copied().filter(|(_, vote)| vote.height >= tree.root().height()));
+    }
+
+    /// Tells the voter of the logged votes whose blocks are here now. Returns the logged polkas that are still needed.
+    ///
+    /// This log may have the only polka behind its lock, and without that nobody could unlock it. So the polka stays in
+    /// the record of votes until the chain has one as high.
+    pub fn recall_votes(&mut self, chain: &Chain, voter: &mut Voter) -> Vec<Quorum> {
+        for (ledger, vote) in self.stranded.take_votes(|block| chain.tree().contains(block)) {
+            voter.on_replayed(chain, ledger, vote);
+        }
+        let is_needed = |Quorum { statement, .. }: &&Quorum| {
+            let is_unproven = |ledger| voter.votes(ledger).lock > chain.polka(ledger);
+            statement.height > chain.tree().root().height()
+                && statement.ballot.ledgers().any(|l| is_unproven(l) && chain.would_raise(statement, l))
+        };
+        let polkas: Vec<_> = self.stranded.polkas().iter().filter(is_needed).cloned().collect();
+        self.stranded.keep_polkas(polkas.clone());
+        polkas
+    }
+
+    pub fn end_replay(&mut self) {
+        self.replaying = None;
+    }
+}

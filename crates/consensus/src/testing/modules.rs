@@ -1,0 +1,144 @@
+//! A validator's modules with nothing to route between them, for the tests of those that read or change several.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use chimera_types::{Damage, Disk, Hash, Position};
+
+use super::{A, B, Forest, Stub, context};
+use crate::acceptor::Acceptor;
+use crate::context::Context;
+use crate::credentials::Credentials;
+use crate::executor::Executor;
+use crate::extracts::Extracts;
+use crate::followers::Followers;
+use crate::mempool::Mempool;
+use crate::offers::Offers;
+use crate::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::pacemaker::Pacemaker;
+use crate::peers::FailureDetector;
+use crate::penalties::Penalties;
+use crate::quota::Quota;
+use crate::rejoin::Rejoin;
+use crate::safety::chain::Chain;
+use crate::safety::voter::Voter;
+use crate::storage::{Storage, Surroundings};
+use crate::sync::{Ancestry, Fetcher};
+use crate::wal::Survey;
+use crate::{Record, Standing};
+
+/// A disk that keeps only records.
+#[derive(Default)]
+pub(crate) struct Log {
+    records: Vec<Bytes>,
+    pub damage: Damage,
+}
+
+impl Disk for Log {
+    fn recovered(&mut self) -> Vec<Position> {
+        (0..self.records.len() as Position).collect()
+    }
+
+    fn take_damage(&mut self) -> Damage {
+        std::mem::take(&mut self.damage)
+    }
+
+    fn append(&mut self, record: Bytes) -> Position {
+        self.records.push(record);
+        self.records.len() as Position - 1
+    }
+
+    fn read(&mut self, position: Position) -> Option<Bytes> {
+        self.records.get(position as usize).cloned()
+    }
+
+    fn drop_before(&mut self, _: Position) {}
+
+    fn put_piece(&mut self, _: Hash, _: Bytes) {}
+
+    fn has_piece(&mut self, _: &Hash) -> bool {
+        false
+    }
+
+    fn piece(&mut self, _: &Hash) -> Option<Bytes> {
+        None
+    }
+
+    fn keep_pieces(&mut self, _: BTreeSet<Hash>) {}
+}
+
+pub(crate) struct Modules {
+    pub cx: Context,
+    pub outbox: Outbox,
+    pub app: Stub,
+    pub ancestry: Ancestry,
+    pub chain: Chain,
+    pub credentials: Credentials,
+    pub detector: FailureDetector,
+    pub executor: Executor,
+    pub extracts: Extracts,
+    pub fetcher: Fetcher,
+    pub followers: Followers,
+    pub mempool: Mempool,
+    pub offers: Offers,
+    pub overlay: Overlay,
+    pub pacemaker: Pacemaker,
+    pub penalties: Penalties,
+    pub quota: Quota,
+    pub rejoin: Rejoin,
+    pub storage: Storage<Log>,
+    pub voter: Voter,
+}
+
+impl Modules {
+    /// Those of the process with this key, which is ready to vote and has executed a chain of joint blocks.
+    pub fn with_blocks<const COUNT: usize>(index: u8) -> (Modules, [Hash; COUNT]) {
+        let (cx, mut forest) = (context(index), Forest::new());
+        let mut tip = forest.root();
+        let blocks = [(); COUNT].map(|()| {
+            tip = forest.joint(tip, cx.now.wall_ms);
+            tip
+        });
+        let mut storage = Storage::new(Log::default(), &Survey::default());
+        storage.end_replay();
+        let modules = Modules {
+            outbox: Outbox::default(),
+            app: Stub::default(),
+            ancestry: Ancestry::default(),
+            credentials: Credentials::default(),
+            detector: FailureDetector::default(),
+            executor: Executor::new(&cx, &forest.tree),
+            chain: Chain::new(forest.tree),
+            extracts: Extracts::default(),
+            fetcher: Fetcher::default(),
+            followers: Followers::default(),
+            mempool: Mempool::default(),
+            offers: Offers::new(&cx),
+            overlay: Overlay::new(&cx),
+            pacemaker: Pacemaker::new(&cx),
+            penalties: Penalties::default(),
+            quota: Quota::new(cx.config.timing.allowance, 2),
+            rejoin: Rejoin::new(Hash::ZERO, [A, B].map(|ledger| (ledger, Standing::Ready)).into()),
+            storage,
+            voter: Voter::from_log(Acceptor::default(), cx.ledgers()),
+            cx,
+        };
+        (modules, blocks)
+    }
+
+    pub fn records(&mut self) -> Vec<Record> {
+        let disk = self.storage.disk_mut();
+        disk.recovered().into_iter().filter_map(|position| Record::read(disk, position)).collect()
+    }
+
+    pub fn with_storage(&mut self, step: impl FnOnce(&mut Storage<Log>, &mut Surroundings)) {
+        let Modules { storage, cx, voter, rejoin, pacemaker, detector, outbox, app, chain, fetcher, .. } = self;
+        let (ancestry, penalties, has_started) = (&mut self.ancestry, &mut self.penalties, true);
+        #[rustfmt::skip]
+        let around = &mut Surroundings {
+            cx, voter, rejoin, pacemaker, detector, has_started, outbox, app, chain, fetcher, ancestry, penalties,
+        };
+        step(storage, around);
+    }
+}

@@ -1,0 +1,265 @@
+//! Casts this validator's votes: asks the voter's rules, logs what they allow, and sends it.
+
+use std::collections::VecDeque;
+
+use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Quorum, SetId, Statement, Vote};
+
+use crate::acceptor::{Mark, require};
+use crate::context::Context;
+use crate::executor::Executor;
+use crate::offers::Offers;
+use crate::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::pacemaker::Pacemaker;
+use crate::penalties::Penalties;
+use crate::quota::Quota;
+use crate::rejoin::Rejoin;
+use crate::safety::certs::{Signed, Verified};
+use crate::safety::chain::Chain;
+use crate::safety::voter::{Candidate, Cast, Voter, is_over_a_third};
+use crate::storage::Storage;
+use crate::{Message, Note, Output, Proposal, Record, VoteRefusal, authenticators};
+
+pub(crate) struct Voting<'a, D> {
+    pub cx: &'a Context,
+    pub chain: &'a Chain,
+    pub pacemaker: &'a Pacemaker,
+    pub overlay: &'a Overlay,
+    pub rejoin: &'a Rejoin,
+    pub quota: &'a Quota,
+    pub executor: &'a Executor,
+    pub outbox: &'a mut Outbox,
+    pub voter: &'a mut Voter,
+    pub offers: &'a mut Offers,
+    pub penalties: &'a mut Penalties,
+    pub storage: &'a mut Storage<D>,
+}
+
+/// The [`Voting`] of anything that has those modules as fields.
+macro_rules! voting {
+    ($owner:expr) => {
+        $crate::voting::Voting {
+            cx: &$owner.cx,
+            chain: &$owner.chain,
+            pacemaker: &$owner.pacemaker,
+            overlay: &$owner.overlay,
+            rejoin: &$owner.rejoin,
+            quota: &$owner.quota,
+            executor: &$owner.executor,
+            outbox: &mut $owner.outbox,
+            voter: &mut $owner.voter,
+            offers: &mut $owner.offers,
+            penalties: &mut $owner.penalties,
+            storage: &mut $owner.storage,
+        }
+    };
+}
+pub(crate) use voting;
+
+impl<D: Disk> Voting<'_, D> {
+    /// The ballot's ledgers that this validator belongs to, if it may vote for them all.
+    fn voting_for(&self, ballot: &Ballot) -> Result<Vec<LedgerId>, VoteRefusal> {
+        let cx = self.cx;
+        let member = |id: &&SetId| match cx.sets().latest(id.ledger).id == **id {
+            true => cx.mine().contains(&id.ledger),
+            false => cx.sets().get(**id).is_some_and(|set| set.weight_of(&cx.me) > 0),
+        };
+        let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
+        require(mine.iter().all(|&ledger| self.rejoin.is_ready(ledger)), VoteRefusal::Rejoining)?;
+        let shunned = if cx.members.has_rivals() { VoteRefusal::RivalSets } else { VoteRefusal::Overdrawn };
+        require(!self.quota.shuns(cx, ballot), shunned).map(|()| mine)
+    }
+
+    /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.
+    pub fn vote_on_offers(&mut self, app: &impl Application) {
+        let (cx, tree) = (self.cx, self.chain.tree());
+        for &ledger in cx.ledgers() {
+            let (mut offers, mut waiting) = (self.offers.take(ledger), VecDeque::new());
+            while let Some(offer) = offers.pop_front() {
+                let Some(node) = tree.get(&offer.block) else {
+                    waiting.extend(Some(offer).filter(|offer| offer.height > tree.root().height()));
+                    continue;
+                };
+                let ballot = &offer.ballot;
+                if !self.pacemaker.is_current(cx, ballot) || !ballot.ledgers().any(|l| cx.mine().contains(&l)) {
+                    continue;
+                }
+                // A proposal that was sent again may come after its descendants' decision.
+                if offer.height < self.chain.decided_in(ballot) || node.unchecked {
+                    continue;
+                }
+                // A vote on an empty block's child covers it too.
+                let is_child = |next: &Statement| tree.extends(ledger, &next.block, &offer.block);
+                if node.block.entries.is_empty()
+                    && offers.front().is_some_and(is_child)
+                    && offer.height <= self.executor.pad_to(ledger)
+                {
+                    continue;
+                }
+                if !self.overlay.rests(cx, ballot) && self.vote_on(app, &offer) {
+                    waiting.clear();
+                } else {
+                    waiting.push_back(offer);
+                }
+            }
+            self.offers.put_back(ledger, waiting);
+        }
+        self.offers.sweep_refusals();
+    }
+
+    /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
+    fn vote_on(&mut self, app: &impl Application, offer: &Statement) -> bool {
+        let verdict = self.voting_for(&offer.ballot).and_then(|mine| match self.one_b(app, offer, &mine, None) {
+            Err(doubt @ (VoteRefusal::TimeAhead | VoteRefusal::TimeBehind | VoteRefusal::WrongRules)) => {
+                let partial_polka = self.checked_partial_polka(offer, &mine).ok_or(doubt)?;
+                self.one_b(app, offer, &mine, Some(partial_polka))
+            }
+            verdict => verdict,
+        });
+        let has_voted = verdict.is_ok();
+        match verdict {
+            Ok(vote) => self.cast(vote),
+            // Its standing says so already.
+            Err(VoteRefusal::Rejoining) => {}
+            Err(refusal) => self.offers.on_refusal(self.outbox, offer, refusal),
+        }
+        has_voted
+    }
+
+    fn one_b(
+        &mut self,
+        app: &impl Application,
+        vote: &Statement,
+        mine: &[LedgerId],
+        partial_polka: Option<Signed>,
+    ) -> Result<Cast, VoteRefusal> {
+        let (cx, chain) = (self.cx, self.chain);
+        let vouched = chain.blocks_with_quorums().chain([vote.block]);
+        let is_overdrawn = vote.ballot.is_joint() && self.quota.is_overweight(chain.tree(), vouched);
+        self.voter.one_b(&Candidate { cx, chain, app, vote, mine, is_overdrawn, partial_polka })
+    }
+
+    fn checked_partial_polka(&mut self, offer: &Statement, mine: &[LedgerId]) -> Option<Signed> {
+        let cx = self.cx;
+        let votes = self.voter.take_partial_polka(offer).filter(|votes| is_over_a_third(cx, votes, mine))?;
+        let (voters, leader) = (&cx.members.placement(&offer.ballot).committee, cx.members.leader(&offer.ballot));
+        self.penalties.check(cx, leader, || Signed::check(cx.sets(), voters, votes))
+    }
+
+    pub fn on_partial_polka(&mut self, from: Identity, votes: Quorum) {
+        let (cx, ballot) = (self.cx, &votes.statement.ballot);
+        let is_plain = |voters: usize| votes.enclosed.is_empty() && votes.signers.0.len() == voters.div_ceil(8);
+        if self.pacemaker.is_current(cx, ballot)
+            && from == cx.members.leader(ballot)
+            && is_plain(cx.members.placement(ballot).committee.members().len())
+        {
+            self.voter.on_partial_polka(votes);
+        }
+    }
+
+    /// Sends a 2a on a real polka whose block is in the tree, and logs the polka. Returns whether the rules allowed it.
+    pub fn lock_on(&mut self, polka: &Statement, record: Record) -> bool {
+        let mine = self.voting_for(&polka.ballot).unwrap_or_default();
+        let vote = (!self.storage.is_replaying()).then(|| self.voter.two_a(self.chain, polka, &mine));
+        let Some(vote) = vote.flatten() else { return false };
+        self.storage.log(record);
+        self.cast(vote);
+        true
+    }
+
+    /// Once a validator has reported its lock to a new leader, only that leader may ask it for a lower 2a.
+    pub fn lock_in_view(&mut self, polka: &Verified) {
+        let view = (polka.statement().ballot.term, polka.statement().ballot.round);
+        let is_in_view = |&ledger: &LedgerId| !self.cx.mine().contains(&ledger) || self.pacemaker.view(ledger) == view;
+        if polka.ledgers().iter().all(is_in_view) {
+            self.lock_on(polka.statement(), Record::Quorum(polka.quorum().clone()));
+        }
+    }
+
+    /// A solo leader attaches the joint polka that it builds on, so that its ledger may still decide in that ballot.
+    pub fn lock_late(&mut self, proposal: &Proposal) {
+        for Quorum { statement, .. } in proposal.quorums.iter().filter(|_| !proposal.ballot.is_joint()) {
+            let verified = self.chain.tree().get(&statement.block).and_then(|node| node.joint_polka.clone());
+            if let Some(polka) = verified.filter(|known| known.statement == *statement)
+                && self.cx.mine().iter().any(|&ledger| self.voter.votes(ledger).lock < Mark::of(statement, ledger))
+                && self.lock_on(statement, Record::Quorum(polka))
+            {
+                self.outbox.note(Note::LateTwoA);
+            }
+        }
+    }
+
+    fn cast(&mut self, vote: Cast) {
+        self.log_votes();
+        self.send(vote.into_statement());
+    }
+
+    pub fn log_votes(&mut self) {
+        self.storage.log_votes(self.cx, self.chain, self.voter, self.rejoin);
+    }
+
+    /// Sends the highest votes of a ballot again.
+    pub fn repeat(&mut self, ballot: &Ballot) {
+        let mine = self.voting_for(ballot).unwrap_or_default();
+        for kind in [Kind::OneB, Kind::TwoA] {
+            let highest = |&ledger: &LedgerId| {
+                let votes = self.voter.votes(ledger);
+                let mark = if kind == Kind::OneB { votes.voted } else { votes.lock };
+                mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map(|mark| (mark.height, mark.block))
+            };
+            let Some((height, block)) = mine.first().and_then(highest) else { continue };
+            let sets = self.chain.tree().get(&block).map_or_else(Vec::new, |node| node.draft().sets());
+            // One signature counts for all of this validator's ledgers, so each must have that vote on record.
+            if mine.iter().all(|ledger| highest(ledger) == Some((height, block)))
+                && ballot.sets.iter().all(|set| sets.contains(set))
+            {
+                self.send(Statement { kind, ballot: ballot.clone(), height, block });
+            }
+        }
+    }
+
+    /// Signs a statement and sends it to the aggregators, once the log is synced.
+    pub fn send(&mut self, statement: Statement) {
+        let mut aggregators = Vec::new();
+        for ledger in statement.ballot.ledgers() {
+            aggregators.extend(&self.overlay.route(ledger).aggregators);
+            aggregators.push(self.pacemaker.leader(self.cx, ledger));
+        }
+        let vote = sign(self.cx, statement);
+        aggregators.sort_unstable();
+        aggregators.dedup();
+        for aggregator in aggregators {
+            let message = Message::Vote(vote.clone(), authenticators::make(self.cx, &aggregator, &vote.statement));
+            self.outbox.emit(Output::Send { to: vec![aggregator], message, durable: true });
+        }
+    }
+}
+
+pub(crate) fn sign(cx: &Context, statement: Statement) -> Vote {
+    let network = &cx.config.network;
+    let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
+    Vote { statement, share }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{A, Modules, one_b};
+
+    #[test]
+    fn a_vote_waits_until_its_validator_has_rejoined_and_then_for_its_record_in_the_log() {
+        let (mut modules, [block]) = Modules::with_blocks(0);
+        modules.rejoin.start_over(&modules.cx, &mut Outbox::default(), &modules.chain);
+        modules.offers.accept(one_b(1, block), false);
+        voting!(modules).vote_on_offers(&modules.app);
+        assert!(modules.outbox.take().is_empty() && modules.records().is_empty());
+
+        modules.rejoin.finish(A, false);
+        voting!(modules).vote_on_offers(&modules.app);
+        let [Output::Send { message: Message::Vote(vote, _), durable: true, .. }] = &modules.outbox.take()[..] else {
+            panic!("no vote, or one that needn't wait for the log");
+        };
+        assert_eq!(vote.statement, one_b(1, block));
+        assert!(matches!(modules.records()[..], [Record::Voter { .. }]));
+    }
+}
