@@ -20,6 +20,7 @@ mod view;
 mod batcher;
 mod queries;
 
+mod pulls;
 mod workflows;
 
 mod router;

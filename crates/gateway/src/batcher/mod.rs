@@ -10,10 +10,10 @@ use std::time::Instant;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Key};
-use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError};
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
-pub use self::write::Write;
+pub use self::write::{Pulling, Write};
 use crate::admission::{Gate, Permit, Throttle};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -49,6 +49,8 @@ pub struct Batcher {
     busy: bool,
     next_review_ms: u64,
     unanswered: Vec<Unanswered>,
+    /// Bookings that were put off so that they can pull, each with the time that is left.
+    lacking: Vec<(Box<Write>, Reason)>,
 }
 
 /// An operator's write that is certified. Its client waits on, for its effects in other partitions.
@@ -104,6 +106,7 @@ impl Batcher {
             busy: false,
             next_review_ms: 0,
             unanswered: Vec::new(),
+            lacking: Vec::new(),
         }
     }
 
@@ -154,6 +157,10 @@ impl Batcher {
 
     pub fn take_unanswered(&mut self) -> impl Iterator<Item = Unanswered> {
         self.unanswered.drain(..)
+    }
+
+    pub fn take_lacking(&mut self) -> impl Iterator<Item = (Box<Write>, Reason)> {
+        self.lacking.drain(..)
     }
 
     pub fn oldest_sealed_ms(&self) -> Option<u64> {
@@ -314,10 +321,15 @@ impl Batcher {
             let writes = self.batches.remove(&id).map(|batch| batch.writes).unwrap_or_default();
             for (command, mut write) in writes.into_iter().enumerate() {
                 if let Some(reason) = receipts.put_off(entry, command)
-                    && write.is_worth_resending(reason, context)
+                    && (reason.can_be_pulled_for() || write.is_worth_resending(reason, context))
                 {
                     write.put_off_at.get_or_insert(proof.height());
-                    self.queued.push(write);
+                    if reason.can_be_pulled_for() {
+                        write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
+                        self.lacking.push((write, reason));
+                    } else {
+                        self.queued.push(write);
+                    }
                     continue;
                 }
                 self.throttle.finish(write.permit.work());

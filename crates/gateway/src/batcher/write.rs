@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Command;
-use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt};
-use chimera_types::{Height, LedgerId};
+use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
+use chimera_types::{Height, LedgerId, PartitionId};
 
 use crate::admission::Permit;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -24,9 +24,22 @@ pub struct Write {
     pub sealed: Option<Instant>,
     /// The height of the block that first put it off. Anybody who has that batch can send it again.
     pub put_off_at: Option<Height>,
+    pub pulling: Option<Box<Pulling>>,
     /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
     pub reply: Option<Reply>,
     pub permit: Permit,
+}
+
+/// What a booking keeps from one attempt to pull to the next.
+pub struct Pulling {
+    pub seniority: Seniority,
+    pub until: Instant,
+    pub attempts: usize,
+    pub pulls: u32,
+    /// The partitions that will serve it no pull.
+    pub barred: Vec<PartitionId>,
+    /// When last asked, some partition could not yet count the account's units.
+    pub is_cap_unknown: bool,
 }
 
 impl Write {

@@ -206,6 +206,8 @@ impl Read {
             (Operation::Search(search), Some(ledger)) => {
                 let page = app.search(state.at(self.begun_ms), ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
+                let in_all = search.same_units.then(|| app.free_in_all(state.at(self.begun_ms), ledger, &search.pools));
+                outcome.free = in_all.map(|units| Tally::Count(units.len() as u32));
             }
             (Operation::ReadBooking(read), _) => {
                 let booking = match operator.zip(read.account.as_deref()) {

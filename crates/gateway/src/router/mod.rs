@@ -62,6 +62,12 @@ impl Router {
         party.map(|party| &party.gates).ok_or_else(|| self.not_ready(partition))
     }
 
+    /// The ledger's partitions, besides `own`, that are ready for its business.
+    pub fn ready_peers(&self, own: PartitionId, ledger: LedgerId) -> Vec<PartitionId> {
+        let ready = self.routes.iter().filter(|(_, route)| route.is_ready(Some(ledger)));
+        ready.map(|(partition, _)| partition as PartitionId).filter(|&partition| partition != own).collect()
+    }
+
     pub fn connected(&self) -> Connected {
         self.shared.node().map(|node| node.connected().clone()).unwrap_or_default()
     }

@@ -11,13 +11,14 @@ use std::time::Duration;
 use chimera_consensus::{Now, Output};
 use chimera_node::{Hook, Replica, SharedReplica};
 use chimera_ops::limits::WAIT_MS_MAX;
-use chimera_types::{Height, Identity, Network, PartitionId};
+use chimera_types::{Height, Identity, LedgerId, Network, PartitionId};
 
 use self::flags::Flags;
 use self::report::Reporter;
 use self::roll::Roster;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, Write};
 use crate::errors;
+use crate::pulls::Pulls;
 use crate::queries::{Queries, Task};
 use crate::reply::{Answer, Outbox};
 use crate::router::{Job, Router};
@@ -43,6 +44,7 @@ pub struct Service {
 struct Parts {
     /// One for each key that may write in the partition.
     batchers: Vec<Batcher>,
+    pulls: Pulls,
     queries: Queries<Workflow>,
     reporter: Reporter,
     roster: Roster,
@@ -58,7 +60,8 @@ impl Service {
             let gate = router.route(partition).parties.get(operator)?.gates.writes.clone();
             Some(Batcher::new(&network, partition, author.clone(), secret.clone(), gate))
         });
-        let parts = Parts { batchers: batchers.collect(), era: replica.app().era(), ..Parts::default() };
+        let pulls = Pulls::new(router.shared(), &network, partition);
+        let parts = Parts { batchers: batchers.collect(), pulls, era: replica.app().era(), ..Parts::default() };
         let (flags, outbox, overlooked) = Default::default();
         Service { router: router.clone(), partition, network, parts, flags, outbox, overlooked }
     }
@@ -89,16 +92,26 @@ struct Turn<'a> {
     context: Context<'a>,
 }
 
+fn peers(router: &Router, own: PartitionId) -> impl Fn(LedgerId) -> Vec<PartitionId> {
+    move |ledger| router.ready_peers(own, ledger)
+}
+
+fn batch(batchers: &mut [Batcher], write: Box<Write>, context: &mut Context) {
+    let batcher = batchers.iter_mut().find(|batcher| batcher.operator() == write.operator);
+    batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
+}
+
 impl Turn<'_> {
     fn collect(&mut self) {
-        let (Parts { batchers, queries, reporter, jobs, .. }, context) = (&mut *self.parts, &mut self.context);
+        let (Parts { batchers, pulls, queries, reporter, jobs, .. }, context) = (&mut *self.parts, &mut self.context);
+        let peers = &peers(self.router, context.partition);
         self.router.route(context.partition).inbox.take(jobs);
         for job in jobs.drain(..) {
             match job {
                 Job::Write(write) => {
-                    let batcher = batchers.iter_mut().find(|batcher| batcher.operator() == write.operator);
-                    batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
+                    pulls.screen(write, peers, context).into_iter().for_each(|write| batch(batchers, write, context))
                 }
+                Job::Errand(errand) => pulls.enqueue(errand, peers, context),
                 Job::Query(query) => queries.enqueue(query, context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
             }
@@ -107,12 +120,16 @@ impl Turn<'_> {
     }
 
     fn observe(&mut self, output: &Output) {
-        let (Parts { batchers, queries, roster, .. }, context) = (&mut *self.parts, &mut self.context);
+        let (Parts { batchers, pulls, queries, roster, .. }, context) = (&mut *self.parts, &mut self.context);
         if let Output::RollCall { from, bytes } = output {
             return roster.receive(*from, bytes, context);
         }
+        pulls.observe(output, context);
         for batcher in batchers {
             batcher.observe(output, context);
+            for (write, reason) in batcher.take_lacking() {
+                pulls.begin(write, reason, &peers(self.router, context.partition), context);
+            }
             for write in batcher.take_unanswered() {
                 queries.enqueue(workflows::await_arrival(context.partition, write), context);
             }
@@ -126,10 +143,16 @@ impl Turn<'_> {
     }
 
     fn work(&mut self) {
-        let (Parts { batchers, queries, reporter, roster, era, .. }, context) = (&mut *self.parts, &mut self.context);
+        let (Parts { batchers, pulls, queries, reporter, roster, era, .. }, context) =
+            (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, context) {
             reporter.publish_vitals(roster, context);
+        }
+        pulls.turn(&peers(self.router, context.partition), context);
+        pulls.take_ready().for_each(|write| batch(batchers, write, context));
+        while let Some((partition, forwarded)) = pulls.take_forwarded() {
+            self.router.send(partition, &mut forwarded.map(Job::Errand).collect(), context.outbox);
         }
         let was = std::mem::replace(era, context.replica.app().era());
         for batcher in &mut *batchers {
@@ -154,10 +177,11 @@ impl Drop for Service {
         *route.replica.write() = None;
         route.parties.values().for_each(|party| party.ready.store(false, Relaxed));
         // A gateway goes on running while it starts a partition afresh.
-        let Parts { batchers, queries, .. } = std::mem::take(&mut self.parts);
-        for write in batchers.into_iter().flat_map(Batcher::into_writes) {
+        let Parts { batchers, pulls, queries, .. } = std::mem::take(&mut self.parts);
+        let batched = batchers.into_iter().flat_map(Batcher::into_writes).map(|write| (self.partition, write));
+        for (partition, write) in batched.chain(pulls.into_writes(self.partition)) {
             if let Some(reply) = write.reply {
-                self.outbox.post(reply, Answer::pending(&self.network, self.partition, &write.command.key));
+                self.outbox.post(reply, Answer::pending(&self.network, partition, &write.command.key));
             }
         }
         for query in queries.into_queries() {
@@ -205,9 +229,14 @@ impl Hook for Service {
     }
 
     fn deadline(&self) -> Option<Duration> {
-        let Parts { batchers, queries, reporter, roster, .. } = &self.parts;
-        let others =
-            [queries.deadline_ms(), reporter.deadline_ms(), roster.deadline_ms(), self.overlooked.then_some(0)];
+        let Parts { batchers, pulls, queries, reporter, roster, .. } = &self.parts;
+        let others = [
+            pulls.deadline_ms(),
+            queries.deadline_ms(),
+            reporter.deadline_ms(),
+            roster.deadline_ms(),
+            self.overlooked.then_some(0),
+        ];
         batchers.iter().map(Batcher::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)
     }
 }

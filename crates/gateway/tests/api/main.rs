@@ -4,4 +4,5 @@ mod access;
 mod cluster;
 mod operations;
 mod outages;
+mod pulls;
 mod streams;

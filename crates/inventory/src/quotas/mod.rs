@@ -25,6 +25,8 @@ use crate::storage::Tree;
 use crate::work::RUNS_PER_WORK;
 
 const ITEM_BYTES: u64 = 192;
+/// For this long, what was sent may be on its way, where no partition can give it up.
+const TRANSIT_MS: u64 = 1_000;
 
 /// Numbers the changes of caps. It is a time, so that it goes on growing after a recovery.
 pub type Round = u64;
@@ -57,11 +59,13 @@ impl News {
 struct Share {
     quota: u32,
     charged: u32,
+    /// When this partition last sent some of the account's cap elsewhere.
+    sent_ms: u64,
 }
 
 impl Share {
     fn grown(self, by: u32) -> Share {
-        Share { quota: self.quota.saturating_add(by), charged: self.charged.saturating_add(by) }
+        Share { quota: self.quota.saturating_add(by), charged: self.charged.saturating_add(by), ..self }
     }
 }
 
@@ -199,6 +203,10 @@ impl Side {
                 let remainder = cap.remainder(&account).saturating_add(units.into());
                 let granted = remainder.clamp(0, u32::MAX.into());
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
+                if granted > 0 {
+                    let share = Share { sent_ms: self.pools.time_ms, ..cap.share(&account) };
+                    cap.shares.insert_mut(account.clone(), share);
+                }
                 told.extend((granted > 0).then_some((to, News::Grant(account, granted as u32))));
             }
             News::Grant(account, units) if cap.is_open => {
@@ -219,8 +227,12 @@ impl Side {
         let start = self.summary.unsettled_above(0).unwrap_or(self.block_start);
         let (booked, released) = self.booked_units(pool, if self.partition == self.base { u64::MAX } else { start });
         let charged = (booked.len() + released.without(&booked).len()) as u32;
-        let mut cap =
-            Cap { round, has_older_bookings: charged > 0, first: Share { quota: 0, charged }, ..Cap::default() };
+        let mut cap = Cap {
+            round,
+            has_older_bookings: charged > 0,
+            first: Share { charged, ..Share::default() },
+            ..Cap::default()
+        };
         if self.partition == self.base {
             (cap.awaited, cap.first_remainder) = (self.partitions(), most.into());
         }
@@ -233,6 +245,8 @@ impl Side {
 
     /// Gives up what this partition is charged for an account and doesn't use, and some of its quota, for the sake of
     /// partition `to`. `book` is that of the side's last joint block, and `slot` the side's place in it.
+    ///
+    /// It fails with `Busy` while it can't tell what there is to give, and with `Unsettled` while some may be on its way.
     pub fn return_quota(
         &mut self,
         (account, to): (&str, PartitionId),
@@ -247,7 +261,7 @@ impl Side {
                 result = result.or(Err(Reason::Busy));
                 continue;
             };
-            let ((booked, released), Share { quota, charged }) =
+            let ((booked, released), Share { quota, charged, sent_ms }) =
                 (self.booked_units(pool, unsettled), cap.share(account));
             let own = book.v2.owners.units_of((slot, pool), &cap, book.accounts.get(account).copied());
             let used = own.as_ref().map_or(booked.clone(), |own| own.intersection(&booked));
@@ -255,12 +269,14 @@ impl Side {
             let spared = if to == self.partition { 0 } else { quota.min(count.into()).max(quota / 2) };
             let returned = spared + charged.saturating_sub(quota).saturating_sub(used);
             if returned > 0 || (self.partition == self.base && cap.remainder(account) > 0) {
-                let share = Share { quota: quota - spared, charged: charged - returned };
+                let share = Share { quota: quota - spared, charged: charged - returned, sent_ms: self.pools.time_ms };
                 self.summary.v2.quotas.set_share(pool, account, share);
                 self.tell(self.base, (pool, cap.round), News::Return(account.into(), returned, to));
                 result = Ok(());
             } else if own.is_none() {
                 result = result.or(Err(Reason::Busy));
+            } else if self.pools.time_ms < sent_ms.saturating_add(TRANSIT_MS) && result == Err(Reason::MaxPerAccount) {
+                result = Err(Reason::Unsettled);
             }
         }
         result

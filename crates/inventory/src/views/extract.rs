@@ -1,6 +1,7 @@
 //! The form of an extract, and the tree of hashes that ties it to a header.
 //!
 //! The tree's leaves are the public part, a part for each ledger of the block, and in a joint block one for each account.
+//! A solo block has one for each account that pulls in it.
 //! Every part but the first is salted, so that its hash doesn't show whether it is empty.
 
 use std::sync::Arc;

@@ -236,7 +236,7 @@ impl Inventory {
         };
         let pruned = self.history.note_pruning(&book.records, before.records);
         let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();
-        // Solo blocks have no parts for accounts, so the first block after a merge has every standing.
+        // Solo blocks tell accounts no standings, so the first block after a merge has every standing.
         let standings = self.standings(height <= book.summary.era + 1);
         (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
     }
@@ -274,6 +274,15 @@ impl Inventory {
             }
             let party = Party::Account { holder, is_full: book.full.contains(name) };
             accounts.push(part(Author::Account(name.clone()), own.into(), party));
+        }
+        // In a solo block an account has a part only if it has pulled, and that tells it what became of its pulls.
+        for (author, _) in source.batches.iter().filter(|_| source.book.is_none()) {
+            if let Author::Account(name) = author
+                && accounts.iter().all(|part| part.account() != Some(name))
+            {
+                let party = Party::Account { holder: Holder { name: name.clone(), number: None }, is_full: false };
+                accounts.push(part(author.clone(), Sparse::new().into(), party));
+            }
         }
         let ledger = |(side, legs): (&SideSource, _)| {
             let party = Party::Ledger { end: Var(side.end), pruned: side.pruned, legs };

@@ -306,6 +306,7 @@ fn a_cancellation_that_may_be_voided_returns_no_quota() {
     assert_eq!(book_capped(&mut world, trip("a", 2)), None);
     let chain = world.main();
     split(chain, HOTEL, &[amend("cancel", "n", "a")]);
+    chain.time_ms += 2_000;
     let ask = pull("q", "air+hotel", 1_000_000, Ask::Quota(vec![(PoolDigest::of("room"), 1)]));
     let solo = chain.solo(HOTEL, vec![batch(chain, &[ask])]);
     assert_eq!(refusal(chain, solo), Some(Reason::MaxPerAccount));

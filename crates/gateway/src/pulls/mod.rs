@@ -1,0 +1,139 @@
+//! A booking that lacks units of shared pools, or quota under a cap, fetches them from the ledger's other partitions.
+//!
+//! Such a booking becomes an [`Errand`], which travels between the partitions' services. It looks at what each has, has
+//! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
+//! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
+
+mod errand;
+mod sender;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chimera_consensus::Output;
+use chimera_inventory::plan;
+use chimera_ops::wire::Body;
+use chimera_ops::{BatchSigner, Reason};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use self::errand::Progress;
+pub use self::errand::{Errand, Peers};
+use self::sender::Sender;
+use crate::batcher::Write;
+use crate::reply::Answer;
+use crate::shared::Shared;
+use crate::view::Context;
+
+/// How often errands that wait are looked at for their time's sake.
+const REVIEW_INTERVAL_MS: u64 = 25;
+
+/// The errands that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
+#[derive(Default)]
+pub struct Pulls {
+    senders: BTreeMap<LedgerId, Sender>,
+    #[expect(clippy::vec_box, reason = "errands travel in boxes")]
+    waiting: Vec<Box<Errand>>,
+    next_review_ms: u64,
+    forwarded: Vec<(PartitionId, Box<Errand>)>,
+    #[expect(clippy::vec_box, reason = "writes travel in boxes")]
+    ready: Vec<Box<Write>>,
+}
+
+impl Pulls {
+    pub fn new(shared: &Shared, network: &Arc<Network>, partition: PartitionId) -> Pulls {
+        let sender = |&ledger: &LedgerId| {
+            let (author, secret) = shared.authority.signers.get(&None)?.clone();
+            Some((ledger, Sender::new(ledger, BatchSigner::new(network.clone(), partition, author, secret))))
+        };
+        Pulls { senders: network.ledgers_of(partition).iter().filter_map(sender).collect(), ..Pulls::default() }
+    }
+
+    /// Gives a new write back at once, unless it is a booking that lacks units which it may be able to pull.
+    pub fn screen(&mut self, mut write: Box<Write>, peers: Peers, context: &mut Context) -> Option<Box<Write>> {
+        let (Body::Book(bundle), app) = (&mut write.command.body, context.replica.app()) else { return Some(write) };
+        let Some(advice) = app.advice_for(bundle) else { return Some(write) };
+        bundle.advice = Some(advice.into());
+        let account = context.shared.authority.account.as_deref().unwrap_or_default();
+        if plan(bundle, &app.own_supply(account, bundle, context.wall_ms), &[], 0).is_some() {
+            return Some(write);
+        }
+        self.begin(write, Reason::SoldOut, peers, context);
+        None
+    }
+
+    /// For a booking of this partition that would be refused for this reason.
+    pub fn begin(&mut self, write: Box<Write>, reason: Reason, peers: Peers, context: &mut Context) {
+        self.enqueue(Errand::new(write, reason, peers, context), peers, context);
+    }
+
+    pub fn enqueue(&mut self, mut errand: Box<Errand>, peers: Peers, context: &mut Context) {
+        errand.write.wait_ms += context.now_ms;
+        self.advance(errand, peers, context);
+    }
+
+    fn advance(&mut self, mut errand: Box<Errand>, peers: Peers, context: &mut Context) {
+        let progress = errand.advance(&mut self.senders, peers, context);
+        if !matches!(progress, Progress::Wait) {
+            errand.write.wait_ms = errand.write.wait_ms.saturating_sub(context.now_ms);
+        }
+        match progress {
+            Progress::Wait => self.waiting.push(errand),
+            Progress::Forward(partition) => self.forwarded.push((partition, errand)),
+            Progress::Book => self.ready.push(errand.write),
+            Progress::GiveUp => {
+                let answer = Answer::pending(context.network, errand.home, &errand.write.command.key);
+                errand
+                    .write
+                    .reply
+                    .take()
+                    .into_iter()
+                    .zip([answer])
+                    .for_each(|(reply, answer)| context.answer(reply, answer));
+            }
+        }
+    }
+
+    pub fn observe(&mut self, output: &Output, context: &Context) {
+        self.senders.values_mut().for_each(|sender| sender.observe(output, context));
+        if matches!(output, Output::Executed { .. } | Output::Restored) {
+            self.next_review_ms = 0;
+        }
+    }
+
+    pub fn turn(&mut self, peers: Peers, context: &mut Context) {
+        if !self.waiting.is_empty() && context.now_ms >= self.next_review_ms {
+            self.next_review_ms = context.now_ms + REVIEW_INTERVAL_MS;
+            for mut errand in std::mem::take(&mut self.waiting) {
+                let Errand { write, home, .. } = &mut *errand;
+                // The booking goes on, as one does that is in a batch.
+                if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= context.now_ms) {
+                    context.answer(reply, Answer::pending(context.network, *home, &write.command.key));
+                }
+                self.advance(errand, peers, context);
+            }
+        }
+        self.senders.values_mut().for_each(|sender| sender.turn(context));
+    }
+
+    /// The bookings that are to be sent now, each with the time that is left.
+    pub fn take_ready(&mut self) -> impl Iterator<Item = Box<Write>> {
+        self.ready.drain(..)
+    }
+
+    /// Removes the errands that go on in one partition, if any do.
+    pub fn take_forwarded(&mut self) -> Option<(PartitionId, impl Iterator<Item = Box<Errand>>)> {
+        let &(partition, _) = self.forwarded.first()?;
+        Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, errand)| errand)))
+    }
+
+    pub fn deadline_ms(&self) -> Option<u64> {
+        let review = (!self.waiting.is_empty()).then_some(self.next_review_ms);
+        self.senders.values().filter_map(Sender::deadline_ms).chain(review).min()
+    }
+
+    /// The writes that are still here once the partition has stopped, each with its own partition.
+    pub fn into_writes(self, here: PartitionId) -> impl Iterator<Item = (PartitionId, Box<Write>)> {
+        let errands = self.waiting.into_iter().chain(self.forwarded.into_iter().map(|(_, errand)| errand));
+        errands.map(|errand| (errand.home, errand.write)).chain(self.ready.into_iter().map(move |write| (here, write)))
+    }
+}

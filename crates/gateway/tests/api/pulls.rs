@@ -1,0 +1,101 @@
+//! Units and quotas follow demand, between the hotel's base chain and its partition with rail.
+
+use chimera_ops::{Reason, Status};
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+fn with_rooms_at_home(rooms: &str, rules: Value) -> Cluster {
+    let cluster = Cluster::start();
+    let stock = |ledger, pool, units, partition| json!({"op": "stock", "key": pool, "ledger": ledger, "pool": pool, "units": units, "partition": partition});
+    cluster.commit(RAIL, &stock("rail", "seat", "0-999", SHARED));
+    cluster.commit(HOTEL, &stock("hotel", "room", rooms, "hotel"));
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": rules}));
+    cluster
+}
+
+fn room_alone(key: &str) -> Value {
+    json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]})
+}
+
+/// Sends `count` bookings from each side at once, through two gateways. Returns the rooms sold, and why others weren't.
+fn rush(cluster: &mut Cluster, count: usize) -> (Vec<u16>, Vec<Reason>) {
+    cluster.start_gateway("second", |_| {});
+    cluster.await_ready("second");
+    let send = |gateway: &str| {
+        let keys =
+            (0..count / 2).flat_map(|n| [bundle(&format!("{gateway}-t{n}")), room_alone(&format!("{gateway}-r{n}"))]);
+        let lines: String = keys.map(|op| format!("{}\n", with(op, json!({"wait_ms": 60_000})))).collect();
+        let answers = cluster.call(gateway, ACCOUNT, "/v1/stream", Some(&lines)).into_body();
+        Vec::from_iter(answers.lines().map(|line| serde_json::from_str::<chimera_ops::Outcome>(line).unwrap()))
+    };
+    let outcomes = std::thread::scope(|scope| {
+        let second = scope.spawn(|| send("second"));
+        [send("gateway"), second.join().unwrap()].concat()
+    });
+    assert!(outcomes.len() == 2 * count && outcomes.iter().all(|outcome| outcome.is_final()), "{outcomes:?}");
+    let holds = outcomes.iter().flat_map(|outcome| &outcome.holds).filter(|hold| hold.pool == "room");
+    let mut sold: Vec<_> = holds.flat_map(|hold| hold.units.clone()).collect();
+    sold.sort_unstable();
+    (sold, outcomes.iter().filter_map(|outcome| outcome.reason).collect())
+}
+
+#[test]
+fn the_last_room_goes_back_and_forth_and_is_sold_while_rail_is_dark() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let cancel = |booking: &str, partition| {
+        cluster.commit(
+            ACCOUNT,
+            &json!({"op": "cancel", "key": format!("no {booking}"), "partition": partition, "booking": booking}),
+        )
+    };
+    for round in 0..3 {
+        let (train, alone) = (format!("train {round}"), format!("alone {round}"));
+        let first = cluster.commit(ACCOUNT, &bundle(&train));
+        assert_eq!(cluster.send(&room_alone(&format!("late {round}"))).reason, Some(Reason::SoldOut));
+        cancel(&train, SHARED);
+        cluster.commit(ACCOUNT, &room_alone(&alone));
+        cancel(&alone, "hotel");
+        assert_eq!(cluster.commit(ACCOUNT, &bundle(&train)).height, first.height);
+        assert_eq!(at(&cluster.send(&read_rooms("hotel")), "/free"), json!([0]), "a repeated key pulls nothing");
+    }
+    let hasty = cluster.send(&with(bundle("hasty"), json!({"wait_ms": 0})));
+    assert_eq!(hasty.status, Status::Pending);
+    eventually("it is booked all the same", || at(&cluster.send(&read_rooms(SHARED)), "/booked") == json!([0]));
+    cancel("hasty", SHARED);
+    // A later block settles the cancellation.
+    cancel("nothing", SHARED);
+
+    cluster.stop("r");
+    let mut keys = 0..;
+    eventually("the room is pulled out of the solo partition", || {
+        cluster.send(&room_alone(&format!("dark {:?}", keys.next()))).status == Status::Committed
+    });
+}
+
+#[test]
+fn a_rush_from_both_sides_sells_every_room_once() {
+    let mut cluster = with_rooms_at_home("0-149", json!({"shared": true}));
+    let (sold, reasons) = rush(&mut cluster, 100);
+    assert_eq!((sold, reasons), (Vec::from_iter(0..150), vec![Reason::SoldOut; 50]));
+}
+
+#[test]
+fn a_cap_holds_across_partitions_and_can_be_used_up() {
+    let mut cluster = with_rooms_at_home("0-149", json!({"shared": true, "max_per_account": 31}));
+    let (sold, reasons) = rush(&mut cluster, 30);
+    assert_eq!((sold.len(), reasons), (31, vec![Reason::MaxPerAccount; 29]));
+}
+
+#[test]
+fn a_search_counts_the_units_that_are_free_in_all_of_its_pools() {
+    let cluster = with_rooms_at_home("0-9", json!({}));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "n", "ledger": "hotel", "pool": "next", "units": "7-20", "partition": "hotel"}),
+    );
+    let search =
+        json!({"op": "search", "partition": "hotel", "ledger": "hotel", "pools": ["room", "next"], "same_units": true});
+    assert_eq!(at(&cluster.send(&search), "/free"), 3);
+}
