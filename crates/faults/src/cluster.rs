@@ -118,7 +118,8 @@ impl Cluster {
         let mut command = chimera()?;
         command.args(["validators", "set", "--ledger", ledger, "--dir"]).arg(&self.dir).args(changes);
         let output = command.output().await?;
-        ensure!(output.status.success(), "cannot change validators: {}", String::from_utf8_lossy(&output.stderr));
+        let words = [output.stdout, output.stderr].concat();
+        ensure!(output.status.success(), "cannot change validators: {}", String::from_utf8_lossy(&words));
         Ok(())
     }
 }
