@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use chimera_inventory::View;
-use chimera_ops::{Author, BookingState, Operation, Units};
-use chimera_types::{Height, LedgerId};
+use chimera_ops::{Author, BookingState, Effect, Leaf, Operation, Units};
+use chimera_types::{Draft, Height, LedgerId};
 
 use crate::books::{Booking, Unit, units_of};
+use crate::chains::Known;
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -23,8 +24,8 @@ impl World {
         let (order, height) = (&self.clients.orders[&key], self.books.latest(seat.partition));
         let inventory = self.processes[seat.process].hosts[&seat.partition].replica.app();
         let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) else { return Ok(()) };
-        if !inventory.covers(&order.author)
-            || order.partition != seat.partition
+        if order.partition != seat.partition
+            || !self.covers(seat, &order.author)?
             || inventory.height(None) != height
             || self.may_seem_pruned(&key, seat)
         {
@@ -86,6 +87,49 @@ impl World {
         }
         self.check_overdue_units(seat)?;
         (0..3).try_for_each(|_| self.check_a_booking(seat))
+    }
+
+    /// The units whose bookings the unsettled joint blocks below a solo block have ended, or may have.
+    pub fn freed_without_verdict(&self, solo: &Draft) -> BTreeSet<Unit> {
+        let ledger = solo.links[0].set.ledger;
+        let parent = |draft: &Draft| self.chains.blocks.get(&draft.link(ledger)?.parent);
+        let chain = std::iter::successors(parent(solo), |known| parent(&known.block.header.draft));
+        let trades = |known: &&Known| known.block.header.draft.links.len() > 1 && !known.block.header.draft.is_merge();
+        let (unsettled, settled): (Vec<_>, Vec<_>) =
+            chain.filter(trades).partition(|known| known.block.header.draft.height > solo.settled);
+        let time_ms = |blocks: &[&Known]| blocks.first().map_or(0, |known| known.block.header.draft.time_ms);
+        let operation = |leaf: &Leaf| self.clients.operation(&leaf.key.to_string());
+        let original_of = |key: &str| match self.clients.operation(key) {
+            Some(Operation::Book(book)) => book.replaces.clone(),
+            _ => None,
+        };
+        let ends = |leaf: &Leaf| match (operation(leaf)?, leaf.verdict.effect) {
+            (Operation::Cancel(cancel), Some(Effect::Released)) => Some(cancel.booking.clone()),
+            (Operation::Confirm(confirm), Some(Effect::Confirmed)) => original_of(&confirm.booking),
+            (Operation::Book(book), _) if book.hold_ms.is_none() => book.replaces.clone(),
+            (Operation::Revoke(revoke), _) => revoke.booking.clone(),
+            _ => None,
+        };
+        let is_done = |leaf: &&Leaf| leaf.verdict.reason.is_none();
+        let done = unsettled.iter().chain(&settled).flat_map(|known| &known.leaves).filter(is_done);
+        // A revocation is carried out in its own block or the next.
+        let is_recent = |leaf: &&Leaf| match operation(leaf) {
+            Some(Operation::Revoke(_)) => !unsettled.is_empty(),
+            _ => leaf.height.0 > solo.settled,
+        };
+        let runs_out = |leaf: &&Leaf| {
+            leaf.verdict.expires_ms.is_some_and(|at| (time_ms(&settled)..=time_ms(&unsettled)).contains(&at))
+        };
+        let bookings = done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_))));
+        let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
+        let ended: BTreeSet<_> = done.filter(is_recent).filter_map(ends).chain(expired).collect();
+        // A held replacement ends with its original.
+        let has_ended = |leaf: &&Leaf| {
+            let key = leaf.key.to_string();
+            ended.contains(&key)
+                || (leaf.verdict.expires_ms.is_some() && original_of(&key).is_some_and(|old| ended.contains(&old)))
+        };
+        bookings.filter(has_ended).flat_map(|leaf| units_of(leaf, ledger)).collect()
     }
 
     /// P6: after the moves home, a unit is still away only if it is retired, or some block, decided or not, has booked it there.

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Command;
-use chimera_ops::{Assurance, Author, BatchSigner, Operation, Place, Reason, Receipt};
+use chimera_ops::{Assurance, Author, BatchSigner, Move, Operation, Place, Reason, Receipt, Withdraw};
 use chimera_types::{Entry, Hash, LedgerId, PartitionId};
 
 use crate::ageing::BALLAST;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
+use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Verdict, ensure};
 
@@ -181,12 +182,15 @@ impl World {
             if matches!(sent, Some(Operation::Revoke(revoke)) if revoke.booking.is_some()) && leaf.is_put_off() {
                 continue;
             }
-            let awaits_verdict = self.chains.blocks.values().any(|known| {
-                let joint = &known.block.header.draft;
-                (joint.partition == draft.partition && joint.links.len() > 1)
-                    && (draft.settled + 1..draft.height).contains(&joint.height)
-            });
-            ensure!(awaits_verdict, "P6: {} met unsettled units, and every block is settled", leaf.key);
+            let pools = match sent {
+                Some(Operation::Move(Move { pools, all: false, .. }) | Operation::Withdraw(Withdraw { pools, .. })) => {
+                    pools.iter().map(|name| pool_named(name)).collect()
+                }
+                _ => Vec::from_iter(0..POOLS.len()),
+            };
+            let freed = self.freed_without_verdict(draft);
+            let is_right = freed.iter().any(|unit| unit.0 == draft.links[0].set.ledger && pools.contains(&unit.1));
+            ensure!(is_right, "P6: {} met unsettled units, and the unsettled blocks freed only {freed:?}", leaf.key);
             self.clients.orders.entry(leaf.key.to_string()).and_modify(|order| order.is_unsettled |= leaf.is_put_off());
         }
         let all = (0..receipts.entries().len()).flat_map(|entry| receipts_of(&receipts, entry));
@@ -199,7 +203,7 @@ impl World {
             let outcome = receipt.outcome(&self.network, &order.operation, None, Assurance::Full, proof);
             chimera_ops::verify(&outcome, Some(&order.operation), replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
-            order.answered = true;
+            (order.answered, order.is_unsettled) = (true, false);
             let places = outcome.token.and_then(|token| token.places(&self.network).ok());
             let place = places.and_then(|places| places.first().copied()).ok_or("P4: an answer has no valid token")?;
             self.clients.tokens.insert(seat.partition, (key, place));

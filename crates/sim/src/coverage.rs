@@ -77,6 +77,8 @@ paths! {
     RetiredImport,
     /// It signed another past for a replica that was behind.
     RetiredPast,
+    /// It did so for a gateway, with an extract that fits the false header.
+    RetiredExtract,
     /// A leader overwrote the signature of a batch that a later one vouched for.
     SignatureOverwritten,
     /// A gateway's feed was found the same as a validator's.

@@ -138,8 +138,11 @@ impl World {
 
     /// A faulty leader follows its block with large ones, which no quorum vouches for.
     pub fn overfeed(&mut self, seat: Seat, original: &Proposal) -> Option<()> {
-        self.feast.filter(|feast| feast.partition == seat.partition && self.dice.percent(30))?;
         let header = &original.block.header;
+        // Twins relay each other's large blocks, and following those with more would never end.
+        self.feast
+            .filter(|feast| feast.partition == seat.partition && !self.plot.forks.contains_key(&header.hash()))?;
+        self.dice.percent(30).then_some(())?;
         for block in self.cook(seat, &original.ballot.sets, header.hash(), &header.draft)? {
             let proposal = self.signed(seat, original, Block::clone(&block));
             self.send_to_group(seat, EVERYONE & !(1 << seat.process), &Message::Proposal(Arc::new(proposal)));

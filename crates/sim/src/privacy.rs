@@ -34,6 +34,24 @@ impl World {
             .collect()
     }
 
+    /// Whether a replica has an author's records. Only a gateway may lack them: if it doesn't act for that author, if none
+    /// of its keys is accepted, or if none was and it has yet to start afresh.
+    pub fn covers(&self, seat: Seat, author: &Author) -> Result<bool, String> {
+        let process = &self.processes[seat.process];
+        let (replica, is_gateway) = (&process.hosts[&seat.partition].replica, process.validator.is_none());
+        let (covers, is_sound) = (replica.app().covers(author), self.is_sound(seat.partition));
+        let has_started = self.network.ledgers_of(seat.partition).iter().all(|&ledger| replica.has_started(ledger));
+        let is_about_to_refill = !has_started || chimera_node::must_start_afresh(replica);
+        let is_excused = || {
+            !self.acts_for(seat.process, author)
+                || !is_sound
+                || self.may_lack_a_key(seat, author, false)
+                || (self.may_lack_a_key(seat, author, true) && is_about_to_refill)
+        };
+        ensure!(covers || (is_gateway && is_excused()), "P4: {seat:?} says that it lacks the records of {author:?}");
+        Ok(covers)
+    }
+
     /// A correct replica sends a gateway no entry and no piece as validators have them.
     pub fn check_extracts_only(&self, to: &[Identity], message: &Message) -> Verdict {
         let is_whole = |block: &Arc<Block>| !matches!(block.entries[..], [Entry::Extract(_)]);
@@ -68,7 +86,9 @@ impl World {
                     page.moves.is_empty() && page.changes.iter().all(|change| change.account == HOUSE),
                     "P8: {seat:?} has {page:?}"
                 );
-            } else if let Some(validator) = validator.filter(|_| own.app().covers(&author)) {
+            } else if self.covers(seat, &author)?
+                && let Some(validator) = validator
+            {
                 let right = validator.app().feed(audience, FeedCursor::default(), 1_000);
                 ensure!(
                     (&page.changes, &page.moves) == (&right.changes, &right.moves),

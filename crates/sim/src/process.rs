@@ -228,6 +228,11 @@ impl World {
         self.check_standing(seat, &contents)
     }
 
+    pub fn inventory_config(&self, seed: [u8; 16], cold: Option<ColdStorage>) -> chimera_inventory::Config {
+        let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
+        chimera_inventory::Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, cold }
+    }
+
     /// Returns the replica, and whether it reads cold records.
     pub fn open_replica(&self, Seat { process: id, partition }: Seat, store: Store) -> Result<(Replica, bool), String> {
         let process = &self.processes[id];
@@ -238,9 +243,8 @@ impl World {
         let shelf = Arc::new(WatchedShelf(store.pieces(), self.read_cold.clone()));
         let reads_cold = seed[0] % 3 > 0;
         let cold = reads_cold.then_some(ColdStorage { shelf, hot_chunks: 0 });
-        let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
         let (keep_receipts, keys) = (process.adversary != Some(Adversary::Withholder), self.keys_of(id, partition));
-        let config = chimera_inventory::Config { seed, keep_receipts, snapshot_work, side_bytes_max, cold };
+        let config = chimera_inventory::Config { keep_receipts, ..self.inventory_config(seed, cold) };
         let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
         let inventory = match process.validator {
             Some(_) => Inventory::new(self.network.clone(), partition, config),

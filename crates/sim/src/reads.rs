@@ -48,7 +48,7 @@ impl World {
                 let known = replica.app().read_booking(account, &key).state != BookingState::Unknown;
                 let pruned = self.may_seem_pruned(&key, seat);
                 ensure!(
-                    known || pruned || !replica.app().covers(&order.author),
+                    known || pruned || !self.covers(seat, &order.author)?,
                     "P4: {seat:?} took {key}'s token, and doesn't know that booking"
                 );
             }

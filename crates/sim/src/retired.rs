@@ -1,8 +1,10 @@
 //! The keys of a set that has handed over fall into hostile hands, and its members are told no more than they must be.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_consensus::Message;
+use chimera_inventory::Inventory;
 use chimera_ops::Lot;
 use chimera_types::*;
 
@@ -83,19 +85,40 @@ impl World {
             Some((set, Draft { height: height + 1, links, time_ms: below.time_ms + 7, body, ..below }))
         };
         let forged = ledgers.iter().filter(|&&ledger| self.cast.is_sound(ledger)).find_map(next_block);
-        let forged = forged.filter(|_| process.validator.is_some());
+        let is_gateway = process.validator.is_none();
         let Some((set, draft)) = forged.filter(|_| self.dice.percent(25)) else { return };
         // A quorum on the true block would be passed on, and rightly stop the signers that still use their keys.
         let later = Draft { time_ms: draft.time_ms + 1, ..draft.clone() };
         let forged = [draft, later].into_iter().find_map(|draft| {
-            self.rehearse(seat, draft, &[]).filter(|header| !self.chains.blocks.contains_key(&header.hash()))
+            let block = match is_gateway {
+                true => self.forge_an_extract(seat, draft)?,
+                false => Block { header: self.rehearse(seat, draft, &[])?, entries: Vec::new() },
+            };
+            (!self.chains.blocks.contains_key(&block.header.hash())).then_some(block)
         });
-        let Some(header) = forged else { return };
-        let Some(quorum) = self.sign_as(&set, &header, &me) else { return };
-        let (settled_to, blocks) = (header.draft.height, vec![Arc::new(Block { header, entries: Vec::new() })]);
+        let Some(block) = forged else { return };
+        let Some(quorum) = self.sign_as(&set, &block.header, &me) else { return };
+        let (settled_to, blocks) = (block.header.draft.height, vec![Arc::new(block)]);
         let answer = Message::Blocks { blocks, quorums: vec![quorum], settled_to };
         self.schedule_input(self.now + MS, seat, Input::Message(asked[0], answer.into()));
-        self.coverage.reach(Path::RetiredPast);
+        self.coverage.reach(if is_gateway { Path::RetiredExtract } else { Path::RetiredPast });
+    }
+
+    /// An empty block as a gateway would be sent it. The forger has kept every block, and executes those below it again.
+    fn forge_an_extract(&self, seat: Seat, draft: Draft) -> Option<Block> {
+        let (mut below, mut frontier) = (BTreeMap::new(), draft.links.clone());
+        while let Some(Link { parent, .. }) = frontier.pop() {
+            if parent != self.network.origin(seat.partition) {
+                let block = &self.chains.blocks.get(&parent)?.block;
+                let is_new = below.insert((block.header.draft.height, parent), block).is_none();
+                frontier.extend(block.header.draft.links.iter().filter(|_| is_new));
+            }
+        }
+        let mut forger = Inventory::new(self.network.clone(), seat.partition, self.inventory_config([0; 16], None));
+        below.values().try_for_each(|block| forger.execute(&block.header.draft, &block.entries).map(drop)).ok()?;
+        let header = Header { results: forger.execute(&draft, &[]).ok()?.results, draft };
+        let keys: Vec<_> = self.keys_of(seat.process, seat.partition).iter().map(|(_, key)| key.identity()).collect();
+        Some(Block { entries: vec![Entry::Extract(forger.extract(&header.hash(), &keys)?)], header })
     }
 
     /// P8: a correct replica sends a validator that has left no block from after that.

@@ -3,12 +3,13 @@
 //! A base chain decides the rules, and each other partition hears of them some blocks later. Only replicas show when,
 //! so outcomes are noted as they come and judged at the end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::{Author, Effect, Leaf, Operation, PoolRules, Reason, Sent, Units};
 use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::books::{Unit, units_of};
+use crate::cast::KEYS;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -192,6 +193,26 @@ impl World {
             let place = (seat.partition, ledger, app.height(Some(ledger)));
             self.rules.arrivals.insert(place, app.channel(ledger, base).received);
         }
+    }
+
+    /// Whether the rules that a replica has decided, or any `ever`, may leave an author no key that all its ledgers accept.
+    pub fn may_lack_a_key(&self, seat: Seat, author: &Author, ever: bool) -> bool {
+        let app = self.processes[seat.process].hosts[&seat.partition].replica.app();
+        let in_force = |&ledger: &LedgerId| {
+            let (height, is_base) = (app.height(Some(ledger)), self.network.base_chain(ledger) == seat.partition);
+            match ever || (is_base && height < self.chains.height(seat.partition, ledger)) {
+                true => &self.rules.versions[usize::from(ledger)],
+                false => self.rules.candidates(seat.partition, ledger, height),
+            }
+        };
+        let ledgers = self.network.ledgers_of(seat.partition).iter();
+        let versions = ledgers.filter(|&&ledger| author.operator().is_none_or(|own| own == ledger)).map(in_force);
+        let ring: Vec<_> = KEYS.ring(author).iter().map(|secret| secret.identity()).collect();
+        let narrow = |choices: BTreeSet<Vec<Identity>>, versions: &[Version]| {
+            let pairs = choices.iter().flat_map(|keys| versions.iter().map(move |version| (keys, version)));
+            pairs.map(|(keys, rules)| keys.iter().copied().filter(|key| rules.admits(author, key)).collect()).collect()
+        };
+        versions.fold(BTreeSet::from([ring]), narrow).contains(&Vec::new())
     }
 
     pub fn check_deeds(&mut self) -> Verdict {
