@@ -26,10 +26,14 @@ export interface Amount {
   pools: string[];
   count?: number;
   units?: number[] | string;
+  same_units?: boolean;
+  all_or_none?: boolean;
 }
 
 export interface PoolRules {
+  shared?: boolean;
   min_pools?: number;
+  max_per_account?: number;
   max_hold_ms?: number;
   sell_until_ms?: number;
   cancel_until_ms?: number;
@@ -52,7 +56,7 @@ export type OperatorWrite = { ledger: string } & (
   | ({ op: "withdraw"; partition: string } & Amount)
   | { op: "retire"; pools: string[] }
   | { op: "close" | "reopen"; pools: string[]; units?: number[] | string }
-  | { op: "set_rules"; pools: string[]; rules: PoolRules }
+  | { op: "set_rules"; pools: string[]; rules: PoolRules; create?: boolean }
   | { op: "revoke"; reason: string; partition: string; account: string; booking: string }
   | { op: "revoke"; reason: string; pools: string[]; units?: number[] | string }
   | { op: "admit_account"; account: string; identities: string[] }
@@ -84,7 +88,15 @@ export type PartitionRead = { partition: string } & (
   | { op: "read_pool"; ledger: string; pool: string; counts?: boolean }
   | { op: "read_booking"; booking: string; ledger?: string; account?: string }
   | { op: "read_account"; ledger: string; account?: string }
-  | { op: "search"; ledger: string; pools?: string[]; prefix?: string; cursor?: string; limit?: number }
+  | {
+      op: "search";
+      ledger: string;
+      pools?: string[];
+      prefix?: string;
+      same_units?: boolean;
+      cursor?: string;
+      limit?: number;
+    }
   | { op: "feed"; ledger?: string; follow?: boolean; cursor?: string; limit?: number }
 );
 
@@ -180,6 +192,7 @@ export interface ReadOutcome {
     booked: number;
     pending: number;
     closed?: number;
+    shared?: boolean;
     elsewhere?: Record<string, number>;
   }[];
   changes?: Change[];

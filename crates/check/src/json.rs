@@ -80,6 +80,12 @@ pub struct Request {
     pub units: Option<Units>,
     #[serde(default)]
     pub all: bool,
+    #[serde(default)]
+    pub same_units: bool,
+    #[serde(default)]
+    pub all_or_none: bool,
+    #[serde(default)]
+    pub create: bool,
     pub page: Option<u32>,
     pub from: Option<Name>,
     pub to: Option<Name>,
@@ -101,6 +107,9 @@ pub struct Request {
 
 #[derive(Debug, PartialEq, Deserialize)]
 pub struct Rules {
+    #[serde(default)]
+    pub shared: bool,
+    pub max_per_account: Option<usize>,
     pub min_pools: Option<usize>,
     pub max_hold_ms: Option<u64>,
     pub sell_until_ms: Option<u64>,
@@ -114,7 +123,7 @@ impl Request {
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
         let standing = (self.account, &self.identities, self.max_units, self.suspended, &self.rules);
-        (self.op, self.partition, marketplace, operator, standing)
+        (self.op, self.partition, marketplace, operator, standing, [self.same_units, self.all_or_none, self.create])
     }
 
     /// The booking that this one stands beside until it is confirmed, if it is a held replacement.

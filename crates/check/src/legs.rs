@@ -67,5 +67,11 @@ fn is_within(op: &Request, outcome: &Outcome) -> bool {
             && op.count.is_none_or(|count| units.len() <= count.saturating_mul(repeats.max(1)))
             && op.units.as_ref().is_none_or(|Units(named)| units.is_subset(named))
     };
-    outcome.holds.iter().any(|hold| !hold.units.is_empty()) && outcome.holds.iter().all(is_allowed)
+    let asked = op.units.as_ref().map_or(op.count.unwrap_or(0), |Units(named)| named.len());
+    let is_same = |hold: &Hold| hold.units == outcome.holds[0].units;
+    let keeps_conditions =
+        |hold: &Hold| (!op.same_units || is_same(hold)) && (!op.all_or_none || hold.units.len() as u64 == asked);
+    outcome.holds.iter().any(|hold| !hold.units.is_empty())
+        && outcome.holds.iter().all(|hold| is_allowed(hold) && keeps_conditions(hold))
+        && (!(op.same_units || op.all_or_none) || outcome.holds.len() == op.pools.len())
 }

@@ -38,14 +38,15 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     partial::mark(&mut writes, &mut report);
     control::mark_revoked(&mut writes);
     expiry::mark_overdue(history, &mut writes);
-    control::check(&writes, &mut report);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
+    control::check(&writes, &origins, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);
     glimpses.extend(&expiries);
     expiry::check(&writes, &glimpses, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
     refusals::check(&writes, &mut report);
+    control::check_across_partitions(&writes, &fates, &origins, &mut report);
     standing::check(&writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(
         || side::replay_all(history, &writes, &fates, &origins),

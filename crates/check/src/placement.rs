@@ -45,7 +45,7 @@ pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
 }
 
 /// Until when a booking certainly kept this hold.
-fn held_until_ms(writes: &[Write], booking: &Write, fate: Fate, hold: &Hold) -> f64 {
+pub fn held_until_ms(writes: &[Write], booking: &Write, fate: Fate, hold: &Hold) -> f64 {
     let ended_by = fate.ended.and_then(|(_, write)| write);
     let until_ms = ended_by.map_or(fate.fragile_ms, |write| writes[write].sent_ms);
     let Some(losses) = &booking.losses else { return until_ms };

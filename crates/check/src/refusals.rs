@@ -22,6 +22,7 @@ fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
         "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),
+        "max_per_account" => is_bundle,
         "expired" | "replaced" | "revoked" | "unknown_booking" => names_a_booking,
         "replacement_open" => op.replaces.is_some() || is_partial,
         "unknown_leg" => is_partial,

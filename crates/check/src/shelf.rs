@@ -31,6 +31,8 @@ pub struct Shelf {
     pub blurred_ms: Option<f64>,
     /// When the first closure or rule was sent, which may keep free units from a booking.
     pub restricted_ms: Option<f64>,
+    /// When the pool was first shared. From then on its free units come and go with no operation in the history.
+    pub shared_ms: Option<f64>,
     /// The times between which the pool was retired here, if it was.
     pub closing: Option<Window>,
     /// The bookings that hold units here and that may end unseen.

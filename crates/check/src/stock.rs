@@ -26,11 +26,19 @@ pub enum Scope {
 
 /// Unsold stock: each pool's units, by partition.
 #[derive(Default)]
-pub struct Inventory(HashMap<Pool, HashMap<Name, RoaringBitmap>>);
+pub struct Inventory {
+    stock: HashMap<Pool, HashMap<Name, RoaringBitmap>>,
+    /// The pools that began with rules, and whether each is shared.
+    ruled: HashMap<Pool, bool>,
+}
 
 impl Inventory {
+    pub fn add_rules(&mut self, ledger: &str, pool: &str, shared: bool) {
+        self.ruled.insert((Name::new(ledger), Name::new(pool)), shared);
+    }
+
     pub fn add(&mut self, ledger: &str, pool: &str, partition: &str, units: impl IntoIterator<Item = u16>) {
-        let listed = self.0.entry((Name::new(ledger), Name::new(pool))).or_default();
+        let listed = self.stock.entry((Name::new(ledger), Name::new(pool))).or_default();
         listed.entry(Name::new(partition)).or_default().extend(units.into_iter().map(u32::from));
     }
 }
@@ -61,7 +69,7 @@ impl<'a> Origins<'a> {
             if withdrawn.contains(&pool) {
                 continue;
             }
-            let mut listed = inventory.0.get(&pool).into_iter().flat_map(HashMap::values);
+            let mut listed = inventory.stock.get(&pool).into_iter().flat_map(HashMap::values);
             let is_new = earlier.is_disjoint(units) && listed.all(|listed| listed.is_disjoint(units));
             report.require(Promise::UnitsConserved, is_new, write.line, || {
                 format!("{:?} stocks units of {} that the ledger also got otherwise", write.op.key, pool.1)
@@ -79,25 +87,37 @@ impl<'a> Origins<'a> {
 
     /// Whether the history or the inventory stocks the pool, and only the history's clients use it.
     pub fn is_private(&self, pool: Pool) -> bool {
-        self.scope != Scope::None && (self.inventory.0.contains_key(&pool) || self.created.contains_key(&pool))
+        self.scope != Scope::None && (self.inventory.stock.contains_key(&pool) || self.created.contains_key(&pool))
     }
 
     /// How many units the pool has ever had in all partitions together, if that is known.
     pub fn most_units(&self, pool: Pool) -> Option<u64> {
-        let listed = self.inventory.0.get(&pool);
+        self.all_units(pool).map(|units| units.len())
+    }
+
+    pub fn began_with_rules(&self, pool: Pool) -> bool {
+        self.inventory.ruled.contains_key(&pool)
+    }
+
+    /// The units that the pool has ever had anywhere, if that is known.
+    pub fn all_units(&self, pool: Pool) -> Option<RoaringBitmap> {
+        let listed = self.inventory.stock.get(&pool);
         let units = listed.into_iter().flat_map(HashMap::values).chain(self.offered.get(&pool));
         let is_known = self.scope == Scope::All || self.is_private(pool);
-        is_known.then(|| units.fold(RoaringBitmap::new(), |all, units| all | units).len())
+        is_known.then(|| units.fold(RoaringBitmap::new(), |all, units| all | units))
     }
 
     pub fn shelf(&self, partition: Name, pool: Pool) -> Shelf {
-        let (listed, created) = (self.inventory.0.get(&pool), self.created.get(&pool));
+        let (listed, created) = (self.inventory.stock.get(&pool), self.created.get(&pool));
         let is_ours = match self.scope {
             Scope::Stocked => listed.is_some() || created.is_some(),
             Scope::All => true,
             Scope::None => false,
         };
         let mut shelf = Shelf { is_ours, ..Shelf::default() };
+        if let Some(&shared) = self.inventory.ruled.get(&pool) {
+            (shelf.restricted_ms, shelf.shared_ms) = (Some(f64::NEG_INFINITY), shared.then_some(f64::NEG_INFINITY));
+        }
         if let Some(listed) = listed {
             shelf.free = listed.get(&partition).cloned().unwrap_or_default();
         } else if !is_ours {

@@ -269,6 +269,33 @@ fn a_rush_from_one_side_gets_every_room() {
     }
     sold.sort_unstable();
     assert_eq!(sold, (0..200).collect::<Vec<_>>());
+
+    // A room's nights move together. Those of a shared pool need no rebalancer, and a cap holds from the first unit on.
+    let nights = |name: &str, rules: &str| {
+        let rows = [
+            ("1", "0-1", "hotel+rail"),
+            ("2", "0-1", "hotel+rail"),
+            ("1", "2-4", "air+hotel"),
+            ("2", "3-5", "air+hotel"),
+        ];
+        rows.map(|(night, units, partition)| format!("\nhotel,{name}/{night},{units},{partition},{rules}")).concat()
+    };
+    let header = "ledger,pool,units,partition,shared,max_per_account";
+    net.write("stock.csv", format!("{header}{}{}", nights("own", ","), nights("shared", "true,3")));
+    net.run("stock import stock.csv", &[]).ok();
+    let stay = |name: &str| {
+        net.run(
+            "book --json --same-units",
+            &[&format!("rail:{TRAIN}"), &format!("hotel:{name}/1"), &format!("hotel:{name}/2")],
+        )
+    };
+    let room = |ran: Ran| ran.json()["holds"][1]["units"][0].as_u64().unwrap();
+    assert_eq!(
+        [(); 4].map(|()| room(eventually("a room", || Some(stay("own")).filter(|ran| ran.code == 0)))),
+        [0, 1, 3, 4]
+    );
+    assert_eq!([(); 3].map(|()| room(stay("shared").ok())), [0, 1, 3]);
+    assert_eq!(stay("shared").json()["reason"], "max_per_account");
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use chimera::commands::rebalance::demand::{Shelf, transfers};
+use chimera::commands::rebalance::families::{Families, Family};
+use chimera_ops::Hold;
 
 struct Pool {
     shelves: [Shelf; 3],
@@ -74,4 +76,26 @@ fn a_closed_shelf_only_gives() {
     (pool.shelves[1].open, pool.shelves[2].open) = (false, false);
     pool.round([0; 3]);
     assert_eq!(pool.free, [30, 0, 0]);
+}
+
+#[test]
+fn pools_are_a_family_until_they_sell_singly_and_whenever_a_leg_has_several() {
+    let leg = |pools: &[&str]| {
+        Vec::from_iter(pools.iter().map(|&pool| Hold {
+            leg: 0,
+            ledger: "hotel".into(),
+            pool: pool.into(),
+            units: vec![0],
+        }))
+    };
+    let family = |names: &[&str]| Some(Family::from_iter(names.iter().map(|&name| name.into())));
+    let mut families = Families::default();
+    (0..7).for_each(|_| families.observe(&leg(&["Graz/1"])));
+    assert_eq!(families.of("Graz/2"), family(&["Graz/"]));
+    families.observe(&leg(&["Graz/1"]));
+    assert_eq!(families.of("Graz/2"), None);
+    families.observe(&leg(&["Graz/2", "Graz/3"]));
+    assert_eq!(families.of("Graz/1"), family(&["Graz/"]));
+    [["a", "b"], ["b", "c"]].iter().for_each(|pools| families.observe(&leg(pools)));
+    assert_eq!(families.of("a"), family(&["a", "b", "c"]));
 }

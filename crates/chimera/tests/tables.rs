@@ -154,3 +154,23 @@ fn half_a_matrix_of_round_trips_is_enough() {
     let error = parse_round_trips(&source, &["eu", "ap"].into()).unwrap_err();
     assert!(error.to_string().contains("no figure between ap and eu"));
 }
+
+#[test]
+fn a_pools_rows_give_its_rules_together() {
+    let rules = |rows: &str| {
+        let text = format!("ledger;pool;units;partition;Shared;min_pools;sell_until_ms\n{rows}");
+        let rows = parse_inventory(&Source::new("rules", &text), &NETWORK).map_err(|error| format!("{error:#}"))?;
+        Ok::<_, String>(Vec::from_iter(rows.iter().map(|row| serde_json::to_string(&row.rules()).unwrap())))
+    };
+    let sound = "hotel;a;0-4;hotel;TRUE;;\nhotel;a;5-9;hotel+rail;yes;2,00;1970-01-01T01:00:01+01:00\nhotel;b;0-9;hotel\nhotel;c;0-9;hotel;no";
+    assert_eq!(rules(sound).unwrap(), [r#"{"shared":true,"min_pools":2,"sell_until_ms":1000}"#, "null", "null", "{}"]);
+    for (rows, problem) in [
+        ("hotel;a;0-4;hotel;true\nhotel;a;5-9;hotel;false", "row 3: an earlier row gives this pool another shared"),
+        ("hotel;a;0-4;hotel;maybe", "row 2: shared is \"maybe\""),
+        ("hotel;a;0-4;hotel;;32", "row 2: min_pools takes 1 to 31"),
+        ("hotel;a;0-4;hotel;;;1,815E+12", "row 2: sell_until_ms is \"1,815E+12\""),
+        ("hotel;a;0-4;hotel;;;2027-07-14 08:00", "a time with its offset"),
+    ] {
+        assert!(rules(rows).unwrap_err().contains(problem), "{rows}");
+    }
+}

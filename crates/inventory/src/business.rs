@@ -142,6 +142,10 @@ impl Office<'_> {
             }
             Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
             Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
+            Body::CreateWithRules { pools, rules } => {
+                pools.iter().for_each(|name| _ = self.side.pools.find_or_create(name));
+                self.set_rules(&Vec::from_iter(pools.iter().map(|name| PoolDigest::of(name))), *rules, report)
+            }
             Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
             Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
             // No valid batch of an operator has these.
@@ -211,7 +215,7 @@ impl Side {
     pub fn named_pools(&self, body: &Body) -> Vec<u32> {
         let pools = &self.pools;
         match body {
-            Body::Stock { pools: names, .. } => {
+            Body::Stock { pools: names, .. } | Body::CreateWithRules { pools: names, .. } => {
                 names.iter().map(|name| pools.find(&PoolDigest::of(name)).unwrap_or(UNKNOWN_POOL)).collect()
             }
             Body::Move { pools: digests, .. }

@@ -228,9 +228,11 @@ impl Channel {
                 *to == self.peer_sets.partition() && self.is_beyond(1)
             }
             Body::Withdraw { .. } => to_base && self.is_beyond(1),
-            Body::Retire { .. } | Body::Close { .. } | Body::SetRules { .. } | Body::RevokePools { .. } => {
-                self.is_beyond(1)
-            }
+            Body::Retire { .. }
+            | Body::Close { .. }
+            | Body::SetRules { .. }
+            | Body::CreateWithRules { .. }
+            | Body::RevokePools { .. } => self.is_beyond(1),
             _ => self.is_beyond(POLICY_HEADROOM),
         }
     }

@@ -221,6 +221,7 @@ fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -
                 booked,
                 pending,
                 closed,
+                shared: view.rules.shared,
                 elsewhere: BTreeMap::new(),
             });
         }

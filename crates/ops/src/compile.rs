@@ -121,6 +121,10 @@ impl Operation {
                 units: units_or_every(op.units.as_ref())?,
                 closes: matches!(self, Operation::Close(_)),
             },
+            Operation::SetRules(op) if op.create => Body::CreateWithRules {
+                pools: op.pools.iter().map(|name| nfc(name).into_owned()).collect(),
+                rules: op.rules,
+            },
             Operation::SetRules(op) => Body::SetRules { pools: digests(&op.pools), rules: op.rules },
             Operation::Revoke(Revoke { account: Some(account), booking: Some(booking), reason, .. }) => {
                 Body::RevokeBooking { account: account.clone(), booking: key(booking)?, reason: reason.clone() }

@@ -192,6 +192,9 @@ bodies! {
         pub pools: Vec<String>,
         #[serde(deserialize_with = "rules_by_name")]
         pub rules: PoolRules,
+        /// Adds any pool that the ledger lacks, with no units, so that its first stock is sold under the rules.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub create: bool,
     }
 
     /// A booking that breaks one is refused with that rule's name as the reason.

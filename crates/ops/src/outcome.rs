@@ -213,6 +213,9 @@ parts! {
         /// Not booked, and not for sale.
         #[serde(default, skip_serializing_if = "is_zero")]
         pub closed: u32,
+        /// A booking can take the units that are free `elsewhere` too.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub shared: bool,
         /// Free units in the ledger's other partitions, by name.
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         pub elsewhere: BTreeMap<String, u32>,

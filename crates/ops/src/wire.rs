@@ -285,6 +285,10 @@ pub enum Body {
         reason: String,
     },
     Pull(Box<Pull>),
+    CreateWithRules {
+        pools: Vec<String>,
+        rules: PoolRules,
+    },
 }
 
 /// The position of [`Body::Pull`].
@@ -411,7 +415,7 @@ impl Body {
             Body::Upgrade { .. } => OpKind::Upgrade,
             Body::Close { closes: true, .. } => OpKind::Close,
             Body::Close { closes: false, .. } => OpKind::Reopen,
-            Body::SetRules { .. } => OpKind::SetRules,
+            Body::SetRules { .. } | Body::CreateWithRules { .. } => OpKind::SetRules,
             Body::RevokeBooking { .. } | Body::RevokePools { .. } => OpKind::Revoke,
             Body::Pull(_) => OpKind::Pull,
         }
@@ -491,6 +495,7 @@ impl Body {
             Body::Move { pools, .. } | Body::Withdraw { pools, .. } | Body::Retire { pools } => pools.len() * NEW_POOL,
             Body::Close { pools, .. } => pools.len() * 4 * NEW_POOL,
             Body::SetRules { pools, .. } | Body::RevokePools { pools, .. } => pools.len() * NEW_POOL,
+            Body::CreateWithRules { pools, .. } => pools.len() * 2 * NEW_POOL,
             Body::MoveAll { .. } => POOLS_PER_OPERATION_MAX * NEW_POOL,
             Body::SetValidators { changes, .. } => {
                 PAIRING_WORK as usize * (1 + changes.iter().filter(|change| change.card.is_some()).count())
@@ -528,6 +533,9 @@ impl Body {
             _ if !on_base => false,
             Body::Close { pools, units, .. } => POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()),
             Body::SetRules { pools, .. } => POOLS.allows(pools.len()),
+            Body::CreateWithRules { pools, .. } => {
+                POOLS.allows(pools.len()) && pools.iter().all(|name| POOL_NAME.allows(name.len()))
+            }
             Body::RevokePools { pools, units, reason } => {
                 POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
             }

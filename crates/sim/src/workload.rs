@@ -155,7 +155,7 @@ impl World {
                     cancel_until_ms: cancel_until_ms.then_some(1),
                     ..PoolRules::default()
                 };
-                Operation::SetRules(SetRules { key, ledger, pools, rules })
+                Operation::SetRules(SetRules { key, ledger, pools, rules, create: false })
             }
             0..3 => {
                 let account = self.dice.pick(&ACCOUNTS[1..]).to_string();

@@ -100,7 +100,9 @@ class Close(_OperatorWrite):
 
 
 class PoolRules(TypedDict, total=False):
+    shared: bool
     min_pools: int
+    max_per_account: int
     max_hold_ms: int
     sell_until_ms: int
     cancel_until_ms: int
@@ -110,6 +112,7 @@ class SetRules(_OperatorWrite):
     op: Literal["set_rules"]
     pools: list[str]
     rules: PoolRules
+    create: NotRequired[bool]
 
 
 class Revoke(_OperatorWrite, total=False):
@@ -207,6 +210,7 @@ class Search(_Paged):
     ledger: str
     pools: NotRequired[list[str]]
     prefix: NotRequired[str]
+    same_units: NotRequired[bool]
 
 
 class Feed(_Paged):
@@ -283,6 +287,7 @@ class PoolCounts(TypedDict):
     booked: int
     pending: int
     closed: NotRequired[int]
+    shared: NotRequired[bool]
     elsewhere: NotRequired[dict[str, int]]
 
 

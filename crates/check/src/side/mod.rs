@@ -152,6 +152,10 @@ impl<'a> Side<'a> {
                 for &pool in &write.op.pools {
                     let restricted_ms = &mut self.shelf(pool).restricted_ms;
                     *restricted_ms = Some(restricted_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
+                    if write.op.rules.as_ref().is_some_and(|rules| rules.shared) {
+                        let shared_ms = &mut self.shelf(pool).shared_ms;
+                        *shared_ms = Some(shared_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
+                    }
                 }
             }
             if write.is_unresolved && (is_here || comes_here) {
@@ -223,7 +227,9 @@ impl<'a> Side<'a> {
                 Event::Read(read) => self.read(read),
             }
         }
-        let settled = |shelf: &Shelf| shelf.is_ours && shelf.blurred_ms.is_none() && self.blurred_ms.is_infinite();
+        let settled = |shelf: &Shelf| {
+            shelf.is_ours && shelf.blurred_ms.or(shelf.shared_ms).is_none() && self.blurred_ms.is_infinite()
+        };
         let found = self.shelves.into_iter().filter(|(_, shelf)| !shelf.found.is_empty() && settled(shelf));
         self.replay.found = found.map(|(pool, shelf)| ((self.ledger, pool), self.partition, shelf)).collect();
         self.replay
@@ -247,6 +253,8 @@ impl<'a> Side<'a> {
             Some("answers that only other clients could explain, on pools that the history didn't stock")
         } else if shelf.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
             Some("answers that only an operation with no final answer could explain")
+        } else if shelf.shared_ms.is_some_and(|shared_ms| shared_ms <= self.window.latest_ms) {
+            Some("which partition has the free units of a shared pool")
         } else if self.may_be_retired(pool) {
             Some(retirement::EXPLAINS)
         } else {

@@ -198,6 +198,9 @@ impl Side<'_> {
         if outcome.more || outcome.unsettled {
             return self.replay.report.cannot_judge("free units that a move left, and said so");
         }
+        if write.op.same_units || write.op.all_or_none {
+            return self.replay.report.cannot_judge("free units that a move with conditions left");
+        }
         if outcome.pages == Some(1) && write.op.page.is_none_or(|page| page == 0) {
             let mut pools: Vec<_> = self.shelves.keys().copied().collect();
             pools.sort_unstable();

@@ -42,3 +42,34 @@ fn a_revocation_ends_just_what_it_covers() {
     }
     breaks(Promise::TrueReads, &[booking, order("revoke", 2, json!({"units": [3]})), gone]);
 }
+
+fn room_alone(key: &str, height: u64, room: u16) -> Value {
+    let op = json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]});
+    committed(op, height, json!({"holds": [{"leg": 0, "ledger": "hotel", "pool": "room", "units": [room]}]}))
+}
+
+#[test]
+fn a_shared_pools_units_are_sold_anywhere_but_only_once() {
+    let (shared, alone) = (order("set_rules", 2, json!({"rules": {"shared": true}})), room_alone("a", 3, 2));
+    passes(&[shared.clone(), alone.clone(), read(1, json!([0, 1, 3]), json!([]))]);
+    breaks(Promise::UnitsConserved, std::slice::from_ref(&alone));
+    breaks(Promise::UnitsConserved, &[shared.clone(), room_alone("a", 3, 4)]);
+    breaks(Promise::HeldOnce, &[shared, alone, book("b", 1, &[2], &[0])]);
+}
+
+#[test]
+fn a_cap_counts_an_accounts_units_in_all_partitions() {
+    let cap = order("set_rules", 2, json!({"rules": {"shared": true, "max_per_account": 2}}));
+    let (two, third) = (book("a", 1, &[0, 1], &[0]), room_alone("b", 3, 2));
+    breaks(Promise::OperatorControl, &[two.clone(), cap.clone(), third.clone()]);
+    passes(&[two.clone(), cap.clone(), refused(third.clone(), "max_per_account")]);
+    passes(&[two.clone(), cap, about("cancel", "a", 2, "released"), third]);
+    breaks(Promise::OperatorControl, &[refused(two, "max_per_account")]);
+}
+
+#[test]
+fn a_move_keeps_its_conditions() {
+    let strict = |count, units| with(move_rooms(1, JOINT, "hotel", count, units), json!({"op": {"all_or_none": true}}));
+    passes(&[strict(2, &[0, 1])]);
+    breaks(Promise::Moves, &[strict(5, &[0, 1, 2, 3])]);
+}

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use chimera_client::{Client, Error};
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
-use chimera_ops::{Move, Operation, Outcome, Retire, Stock, Withdraw};
+use chimera_ops::{Move, Operation, Outcome, Retire, SetRules, Stock, Withdraw};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use super::output::headline;
@@ -22,6 +22,7 @@ fn size(operation: &Operation) -> usize {
         Operation::Stock(Stock { pools, .. })
         | Operation::Move(Move { pools, .. })
         | Operation::Withdraw(Withdraw { pools, .. })
+        | Operation::SetRules(SetRules { pools, .. })
         | Operation::Retire(Retire { pools, .. }) => pools.len(),
         _ => 1,
     }

@@ -187,7 +187,7 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         ..
     } = args;
     let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
-    let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules });
+    let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules, create: false });
     selection.resolve().await?.apply("Set the rules of", operation).await
 }
 

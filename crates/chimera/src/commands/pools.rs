@@ -97,7 +97,7 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     let search = Search { partition, ledger, pools, prefix, same_units, cursor, limit: Some(limit) };
     let outcome = connection.send(Operation::Search(search)).await?;
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
-    let row = |PoolCounts { pool, free, booked, pending, closed, elsewhere }: &PoolCounts| {
+    let row = |PoolCounts { pool, free, booked, pending, closed, shared, elsewhere }: &PoolCounts| {
         let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
         let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
         [
@@ -106,7 +106,7 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
             booked.to_string(),
             pending.to_string(),
             closed.to_string(),
-            elsewhere.join(", "),
+            elsewhere.join(", ") + if *shared && !elsewhere.is_empty() { ", shared" } else { "" },
         ]
     };
     print_table(["POOL", "FREE", "BOOKED", "PENDING", "CLOSED", "FREE ELSEWHERE"], pools.iter().map(row));

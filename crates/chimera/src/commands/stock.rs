@@ -3,20 +3,20 @@
 //! Rows with the same ledger, units and partition go as one operation for each chunk of pools, under a key that is the
 //! digest of its contents. So the same file again repeats the same keys. Where a changed file gives a chunk that the
 //! ledger has in part, its rows are taken one by one. A repeated key says only that its rows were once loaded, so the
-//! ledger is asked whether it still has them.
+//! ledger is asked whether it still has them. Rules go first, so that no unit is on sale without them.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use chimera_ops::{Operation, Outcome, ReadPool, Reason, Status, Stock, Units};
-use chimera_types::{Hash, LedgerId, Network};
+use chimera_ops::{Operation, Outcome, ReadPool, Reason, SetRules, Status, Stock, Units};
+use chimera_types::{Hash, LedgerId, Network, encode};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::output::{counted, headline, print_json, succeeded};
 use super::pools::units_in;
-use super::target::{Connection, Target};
+use super::target::{Connection, Target, random_key};
 use crate::progress::{self, Progress};
 use crate::tables::{Source, StockRow, parse_inventory};
 
@@ -24,8 +24,8 @@ const FAILURES_SHOWN_MAX: usize = 100;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Loads CSV with the columns ledger, pool, units and partition. It checks the whole file first, and is safe to
-    /// run again
+    /// Loads CSV with the columns ledger, pool, units and partition, and optionally one for each rule of a pool. It
+    /// checks the whole file first, and is safe to run again
     Import {
         file: PathBuf,
         /// Only checks the file
@@ -105,6 +105,9 @@ struct Import<'a> {
 
 impl Import<'_> {
     async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) {
+        if let Err(error) = self.set_rules(ledger, rows).await {
+            return self.fail(&Vec::from_iter(rows), format!("the ledger's rules are not all set: {error:#}"));
+        }
         let (mut mixed, mut repeated) = self.stock(ledger, chunks(rows), "").await;
         match withdrawn {
             Withdrawn::Ignore => self.succeed(std::mem::take(&mut repeated).len(), false),
@@ -129,6 +132,25 @@ impl Import<'_> {
             let why = format!("the ledger has these units but for {missing}; to add those, give them their own row");
             self.fail(&[row], why);
         }
+    }
+
+    /// The keys are new each time, since the pools may have had other rules meanwhile.
+    async fn set_rules(&self, ledger: LedgerId, rows: &[StockRow]) -> Result<()> {
+        let mut alike = BTreeMap::new();
+        for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
+            alike.entry(encode(&rules)).or_insert((rules, Vec::new())).1.push(row.pool.clone());
+        }
+        let (ledger, mut operations) = (&self.connection.network.ledger(ledger).name, Vec::new());
+        for (rules, pools) in alike.values() {
+            for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
+                let (key, ledger) = (random_key()?, ledger.clone());
+                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules: *rules, create: true }));
+            }
+        }
+        let mut refusal = None;
+        let note = |outcome: Outcome| refusal = refusal.take().or(outcome.reason.map(|_| headline(&outcome)));
+        bulk::write(self.connection, "Setting rules", operations, note).await?;
+        refusal.map_or(Ok(()), |refusal| bail!(refusal))
     }
 
     /// Counts the rows whose units the ledger has, and returns the others with what they lack.
@@ -182,8 +204,8 @@ impl Import<'_> {
             self.bar.inc(0);
             let lacks = &mut lacking[places[index].0];
             match (answer.map_err(anyhow::Error::from).and_then(succeeded), lacks.as_mut()) {
-                (Ok(Outcome { free, booked, pending, .. }), Ok(units)) => {
-                    *units = units.without(&units_in(&free)).without(&units_in(&booked)).without(&units_in(&pending));
+                (Ok(Outcome { free, booked, pending, closed, .. }), Ok(units)) => {
+                    [free, booked, pending, closed].iter().for_each(|listed| *units = units.without(&units_in(listed)));
                 }
                 (Err(error), _) => *lacks = Err(error),
                 (Ok(_), Err(_)) => {}

@@ -2,11 +2,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
-use chimera_ops::{Run, Units, nfc};
+use chimera_ops::{PoolRules, Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
 use super::reader::Problems;
+use super::rules::{RuleCells, RuleColumns};
 
 const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
 
@@ -18,6 +19,14 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
     pub pool: String,
     pub units: Units,
     pub partition: P,
+    /// A pool's first row has what all of its rows say of its rules, if they say anything.
+    rules: Option<Box<RuleCells>>,
+}
+
+impl<L, P> StockRow<L, P> {
+    pub fn rules(&self) -> Option<PoolRules> {
+        self.rules.as_deref().map(RuleCells::rules)
+    }
 }
 
 pub fn example_inventory() -> Source {
@@ -45,26 +54,46 @@ pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
     })?;
     let mut inventory = chimera_check::Inventory::default();
     rows.iter().for_each(|row| inventory.add(&row.ledger, &row.pool, &row.partition, row.units.iter()));
+    for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
+        inventory.add_rules(&row.ledger, &row.pool, rules.shared);
+    }
     Ok(inventory)
 }
 
 /// `place` resolves the names of a row's ledger and partition.
 fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
-    let columns = table.required(COLUMNS);
+    let (columns, rules) = (table.required(COLUMNS), RuleColumns::of(&table));
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
         let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(pool).into_owned());
         ensure!(!pool.is_empty(), "the pool is missing");
         ensure!(pool.len() <= POOL_NAME_BYTES_MAX, "the pool's name is over {POOL_NAME_BYTES_MAX} bytes");
-        Ok(StockRow { number: row.number, ledger, pool, units: parse_units(units)?, partition })
+        Ok(StockRow {
+            number: row.number,
+            ledger,
+            pool,
+            units: parse_units(units)?,
+            partition,
+            rules: rules.parse(row)?,
+        })
     });
     rows.sort_unstable_by(|a, b| (&a.ledger, &a.pool, a.number).cmp(&(&b.ledger, &b.pool, b.number)));
-    for pool in rows.chunk_by(|a, b| (&a.ledger, &a.pool) == (&b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
+    for pool in rows.chunk_by_mut(|a, b| (&a.ledger, &a.pool) == (&b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
         note_overlaps(pool, &mut problems);
+        gather_rules(pool, &mut problems);
     }
     problems.finish()?;
     Ok(rows)
+}
+
+fn gather_rules<L, P>(rows: &mut [StockRow<L, P>], problems: &mut Problems) {
+    let Some((first, others)) = rows.split_first_mut() else { return };
+    for (number, cells) in others.iter_mut().filter_map(|row| Some((row.number, row.rules.take()?))) {
+        if let Err(problem) = first.rules.get_or_insert_default().merge(&cells) {
+            problems.note(number, problem);
+        }
+    }
 }
 
 fn note_overlaps<L, P>(rows: &[StockRow<L, P>], problems: &mut Problems) {

@@ -4,6 +4,7 @@ mod inventory;
 mod quotes;
 mod reader;
 mod round_trips;
+mod rules;
 mod topology;
 
 pub use inventory::*;

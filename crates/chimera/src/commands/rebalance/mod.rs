@@ -1,21 +1,24 @@
 //! `chimera rebalance`: follows demand, and moves free units between a ledger's partitions.
 //!
 //! Each round reads the pools that are selling, those that the feeds name, and the next page of all the others. It then
-//! moves units, and waits until they have arrived, since a unit on its way is counted nowhere.
+//! moves units, and waits until they have arrived, since a unit on its way is counted nowhere. Shared pools are left
+//! to their bookings' pulls, and pools that are sold together move only as a [`families::Family`].
 
 pub mod demand;
+pub mod families;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use chimera_gateway::status::{Mode, Status};
-use chimera_ops::limits::{PAGE_MAX, UNITS_PER_MOVE_MAX};
-use chimera_ops::{Consistency, Feed, Move, Operation, Outcome, Request, Search};
+use chimera_ops::limits::{PAGE_MAX, UNITS_PER_MOVE_MAX, moved_units};
+use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, Request, Search};
 use serde_json::json;
 use tokio::sync::watch;
 
 use self::demand::{Shelf, Transfer, transfers};
+use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_one_sided};
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
 use super::output::{printable, succeeded};
@@ -24,6 +27,8 @@ use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// A family that could not be moved is counted again after this long.
+const FAMILY_REST: Duration = Duration::from_millis(500);
 const MODES_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// More pools than this that sell at once wait for their page to come round.
 const SELLING_POOLS_MAX: usize = 4_096;
@@ -51,6 +56,7 @@ struct Watched {
     /// Whether each partition is one where the pool is sold.
     stocked: Vec<bool>,
     read_at: Instant,
+    is_shared: bool,
 }
 
 struct Rebalancer {
@@ -60,6 +66,9 @@ struct Rebalancer {
     args: Args,
     pools: BTreeMap<String, Watched>,
     selling: BTreeSet<String>,
+    families: Families,
+    /// Those that were too evenly in demand to be moved, and when that was seen.
+    resting: BTreeMap<Family, Instant>,
     /// Where the sweep of all pools stands.
     cursor: Option<String>,
     /// Where each partition's feed stands, in the order of the partitions.
@@ -80,9 +89,21 @@ pub async fn run(args: Args) -> Result<()> {
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
     let (modes, solo) = watch::channel(solo_partitions(&connection).await?);
     tokio::spawn(follow_modes(connection.clone(), modes));
-    let (pools, selling) = Default::default();
+    let (pools, selling, families, resting) = Default::default();
     let feeds = vec![Feed::NOW.into(); partitions.len()];
-    let mut rebalancer = Rebalancer { connection, ledger, partitions, args, pools, selling, cursor: None, feeds, solo };
+    let mut rebalancer = Rebalancer {
+        connection,
+        ledger,
+        partitions,
+        args,
+        pools,
+        selling,
+        families,
+        resting,
+        cursor: None,
+        feeds,
+        solo,
+    };
     // A failure of the first round is likely a mistake in the command. Later ones are outages.
     rebalancer.round().await?;
     eprintln!("Following demand in {}", rebalancer.partitions.join(", "));
@@ -125,14 +146,100 @@ impl Rebalancer {
         for names in names.chunks(POOLS_PER_CHUNK_MAX) {
             self.observe(names, &solo).await?;
         }
+        let mut together = BTreeMap::<Family, BTreeMap<String, Vec<Transfer>>>::new();
         for name in names {
-            let shelves = &self.pools[&name].shelves;
-            transfers(shelves).into_iter().for_each(|transfer| wanted.entry(transfer).or_default().push(name.clone()));
-            if shelves.iter().any(Shelf::is_selling) && self.selling.len() < SELLING_POOLS_MAX {
-                self.selling.insert(name);
+            let Watched { shelves, is_shared, .. } = &self.pools[&name];
+            let transfers = if *is_shared { Vec::new() } else { transfers(shelves) };
+            if !is_shared && shelves.iter().any(Shelf::is_selling) && self.selling.len() < SELLING_POOLS_MAX {
+                self.selling.insert(name.clone());
+            }
+            let Some(first) = transfers.first() else { continue };
+            match self.family_of(&name, first.to).await? {
+                Some(family) => _ = together.entry(family).or_default().insert(name, transfers),
+                None => {
+                    transfers.into_iter().for_each(|transfer| wanted.entry(transfer).or_default().push(name.clone()))
+                }
             }
         }
-        self.transfer(wanted).await
+        let mut moves = Vec::new();
+        self.resting.retain(|_, since| since.elapsed() < FAMILY_REST);
+        for (family, transfers) in together {
+            moves.extend(self.family_moves(family, transfers).await?);
+        }
+        for (transfer, pools) in wanted {
+            for pools in pools.chunks(POOLS_PER_CHUNK_MAX.min(UNITS_PER_MOVE_MAX / transfer.count as usize)) {
+                moves.push(self.move_of(transfer, pools.to_vec())?);
+            }
+        }
+        self.send(moves).await
+    }
+
+    /// A pool that ran low before the feeds were followed is judged by its first bookings in the partition `at`.
+    async fn family_of(&mut self, pool: &str, at: usize) -> Result<Option<Family>> {
+        if !self.families.has_seen_sales(pool) {
+            let (ledger, partition, limit) =
+                (self.ledger.clone(), Some(self.partitions[at].clone()), Some(SINGLE_SALES_MIN));
+            let list = ListBookings { ledger, pools: vec![pool.into()], partition, limit, ..ListBookings::default() };
+            let bookings = self.read(Operation::ListBookings(list)).await?.bookings;
+            bookings.iter().flatten().for_each(|listed| self.families.observe(&listed.details.holds));
+        }
+        Ok(self.families.of(pool))
+    }
+
+    /// The family's pools that have units in a partition, unless they are too many to move at once.
+    async fn members(&self, family: &Family, at: usize) -> Result<Option<Vec<PoolCounts>>> {
+        let mut members = Vec::new();
+        for name in family {
+            let search = match name.ends_with('/') {
+                true => Search { prefix: Some(name.clone()), ..Search::default() },
+                false => Search { pools: vec![name.clone()], ..Search::default() },
+            };
+            let page = self.search(&self.partitions[at], search).await?;
+            let is_member = |c: &PoolCounts| directory(&c.pool) == name && c.free + c.booked + c.pending + c.closed > 0;
+            members.extend(page.pools.into_iter().flatten().filter(is_member));
+            if page.next.is_some() || members.len() > POOLS_PER_CHUNK_MAX {
+                return Ok(None);
+            }
+        }
+        Ok(Some(members))
+    }
+
+    /// What becomes of the transfers that some pools of one family want: each unit moves in all of the family's pools.
+    async fn family_moves(&mut self, family: Family, wanted: BTreeMap<String, Vec<Transfer>>) -> Result<Vec<Move>> {
+        if self.resting.contains_key(&family) {
+            return Ok(Vec::new());
+        }
+        let (mut routes, mut moves) = (BTreeMap::<(usize, usize), u32>::new(), Vec::new());
+        for &Transfer { from, to, count } in wanted.values().flatten() {
+            routes.entry((from, to)).and_modify(|most| *most = count.max(*most)).or_insert(count);
+        }
+        let totals = |members: &[PoolCounts]| Totals {
+            free: members.iter().map(|counts| u64::from(counts.free)).sum(),
+            booked: members.iter().map(|counts| u64::from(counts.booked + counts.pending)).sum(),
+        };
+        for ((from, to), count) in routes {
+            let Some((source, destination)) = self.members(&family, from).await?.zip(self.members(&family, to).await?)
+            else {
+                continue;
+            };
+            let is_alone = source.len() == 1 && destination.iter().all(|counts| counts.pool == source[0].pool);
+            let is_ours = |counts: &PoolCounts| !counts.shared && counts.pool.starts_with(&self.args.prefix);
+            if !source.is_empty()
+                && source.iter().all(is_ours)
+                && (is_alone || is_one_sided(totals(&source), totals(&destination)))
+            {
+                let count = count.min(moved_units(source.len()).most as u32);
+                let pools = source.into_iter().map(|counts| counts.pool).collect();
+                moves.push(Move { same_units: true, ..self.move_of(Transfer { from, to, count }, pools)? });
+            }
+        }
+        self.resting.extend(moves.is_empty().then(|| (family, Instant::now())));
+        Ok(moves)
+    }
+
+    fn move_of(&self, Transfer { from, to, count }: Transfer, pools: Vec<String>) -> Result<Move> {
+        let (key, from, to) = (random_key()?, self.partitions[from].clone(), self.partitions[to].clone());
+        Ok(Move { key, ledger: self.ledger.clone(), pools, count: Some(count), from, to, ..Move::default() })
     }
 
     /// The base chain knows every pool, since all stock is made there.
@@ -154,6 +261,7 @@ impl Rebalancer {
                 .read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX), follow: false }))
                 .await?;
             self.feeds[at] = page.next.filter(|_| page.more != Some(true)).unwrap_or(Feed::NOW.into());
+            page.changes.iter().flatten().for_each(|change| self.families.observe(&change.holds));
             let pools = page.changes.into_iter().flatten().flat_map(|change| change.holds).map(|hold| hold.pool);
             names.extend(pools.filter(|pool| pool.starts_with(&self.args.prefix)).take(PAGE_MAX as usize));
         }
@@ -175,15 +283,21 @@ impl Rebalancer {
         let mut pages = Vec::new();
         for partition in &self.partitions {
             let page = self.search(partition, Search { pools: names.to_vec(), ..Search::default() }).await?;
-            let counts = page.pools.into_iter().flatten().map(|c| (c.pool, (c.free, c.booked + c.pending)));
+            let counts = page.pools.into_iter().flatten().map(|c| (c.pool, (c.free, c.booked + c.pending, c.shared)));
             pages.push(counts.collect::<BTreeMap<_, _>>());
         }
         let (now, count, named) = (Instant::now(), self.partitions.len(), !self.args.partitions.is_empty());
         for name in names {
-            let new = || Watched { shelves: vec![Shelf::default(); count], stocked: vec![named; count], read_at: now };
-            let Watched { shelves, stocked, read_at } = self.pools.entry(name.clone()).or_insert_with(new);
+            let new = || Watched {
+                shelves: vec![Shelf::default(); count],
+                stocked: vec![named; count],
+                read_at: now,
+                is_shared: false,
+            };
+            let Watched { shelves, stocked, read_at, is_shared } = self.pools.entry(name.clone()).or_insert_with(new);
+            *is_shared = pages.iter().any(|page| page.get(name).is_some_and(|(.., shared)| *shared));
             for (at, page) in pages.iter().enumerate() {
-                let (free, booked) = page.get(name).copied().unwrap_or_default();
+                let (free, booked, _) = page.get(name).copied().unwrap_or_default();
                 stocked[at] |= free + booked > 0;
                 shelves[at].open = stocked[at] && !solo.contains(&self.partitions[at]);
                 shelves[at].observe(free, booked, now - *read_at);
@@ -193,16 +307,9 @@ impl Rebalancer {
         Ok(())
     }
 
-    async fn transfer(&self, wanted: BTreeMap<Transfer, Vec<String>>) -> Result<()> {
-        let (mut moves, mut destinations) = (Vec::new(), BTreeMap::new());
-        for (Transfer { from, to, count }, pools) in wanted {
-            for pools in pools.chunks(POOLS_PER_CHUNK_MAX.min(UNITS_PER_MOVE_MAX / count as usize)) {
-                let (key, from, to) = (random_key()?, self.partitions[from].clone(), self.partitions[to].clone());
-                destinations.insert(Some(key.clone()), (from.clone(), to.clone()));
-                let (ledger, pools, count) = (self.ledger.clone(), pools.to_vec(), Some(count));
-                moves.push(Move { key, ledger, pools, count, from, to, ..Move::default() });
-            }
-        }
+    async fn send(&self, moves: Vec<Move>) -> Result<()> {
+        let route = |op: &Move| (Some(op.key.clone()), (op.from.clone(), op.to.clone()));
+        let destinations: BTreeMap<_, _> = moves.iter().map(route).collect();
         let report = |outcome: Outcome| {
             let Some((from, to)) = destinations.get(&outcome.key) else { return };
             for hold in outcome.holds {

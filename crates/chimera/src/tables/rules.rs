@@ -1,0 +1,86 @@
+//! The optional columns of an inventory file that give a pool's rules.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use chimera_ops::PoolRules;
+use chimera_ops::limits::OPTION_POOLS;
+
+use super::reader::{Row, Table};
+
+const COLUMNS: [&str; 6] =
+    ["shared", "min_pools", "max_per_account", "max_hold_ms", "sell_until_ms", "cancel_until_ms"];
+
+/// Where a table has those columns.
+pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
+
+/// What the cells say, in the order of the columns. An empty cell says nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RuleCells([Option<u64>; COLUMNS.len()]);
+
+impl RuleColumns {
+    pub fn of(table: &Table) -> RuleColumns {
+        RuleColumns(COLUMNS.map(|name| table.column(name)))
+    }
+
+    /// Nothing if all the cells are empty.
+    pub fn parse(&self, row: &Row) -> Result<Option<Box<RuleCells>>> {
+        let mut cells = RuleCells::default();
+        for ((value, column), name) in cells.0.iter_mut().zip(self.0).zip(COLUMNS) {
+            let Some(column) = column.filter(|&column| !row.cell(column).is_empty()) else { continue };
+            *value = Some(match name {
+                "shared" => yes_or_no(row.cell(column))?.into(),
+                "sell_until_ms" | "cancel_until_ms" => time_ms(row.cell(column), name)?,
+                _ => row.whole_number(column, name)?.into(),
+            });
+        }
+        let [_, min_pools, ..] = cells.0;
+        ensure!(
+            min_pools.is_none_or(|least| OPTION_POOLS.allows(least as usize)),
+            "min_pools takes 1 to {}",
+            OPTION_POOLS.most
+        );
+        Ok((cells != RuleCells::default()).then(|| cells.into()))
+    }
+}
+
+impl RuleCells {
+    /// Takes in what another row says of the same pool.
+    pub fn merge(&mut self, other: &RuleCells) -> Result<()> {
+        for ((own, other), name) in self.0.iter_mut().zip(other.0).zip(COLUMNS) {
+            ensure!(
+                own.zip(other).is_none_or(|(own, other)| own == other),
+                "an earlier row gives this pool another {name}"
+            );
+            *own = own.or(other);
+        }
+        Ok(())
+    }
+
+    pub fn rules(&self) -> PoolRules {
+        let [shared, min_pools, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.0;
+        let (min_pools, max_per_account) =
+            (min_pools.map(|least| least as u8), max_per_account.map(|most| most as u32));
+        PoolRules { shared: shared == Some(1), min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account }
+    }
+}
+
+/// Spreadsheets write truth in their user's language.
+fn yes_or_no(cell: &str) -> Result<bool> {
+    match &*cell.to_lowercase() {
+        "true" | "yes" | "1" | "wahr" | "vrai" | "verdadero" => Ok(true),
+        "false" | "no" | "0" | "falsch" | "faux" | "falso" => Ok(false),
+        _ => bail!("shared is {cell:?}; write true or false"),
+    }
+}
+
+fn time_ms(cell: &str, name: &str) -> Result<u64> {
+    let unclear = || {
+        anyhow!(
+            "{name} is {cell:?}; write milliseconds since 1970, or a time with its offset such as \
+             2027-07-14T08:00+02:00, in a column that is formatted as text"
+        )
+    };
+    cell.parse().or_else(|_| {
+        let time = cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?;
+        time.as_millisecond().try_into().with_context(unclear)
+    })
+}
