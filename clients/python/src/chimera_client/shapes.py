@@ -72,6 +72,8 @@ class _Amount(_OperatorWrite, total=False):
     pools: list[str]
     count: int
     units: list[int] | str
+    same_units: bool
+    all_or_none: bool
 
 
 _Route = TypedDict("_Route", {"from": str, "to": str})
