@@ -37,6 +37,12 @@ costs the destination a solo round.
 | A status, while starting | Enclosed sets were verified in the search for a rollback. | The same guard as everywhere. |
 | Anything else from a validator | Only five kinds were rationed. | All but ordinary blocks, votes and quorums under the latest sets. New kinds are rationed by default. |
 
+Simulator seed 7002013 didn't end in nine minutes, a fifth of it in `Orphans::lineage`. The cause was the adversary: twins relayed each other's made-up blocks and
+answered each with twelve more. But the walk was a fault too. In every turn a replica walked the unexecuted ancestors of each wanted block, up to 4,096 of them, and
+remembered the result only for that block and that turn. A leader could make each proposal cost such a walk, at nobody's charge. A Byzantine partner could keep 256 quorums
+waiting on forks of one such line, which is a million steps in every turn. Each orphan now keeps a shortcut to the ancestor that it lacks, and paths are compressed as in
+a union-find. In the unit test every arrival costs at most two steps. A pointer to the lowest orphan would have been simpler, but that is the one that is evicted.
+
 Each validator had a quarter of the thread, so four faulty ones had all of it. I first raised the price with the number of payers
 who were deep in debt. That does nothing: four who each get exactly their quarter are never in debt. The price now follows the debt of
 all payers together. In the unit test, 48 flooding validators get under 53%, and a light one loses no message.

@@ -5,7 +5,6 @@
 //! and [`crate::learner`], [`crate::voting`], [`crate::traffic`], [`crate::gathering`] and [`crate::egress`] to act. None
 //! of those calls another, so every chain of consequences can be read here.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -538,9 +537,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn execute_wanted(&mut self) {
-        let mut incomplete = BTreeMap::new();
         for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
-            match self.executor.reach(&mut surroundings!(self), wanted, &mut incomplete) {
+            match self.executor.reach(&mut surroundings!(self), wanted) {
                 Err(Failure::Diverged(height)) => self.diverge(height, 0),
                 Err(Failure::BadExtract(sender, problem)) => self.turn_from(sender, problem),
                 Ok(()) | Err(Failure::Refused) => {}

@@ -1,6 +1,5 @@
 //! Tells the fetcher which blocks are missing, and takes in those that come.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{Block, Disk, Hash, Height, Identity, Kind, Quorum, Sets};
@@ -9,10 +8,10 @@ use super::{Executor, Surroundings};
 use crate::orphans::{Lineage, Whole};
 use crate::overlay::Overlay;
 use crate::peers::FailureDetector;
-use crate::safety::tree::{Node, Tree};
+use crate::safety::tree::Node;
 use crate::sync::{Aim, Answer, FETCH_BLOCKS_MAX, Question};
 
-/// How far a replica has got: the sum of its decided heights, and the highest missing ancestor of each wanted block.
+/// How far a replica has got: the sum of its decided heights, and a missing ancestor of each wanted block.
 type Progress = (Height, Vec<Option<Hash>>);
 
 /// An answer whose blocks have been taken in, and not yet executed.
@@ -25,13 +24,6 @@ pub(crate) struct Arrival {
 }
 
 impl Executor {
-    fn missing(&self, tree: &Tree, block: Hash, incomplete: &mut BTreeMap<Hash, Hash>) -> Option<Hash> {
-        match self.orphans.lineage(block, tree, incomplete) {
-            Lineage::Missing(hash) => Some(hash),
-            Lineage::Complete(_) | Lineage::Dead => None,
-        }
-    }
-
     pub fn fetch_wanted(
         &mut self,
         around: &mut Surroundings<impl Disk>,
@@ -52,7 +44,7 @@ impl Executor {
         let executed = self.sides.values().filter_map(|side| tree.get(&side.latest)).map(Node::height).min();
         let question = Question {
             target,
-            missing: self.missing(tree, target, &mut BTreeMap::new()),
+            missing: self.orphans.walk(target, tree).missing(),
             executed: executed.filter(|&height| height < wanted[0].0),
             root: tree.root().height(),
         };
@@ -61,8 +53,8 @@ impl Executor {
     }
 
     fn progress(&self, around: &Surroundings<impl Disk>) -> Progress {
-        let (tree, mut incomplete) = (around.chain.tree(), BTreeMap::new());
-        let missing = self.wanted(around).into_iter().map(|(_, hash)| self.missing(tree, hash, &mut incomplete));
+        let tree = around.chain.tree();
+        let missing = self.wanted(around).into_iter().map(|(_, hash)| self.orphans.lineage(hash, tree).missing());
         (around.chain.decided_heights().map(|(_, height)| height).sum(), missing.collect())
     }
 
@@ -79,7 +71,7 @@ impl Executor {
         let (height, tip) = highest.map_or((0, tree.root().hash), |header| (header.draft.height, header.hash()));
         let wholes = blocks.into_iter().filter_map(|block| Whole::check(around.cx, block, Some(from)));
         wholes.for_each(|whole| self.receive(tree, whole));
-        let is_grounded = matches!(self.orphans.lineage(tip, tree, &mut BTreeMap::new()), Lineage::Complete(_));
+        let is_grounded = matches!(self.orphans.lineage(tip, tree), Lineage::Complete(_));
         let decisions = last_decisions(around.cx.sets(), quorums);
         Arrival { before, grounded: is_grounded.then_some(settled_to.min(height)), decisions }
     }

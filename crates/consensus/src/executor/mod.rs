@@ -158,14 +158,9 @@ impl Executor {
         wanted
     }
 
-    /// Executes a wanted block and its ancestors, if they are all here. `incomplete` remembers the lines that aren't.
-    pub fn reach(
-        &mut self,
-        around: &mut Surroundings<impl Disk>,
-        wanted: Hash,
-        incomplete: &mut BTreeMap<Hash, Hash>,
-    ) -> Result<(), Failure> {
-        let (failure, is_dead) = match self.orphans.lineage(wanted, around.chain.tree(), incomplete) {
+    /// Executes a wanted block and its ancestors, if they are all here.
+    pub fn reach(&mut self, around: &mut Surroundings<impl Disk>, wanted: Hash) -> Result<(), Failure> {
+        let (failure, is_dead) = match self.orphans.lineage(wanted, around.chain.tree()) {
             Lineage::Missing(_) => return Ok(()),
             Lineage::Dead => (Failure::Refused, true),
             Lineage::Complete(line) => match self.execute_line(around, &line, &wanted) {

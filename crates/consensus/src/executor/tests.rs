@@ -21,7 +21,7 @@ fn behind(kind: Kind) -> (Modules, [Whole; 2]) {
 fn the_highest_missing_ancestor_of_a_wanted_block_is_fetched() {
     let (mut modules, [first, second]) = behind(Kind::OneB);
     modules.executor.receive(modules.chain.tree(), second.clone());
-    assert_eq!(modules.executor.reach(&mut surroundings!(modules), second.hash, &mut BTreeMap::new()), Ok(()));
+    assert_eq!(modules.executor.reach(&mut surroundings!(modules), second.hash), Ok(()));
     for _ in 0..2 {
         modules.executor.fetch_wanted(&mut surroundings!(modules), &mut modules.detector, &modules.overlay);
         modules.cx.now.monotonic += Duration::from_millis(20);
@@ -36,7 +36,7 @@ fn a_block_that_fails_is_given_up_and_shows_the_state_wrong_only_if_every_ledger
         let wanted = blocks[1].hash;
         blocks.into_iter().for_each(|whole| modules.executor.receive(modules.chain.tree(), whole));
         assert_eq!(modules.executor.wanted(&surroundings!(modules)), [(2, wanted)]);
-        assert_eq!(modules.executor.reach(&mut surroundings!(modules), wanted, &mut BTreeMap::new()), Err(failure));
+        assert_eq!(modules.executor.reach(&mut surroundings!(modules), wanted), Err(failure));
         assert!(modules.executor.wanted(&surroundings!(modules)).is_empty());
     }
 }
