@@ -21,9 +21,10 @@ START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
 THROTTLE_TIMEOUT_S = 15
 FAULTS = ["kill-leader", "stop-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
-FAULTS += ["half-the-cores", "restart-other", "restart-all"]
+FAULTS += ["half-the-cores", "restart-other", "restart-all", "damage-other"]
 SIGNALS = {"stop-leader": signal.SIGTERM, "pause-leader": signal.SIGSTOP}
 HALVED_FOR_S = 10
+PAGE_BYTES = 4096
 
 
 @dataclass
@@ -72,6 +73,8 @@ class Localnet:
             return str(victim["region"])
         if fault.startswith("restart-"):
             return self.restart(validators if fault == "restart-all" else [victim])
+        if fault == "damage-other":
+            return self.restart([victim], damaged=True)
         if fault == "slow-leader":
             return self.throttle(victim)
         os.kill(victim["pid"], SIGNALS.get(fault, signal.SIGKILL))
@@ -102,7 +105,7 @@ class Localnet:
                     leaders = pool.submit(self.leaders)
         return f"{victim['name']} " + ("was not replaced" if replaced is None else f"replaced after {replaced:.1f}s")
 
-    def restart(self, victims: list[Json]) -> str:
+    def restart(self, victims: list[Json], damaged: bool = False) -> str:
         """Kills validators and starts them again at once. Times their longest replay, and their return to voting."""
         for victim in victims:
             os.kill(victim["pid"], signal.SIGKILL)
@@ -110,6 +113,8 @@ class Localnet:
         while any(Path(f"/proc/{victim['pid']}").exists() for victim in victims):
             time.sleep(0.01)
         for victim in victims:
+            if damaged:
+                damage(Path(victim["data_dir"]))
             with (self.directory / "logs" / f"again-{victim['name']}.log").open("w") as log:
                 self.restarted.append(subprocess.Popen(victim["command"], stdout=log, stderr=log))
         sides, ready = sum(4 * len(victim["weights"]) for victim in victims), 0
@@ -134,6 +139,16 @@ class Localnet:
             if rejoined >= sides or waited > REJOIN_TIMEOUT_S:
                 return f"{victim['name']} votes on {rejoined}/{sides} sides after {waited:.1f}s"
             time.sleep(0.2)
+
+
+def damage(data: Path) -> None:
+    """Zeroes a page in the largest piece of each partition, and in each log file but the newest, which has the votes."""
+    for store in data.glob("*.store"):
+        pieces = sorted(store.glob("*.piece"), key=lambda piece: piece.stat().st_size)
+        for path in sorted(store.glob("*.log"))[:-1] + pieces[-1:]:
+            with path.open("r+b") as file:
+                file.seek(path.stat().st_size // 2 // PAGE_BYTES * PAGE_BYTES)
+                file.write(bytes(PAGE_BYTES))
 
 
 def anonymous_gib(pid: int) -> float:
