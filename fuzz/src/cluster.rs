@@ -60,6 +60,7 @@ impl Cluster {
             region: "here".into(),
             nonce: Hash::of("nonce", &(seat as u64, self.sent.len() as u64)),
             seeds: Vec::new(),
+            history: Default::default(),
             timing: Timing { window: 4, ..Timing::default() },
         };
         Replica::open(config, inventory(self.partition, 1, SNAPSHOT_WORK), self.store(seat), self.now).unwrap()

@@ -47,7 +47,7 @@ class Handler(BaseHTTPRequestHandler):
     server: Gateway
 
     def do_GET(self) -> None:
-        assert self.path == "/v1/sets?partition=hotel%2Brail"
+        assert self.path.startswith("/v1/sets?partition=hotel%2Brail&after=")
         self.respond(VECTORS["sets"][self.server.sets]["answer"])
 
     def do_POST(self) -> None:

@@ -29,7 +29,7 @@ fn failure<E: Display>(kind: &'static str) -> impl Fn(E) -> Failure {
 
 impl From<VerifyError> for Failure {
     fn from(error: VerifyError) -> Failure {
-        let is_behind = matches!(error, VerifyError::Proof(ProofError::UnknownSet(_)));
+        let is_behind = matches!(error, VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_)));
         failure(if is_behind { "unknown_set" } else { "verify" })(error)
     }
 }
@@ -69,6 +69,14 @@ impl Knowledge {
     pub fn adopt(&self, sets: &str) -> Result<(), Failure> {
         let history = serde_json::from_str(sets).map_err(failure("verify"))?;
         Ok(self.verifier.adopt(&history).map_err(VerifyError::Proof)?)
+    }
+
+    pub fn trust(&self, checkpoint: &str) -> Result<(), Failure> {
+        self.verifier.trust(&serde_json::from_str(checkpoint).map_err(failure("verify"))?).map_err(failure("verify"))
+    }
+
+    pub fn checkpoint(&self) -> Reply {
+        json(&self.verifier.checkpoint())
     }
 
     /// Verifies an outcome, and lists the sets behind it that have retired since.

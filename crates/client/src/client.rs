@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{Expected, Operation, Outcome, Request, SetHistory, Status, VerifyError};
-use chimera_types::{Network, PartitionId, ProofError, Sets};
+use chimera_ops::{Expected, Operation, Outcome, Request, Status, VerifyError};
+use chimera_types::{Network, PartitionId, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
@@ -112,32 +112,13 @@ impl Client {
         result
     }
 
-    /// The partition's validator sets, brought up to date and verified.
-    pub async fn sets(&self, partition: PartitionId) -> Result<Sets, Error> {
-        self.adopt(&self.get(&self.sets_path(partition)).await?)?;
-        Ok(Sets::clone(&self.config.verifier.sets(partition)))
-    }
-
-    async fn get_from<T: DeserializeOwned>(&self, gateway: usize, path: &str) -> Result<T, Error> {
+    pub(crate) async fn get_from<T: DeserializeOwned>(&self, gateway: usize, path: &str) -> Result<T, Error> {
         let reply = self.http.call(gateway, path, None, GET_WAIT_MAX).await?;
         if reply.status.is_success() {
             return serde_json::from_slice(&reply.body).map_err(|error| self.http.unreachable(gateway, error));
         }
         let message = self.http.outcome_in(gateway, &reply)?.error.map(|error| error.message).unwrap_or_default();
         Err(Error::Rejected { status: reply.status.as_u16(), message })
-    }
-
-    fn sets_path(&self, partition: PartitionId) -> String {
-        format!("/v1/sets?partition={}", self.network().partition_name(partition).replace('+', "%2B"))
-    }
-
-    fn adopt(&self, handovers: &SetHistory) -> Result<(), Error> {
-        Ok(self.config.verifier.adopt(handovers).map_err(VerifyError::Proof)?)
-    }
-
-    /// Learns the partition's handovers from the gateway whose certificate needs them.
-    pub(crate) async fn catch_up(&self, gateway: usize, partition: PartitionId) -> Result<(), Error> {
-        self.adopt(&self.get_from(gateway, &self.sets_path(partition)).await?)
     }
 
     async fn accept_or_catch_up(
@@ -153,7 +134,7 @@ impl Client {
             let _turn = tokio::time::timeout(CATCH_UP_TURN_MAX, self.catching_up.lock()).await;
             verdict = self.accept(request, sent, &mut outcome);
             if self.lagging_partition(&request.op, &verdict).is_some() {
-                self.catch_up(gateway, partition).await?;
+                self.follow(Some(gateway), partition).await?;
                 verdict = self.accept(request, sent, &mut outcome);
             }
         }

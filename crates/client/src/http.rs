@@ -22,7 +22,7 @@ use crate::{Config, Error};
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Less than a load balancer's usual 60 s, so that no request meets a connection just as that is closed.
 const IDLE_MAX: Duration = Duration::from_secs(50);
-/// Leaves room for `/v1/sets` after years of validator changes.
+/// Leaves room for a whole answer of `/v1/sets`.
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 /// The largest outcome, a move that lists four million units, takes about 25 MB.
 const LINE_BYTES_MAX: usize = 64 << 20;

@@ -10,6 +10,7 @@ mod combiner;
 mod http;
 mod link;
 mod retry;
+mod sets;
 mod stream;
 mod tokens;
 mod verifier;

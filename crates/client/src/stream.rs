@@ -247,7 +247,7 @@ impl<T> Stream<T> {
     fn catch_up(&self, id: LinkId, partition: PartitionId) {
         let (client, events) = (self.client.clone(), self.events.0.clone());
         tokio::spawn(async move {
-            let _ = events.send((id, Event::CaughtUp(client.catch_up(id.gateway, partition).await))).await;
+            let _ = events.send((id, Event::CaughtUp(client.follow(Some(id.gateway), partition).await))).await;
         });
     }
 

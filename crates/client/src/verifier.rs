@@ -5,12 +5,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use chimera_ops::{Certificate, Expected, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets};
-use chimera_types::{Hash, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets};
+use chimera_types::{Checkpoint, Handover, Hash, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step};
 use smallvec::SmallVec;
 
 use crate::lock;
 
 const PROOFS_REMEMBERED_MAX: usize = 8_192;
+/// Three weeks of hourly changes.
+const SETS_KEPT: usize = 512;
 
 struct Verified {
     block: ProvenBlock,
@@ -40,10 +42,23 @@ impl Remembered {
 
 struct Partition {
     sets: Mutex<Arc<Sets>>,
-    /// When this verifier learned that each set had handed over.
-    retirements: Mutex<HashMap<SetId, Instant>>,
-    /// Held through pairings, so that threads check a proof once between them, and never with outdated sets.
-    proving: Mutex<()>,
+    /// When this verifier last learned of handovers, each time with the sets that it had until then.
+    advances: Mutex<VecDeque<(Instant, Vec<SetId>)>>,
+    /// Held through pairings, so that threads check a proof once between them, and never with outdated sets. It holds how
+    /// many of each ledger's sets are kept.
+    proving: Mutex<usize>,
+}
+
+/// Verifies a history from the first sets on, and takes it unless it is known to lead elsewhere.
+fn restore_forgotten(sets: &mut Sets, history: &[Arc<Handover>]) -> Result<(), ProofError> {
+    let mut whole = Sets::new(sets.network().clone(), sets.partition());
+    history.iter().try_for_each(|handover| whole.adopt(handover).map(drop))?;
+    let steps = whole.tail(usize::MAX);
+    if steps.iter().any(|step| sets.line(step.id()).is_some_and(|line| line != step.line())) {
+        return Err(ProofError::BadHandover);
+    }
+    steps.into_iter().for_each(|step| sets.trust(step));
+    Ok(())
 }
 
 pub struct Verifier {
@@ -56,8 +71,8 @@ impl Verifier {
     pub fn new(network: Arc<Network>) -> Verifier {
         let partition = |id| Partition {
             sets: Mutex::new(Arc::new(Sets::new(network.clone(), id))),
-            retirements: Mutex::default(),
-            proving: Mutex::default(),
+            advances: Mutex::default(),
+            proving: SETS_KEPT.into(),
         };
         let partitions = network.partitions().map(partition).collect();
         Verifier { network, partitions, remembered: Mutex::default() }
@@ -72,27 +87,77 @@ impl Verifier {
         lock(&self.partitions[usize::from(partition)].sets).clone()
     }
 
-    /// Verifies the handovers that are new, and keeps them up to the first that fails.
+    /// Verifies the handovers that aren't known, and keeps them for good, up to the first that fails.
     pub fn adopt(&self, handovers: &SetHistory) -> Result<(), ProofError> {
-        for (name, history) in &handovers.partitions {
+        self.take_in(handovers, |sets, history, kept| {
+            let is_forgotten = |sets: &Sets, id| sets.has_reached(id) && sets.get(id).is_none();
+            let adopted = if history.iter().any(|handover| is_forgotten(sets, handover.set.id)) {
+                restore_forgotten(sets, history)
+            } else {
+                history.iter().try_for_each(|handover| sets.adopt(handover).map(drop))
+            };
+            *kept = sets.ledgers().iter().map(|&ledger| sets.in_memory(ledger).count()).fold(*kept, usize::max);
+            adopted
+        })
+    }
+
+    /// Like [`Verifier::adopt`], but forgets the oldest, so that a client can run for years.
+    pub(crate) fn follow(&self, handovers: &SetHistory) -> Result<(), ProofError> {
+        self.take_in(handovers, |sets, history, kept| {
+            let adopted = history.iter().try_for_each(|handover| sets.adopt(handover).map(drop));
+            sets.keep_last(*kept);
+            adopted
+        })
+    }
+
+    fn take_in(
+        &self,
+        handovers: &SetHistory,
+        step: impl Fn(&mut Sets, &[Arc<Handover>], &mut usize) -> Result<(), ProofError>,
+    ) -> Result<(), ProofError> {
+        handovers.partitions.iter().filter(|(_, history)| !history.is_empty()).try_for_each(|(name, history)| {
             let id = self.network.partition_named(name).ok_or(ProofError::Malformed)?;
-            let partition = &self.partitions[usize::from(id)];
-            let _proving = lock(&partition.proving);
-            let before = self.sets(id);
-            let (mut sets, mut retired) = (Sets::clone(&before), Vec::new());
-            let adopted = history.iter().try_for_each(|handover| {
-                let successor = handover.set.id;
-                retired.extend(sets.adopt(handover)?.then(|| SetId { epoch: successor.epoch - 1, ..successor }));
-                Ok(())
-            });
-            if !retired.is_empty() {
-                self.forget_disproved(&before, &sets);
-                *lock(&partition.sets) = Arc::new(sets);
-                lock(&partition.retirements).extend(retired.into_iter().map(|id| (id, Instant::now())));
-            }
-            adopted?;
+            self.change_sets(id, |sets, kept| step(sets, history, kept))
+        })
+    }
+
+    /// Takes a checkpoint's sets for true, where they are newer than the known ones. Nothing verifies them.
+    pub fn trust(&self, checkpoint: &Checkpoint) -> Result<(), String> {
+        checkpoint.check(&self.network)?;
+        for partition in self.network.partitions() {
+            self.change_sets(partition, |sets, _| sets.skip_to(checkpoint.steps(&self.network, partition)));
         }
         Ok(())
+    }
+
+    /// The latest sets that are known, from which a later verifier can start.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let steps = |id| (self.network.partition_name(id).into(), self.sets(id).tail(1));
+        Checkpoint { network: self.network.id(), partitions: self.network.partitions().map(steps).collect() }
+    }
+
+    /// Keeps old steps that a known one has proven, until the next call or the next handover.
+    pub(crate) fn recall(&self, partition: PartitionId, steps: Vec<Step>) {
+        self.change_sets(partition, |sets, kept| {
+            sets.keep_last(*kept);
+            steps.into_iter().for_each(|step| sets.trust(step));
+        });
+    }
+
+    fn change_sets<T>(&self, id: PartitionId, change: impl FnOnce(&mut Sets, &mut usize) -> T) -> T {
+        let partition = &self.partitions[usize::from(id)];
+        let (mut kept, before) = (lock(&partition.proving), self.sets(id));
+        let mut sets = Sets::clone(&before);
+        let result = change(&mut sets, &mut kept);
+        if sets.latest_ids() != before.latest_ids() {
+            self.forget_disproved(&before, &sets);
+            let mut advances = lock(&partition.advances);
+            advances.push_back((Instant::now(), before.latest_ids()));
+            let excess = advances.len().saturating_sub(SETS_KEPT);
+            advances.drain(..excess);
+        }
+        *lock(&partition.sets) = Arc::new(sets);
+        result
     }
 
     /// A handover can show that a set signed a block after its time.
@@ -147,8 +212,11 @@ impl Verifier {
 
     /// Whether one of those sets was known to have retired by then, so that it can't have ordered what was sent then.
     pub(crate) fn had_retired(&self, certificate: &Certificate, then: Instant) -> bool {
-        let learned = |id| lock(&self.partition_of(certificate)?.retirements).get(id).copied();
-        self.retired(certificate).iter().filter_map(learned).any(|learned| learned <= then)
+        let Some(partition) = self.partition_of(certificate) else { return false };
+        let (retired, advances) = (self.retired(certificate), lock(&partition.advances));
+        let known_then = advances.iter().find(|(at, _)| *at > then).map(|(_, sets)| sets);
+        let is_older = |id: &SetId, sets: &Vec<SetId>| sets.iter().any(|set| set.ledger == id.ledger && id < set);
+        retired.iter().any(|id| known_then.is_none_or(|sets| is_older(id, sets)))
     }
 
     fn partition_of(&self, certificate: &Certificate) -> Option<&Partition> {

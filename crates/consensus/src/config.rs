@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Hash, Height, Identity, Network, PartitionId, Secret};
+use chimera_types::{HandoverArchive, Hash, Height, Identity, MemoryArchive, Network, PartitionId, Secret, Step};
 
 use crate::placement::on_one_host;
 
@@ -32,7 +32,24 @@ pub struct Config {
     pub nonce: Hash,
     /// More peers to ask for news, in case every validator that this replica knows of has retired.
     pub seeds: Vec<Identity>,
+    pub history: History,
     pub timing: Timing,
+}
+
+/// Where a replica keeps the partition's handovers, and which it starts from.
+#[derive(Clone)]
+pub struct History {
+    pub archive: Arc<dyn HandoverArchive>,
+    /// How many of each ledger's stay in memory and in the log.
+    pub tail: usize,
+    /// Taken on trust, where the log has got less far.
+    pub checkpoint: Vec<Step>,
+}
+
+impl Default for History {
+    fn default() -> History {
+        History { archive: Arc::new(MemoryArchive::default()), tail: 16, checkpoint: Vec::new() }
+    }
 }
 
 #[derive(Debug, Clone, Copy)]

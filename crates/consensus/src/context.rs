@@ -20,13 +20,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(config: Config, now: Now) -> Context {
         let me = config.secret.identity();
-        Context {
-            members: Membership::new(config.network.clone(), config.partition, me),
-            me,
-            now,
-            config,
-            mirrors: false,
-        }
+        Context { members: Membership::new(&config), me, now, config, mirrors: false }
     }
 
     pub fn sets(&self) -> &Sets {

@@ -82,7 +82,7 @@ impl Facts<'_> {
 
     /// Whether the highest decision known for a ledger has been executed.
     pub fn has_caught_up(&self, ledger: LedgerId) -> bool {
-        let handed_over = self.cx.sets().handovers(ledger).last().map(|handover| handover.header.draft.height);
+        let handed_over = self.cx.sets().last_handover(ledger).map(|handover| handover.header.draft.height);
         let highest = self.chain.decision(ledger).map(|decision| decision.statement.height).max(handed_over);
         highest.is_none_or(|height| height <= self.chain.decided(ledger).0)
     }
@@ -91,7 +91,7 @@ impl Facts<'_> {
     /// that returns after a recovery can have those. A partner's word doesn't count here, since it could be false.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
         let (height, block) = self.chain.decided(ledger);
-        let Some(handover) = self.cx.sets().handovers(ledger).last() else { return false };
+        let Some(handover) = self.cx.sets().last_handover(ledger) else { return false };
         let link = || self.chain.tree().get(&block)?.child_link(ledger);
         (self.cx.ledgers().len() == 1 || self.cx.mine().contains(&ledger))
             && height >= handover.header.draft.height

@@ -9,18 +9,22 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chimera_types::{
-    Ballot, Handover, Hash, Identity, LedgerId, Network, PartitionId, Quorum, SetId, Sets, ValidatorSet,
-};
+use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Quorum, SetId, Sets, Step, ValidatorSet};
 
 use crate::outbox::Outbox;
 use crate::placement::Placement;
-use crate::{Message, SideStatus};
+use crate::wal::Survey;
+use crate::{Config, History, Message, Record, SideStatus};
 
 /// How many cards one message can have checked. A larger set takes several, which the sender's repeats bring.
 const CARDS_PER_MESSAGE_MAX: usize = 100;
 /// Decoding this many keys of an enclosed set costs as much as checking one card.
 const KEYS_PER_CARD: usize = 8;
+/// Of those that the receiver must verify on its partition's thread.
+pub(crate) const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
+const STEPS_PER_MESSAGE_MAX: usize = 64;
+/// A message takes no further handover once it has this size, since a stranger's frames must be small.
+const HANDOVER_BYTES_FULL: usize = 128 << 10;
 
 pub(crate) struct Membership {
     me: Identity,
@@ -28,6 +32,8 @@ pub(crate) struct Membership {
     /// The proof against each ledger that has signed two sets under one number.
     rivals: BTreeMap<LedgerId, Arc<Handover>>,
     mine: Vec<LedgerId>,
+    /// This replica is in one of the sets that it has had in memory.
+    has_served: bool,
     /// The validators of each ledger's latest set, and of the one before.
     validators: BTreeSet<Identity>,
     /// For each ledger's latest set alone, and for all of them together.
@@ -43,16 +49,19 @@ fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
 }
 
 impl Membership {
-    pub fn new(network: Arc<Network>, partition: PartitionId, me: Identity) -> Membership {
-        Membership::of(me, Sets::new(network, partition), BTreeMap::new())
+    pub fn new(config: &Config) -> Membership {
+        let History { archive, tail, .. } = &config.history;
+        let sets = Sets::new(config.network.clone(), config.partition).with_archive(archive.clone(), *tail);
+        Membership::of(config.secret.identity(), sets, BTreeMap::new())
     }
 
     fn of(me: Identity, sets: Sets, rivals: BTreeMap<LedgerId, Arc<Handover>>) -> Membership {
         let ids = sets.latest_ids();
         let mine = sets.ledgers().iter().copied().filter(|&ledger| sets.latest(ledger).weight_of(&me) > 0).collect();
-        let recent = ids.iter().flat_map(|&id| [id, SetId { epoch: id.epoch.saturating_sub(1), ..id }]);
-        let validators = recent.filter_map(|id| sets.get(id)).flat_map(|set| &set.validators);
-        let validators = validators.map(|validator| validator.card.identity).collect();
+        let recent: Vec<_> = ids.iter().flat_map(|&id| [id, id.previous()]).filter_map(|id| sets.get(id)).collect();
+        let validators = recent.iter().flat_map(|set| &set.validators).map(|v| v.card.identity).collect();
+        let known = |&ledger| sets.in_memory(ledger).map(|step| &step.handover.set).chain([sets.first(ledger)]);
+        let has_served = sets.ledgers().iter().flat_map(known).any(|set| set.weight_of(&me) > 0);
         let everyone = place(&sets, &ids);
         let alone = ids.iter().filter(|_| ids.len() > 1).map(|&id| (vec![id], place(&sets, &[id])));
         let placements = alone.chain([(ids.clone(), everyone.clone())]).collect();
@@ -61,6 +70,7 @@ impl Membership {
             sets,
             rivals,
             mine,
+            has_served,
             validators,
             placements,
             everyone,
@@ -68,11 +78,19 @@ impl Membership {
         }
     }
 
-    /// Takes what a log has recorded. A handover that doesn't follow comes again from a peer.
-    pub fn restore(&mut self, handovers: &[Arc<Handover>], rivals: BTreeMap<LedgerId, Arc<Handover>>) {
+    /// Takes what a log has recorded, and the checkpoint beyond that. A handover that doesn't follow comes again from a peer.
+    pub fn restore(&mut self, survey: &Survey, checkpoint: &[Step]) {
         let mut sets = self.sets.clone();
-        handovers.iter().for_each(|handover| _ = sets.adopt(handover));
-        *self = Membership::of(self.me, sets, rivals);
+        survey.steps.iter().for_each(|step| sets.trust(step.clone()));
+        survey.handovers.iter().for_each(|handover| _ = sets.adopt(handover));
+        sets.skip_to(checkpoint);
+        *self = Membership::of(self.me, sets, survey.rivals.clone());
+    }
+
+    /// What a log must have so that its earlier records can go.
+    pub fn records(&self) -> Vec<Record> {
+        let steps = self.sets.tail(usize::MAX).into_iter().map(Record::Step);
+        steps.chain(self.rivals.values().cloned().map(Record::Rival)).collect()
     }
 
     /// Moves a ledger to its next set. Returns whether the handover was valid and new.
@@ -80,7 +98,11 @@ impl Membership {
         let adopted = self.sets.adopt(handover) == Ok(true);
         if adopted {
             let next = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
-            *self = Membership { cards_left: self.cards_left.clone(), ..next };
+            *self = Membership {
+                cards_left: self.cards_left.clone(),
+                has_served: self.has_served || next.has_served,
+                ..next
+            };
         }
         adopted
     }
@@ -100,10 +122,7 @@ impl Membership {
 
     /// Whether this replica was a validator of the partition, and is none now.
     pub fn has_left(&self) -> bool {
-        let earlier =
-            |latest: SetId| (0..latest.epoch).filter_map(move |epoch| self.sets.get(SetId { epoch, ..latest }));
-        self.mine.is_empty()
-            && self.sets.latest_ids().into_iter().flat_map(earlier).any(|set| set.weight_of(&self.me) > 0)
+        self.has_served && self.mine.is_empty()
     }
 
     /// Whether the signers are a quorum of all the ballot's sets, even of one that has since handed over below that height.
@@ -154,10 +173,6 @@ impl Membership {
         self.rivals.contains_key(&ledger)
     }
 
-    pub fn rivals(&self) -> impl Iterator<Item = &Arc<Handover>> {
-        self.rivals.values()
-    }
-
     /// Keeps a handover for which [`Sets::is_rival`] holds. Returns whether it is the first against a partner.
     pub fn add_rival(&mut self, rival: &Arc<Handover>) -> bool {
         let first = self.sets.ledgers().len() > 1 && !self.is_disputed(rival.set.id.ledger);
@@ -171,8 +186,8 @@ impl Membership {
             match self.rivals.get(&side.set.ledger) {
                 Some(_) if side.disputed => continue,
                 Some(rival) => {
-                    let both = self.sets.handover(rival.set.id).into_iter().chain([rival]);
-                    outbox.send([peer], Message::Handovers(both.cloned().collect()));
+                    let both = self.sets.handover(rival.set.id).into_iter().chain([rival.clone()]);
+                    outbox.send([peer], Message::Handovers(both.collect()));
                 }
                 None => {}
             }
@@ -182,8 +197,39 @@ impl Membership {
         }
     }
 
+    /// Sends a peer the next handovers that its status lacks. Returns whether it lacks any.
+    pub fn send_handovers(&self, to: Identity, sides: &[SideStatus], outbox: &mut Outbox) -> bool {
+        // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
+        let follows = |side: &&SideStatus| self.sets.line(side.set).is_none_or(|line| line == side.line);
+        let after: Vec<_> = sides.iter().filter(follows).map(|side| side.set).collect();
+        let page = self.page(&after, HANDOVERS_PER_MESSAGE_MAX);
+        let lacks = !page.is_empty();
+        if lacks {
+            outbox.send([to], Message::Handovers(page.into_iter().map(|step| step.handover).collect()));
+        }
+        lacks
+    }
+
+    /// Anybody may ask, since handovers are public.
+    pub fn on_fetch_steps(&self, from: Identity, after: Vec<SetId>, count: u16, outbox: &mut Outbox) {
+        if after.len() <= self.sets.ledgers().len() {
+            let steps = self.page(&after, usize::from(count).min(STEPS_PER_MESSAGE_MAX));
+            outbox.send([from], Message::Steps { after, steps });
+        }
+    }
+
+    fn page(&self, after: &[SetId], count: usize) -> Vec<Step> {
+        let mut bytes = 0;
+        let fits = |step: &Step| {
+            let room = bytes < HANDOVER_BYTES_FULL;
+            bytes += borsh::object_length(step).unwrap_or(HANDOVER_BYTES_FULL);
+            room
+        };
+        self.sets.following(after).take(count).take_while(fits).collect()
+    }
+
     pub fn on_fetch_line(&self, from: Identity, id: SetId, outbox: &mut Outbox) {
-        if let Some((handover, line)) = self.sets.handover(id).cloned().zip(self.sets.line(id)) {
+        if let Some((handover, line)) = self.sets.handover(id).zip(self.sets.line(id)) {
             outbox.send([from], Message::Line { handover, line });
         }
     }
@@ -193,15 +239,14 @@ impl Membership {
         let id = handover.set.id;
         let Some(own) = self.sets.handover(id).filter(|_| self.sets.line(id) != Some(line)) else { return false };
         let is_rival = self.can_afford(&handover.decision) && self.sets.is_rival(handover);
-        let earlier = SetId { epoch: id.epoch - 1, ..id };
-        outbox.send([from], if is_rival { Message::Handovers(vec![own.clone()]) } else { Message::FetchLine(earlier) });
+        outbox.send([from], if is_rival { Message::Handovers(vec![own]) } else { Message::FetchLine(id.previous()) });
         is_rival
     }
 
     /// Takes out the enclosed sets that are known here. Returns whether the rest are of ledgers with rivals: otherwise
     /// one faulty validator could make up a partner's consent.
     pub fn unwrap_enclosed(&self, quorum: &mut Quorum) -> bool {
-        quorum.enclosed.retain(|set| self.sets.get(set.id) != Some(set));
+        quorum.enclosed.retain(|set| !self.sets.has(set));
         quorum.enclosed.iter().all(|set| self.is_disputed(set.id.ledger))
     }
 
@@ -212,7 +257,7 @@ impl Membership {
     /// Must hold before a peer's quorum is verified. Each card of a foreign set that it encloses costs a pairing, so that
     /// set must be of a ledger with rivals, and its cards are checked here, a message's share at a time.
     pub fn can_afford(&self, quorum: &Quorum) -> bool {
-        let mut foreign = quorum.enclosed.iter().filter(|set| self.sets.get(set.id) != Some(set));
+        let mut foreign = quorum.enclosed.iter().filter(|set| !self.sets.has(set));
         foreign
             .all(|set| self.is_disputed(set.id.ledger) && self.check_cards(set, set.validators.len() / KEYS_PER_CARD))
     }
@@ -220,7 +265,7 @@ impl Membership {
     /// The same for a handover, whose new cards are checked only if the old set has signed for them.
     pub fn can_afford_handover(&self, handover: &Handover) -> bool {
         let is_sound = || self.sets.check_decision(handover).is_ok() && self.check_cards(&handover.set, 0);
-        self.can_afford(&handover.decision) && (self.sets.get(handover.set.id).is_some() || is_sound())
+        self.can_afford(&handover.decision) && (self.sets.has_reached(handover.set.id) || is_sound())
     }
 
     fn check_cards(&self, set: &ValidatorSet, surcharge: usize) -> bool {
@@ -232,7 +277,7 @@ impl Membership {
 
     pub fn enclose_disputed_sets(&self, message: &mut Message) {
         if self.has_rivals() {
-            message.for_each_quorum(|quorum| self.sets.enclose(quorum, |ledger| self.is_disputed(ledger)));
+            message.for_each_quorum(|quorum| self.sets.enclose(quorum, |id| self.is_disputed(id.ledger)));
         }
     }
 }

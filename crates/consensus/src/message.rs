@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Network, Quorum, Seal, Secret,
-    SetId, Signature, Signers, Statement, Vote,
+    SetId, Signature, Signers, Statement, Step, Vote,
 };
 
 use crate::Manifest;
@@ -115,6 +115,16 @@ pub enum Message {
         guide: Bytes,
     },
     ExportedPiece(Bytes),
+    /// Asks for the steps after these sets, of their ledgers only.
+    FetchSteps {
+        after: Vec<SetId>,
+        count: u16,
+    },
+    /// Only those who fetch old handovers beside a replica read it.
+    Steps {
+        after: Vec<SetId>,
+        steps: Vec<Step>,
+    },
 }
 
 impl Message {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Party,
-    Position, Proof, Quorum, Seal, Sets, Signature, Statement, Vote,
+    Position, Proof, Quorum, Seal, SetId, Sets, Signature, Statement, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -24,8 +24,9 @@ use crate::extracts::Extracts;
 use crate::facts::facts;
 use crate::followers::Followers;
 use crate::gathering::{Gathering, Sum};
-use crate::gossip::{self, Gossip, HANDOVERS_PER_MESSAGE_MAX, Subscriptions};
+use crate::gossip::{self, Gossip, Subscriptions};
 use crate::learner::{Unused, learner};
+use crate::membership::HANDOVERS_PER_MESSAGE_MAX;
 use crate::mempool::{self, Mempool, Refusal};
 use crate::offers::Offers;
 use crate::orphans::Whole;
@@ -108,6 +109,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
+            Message::FetchSteps { after, count } => {
+                self.cx.members.on_fetch_steps(from, after, count, &mut self.outbox)
+            }
+            Message::Steps { .. } => {}
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
             _ if !is_known => self.with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message)),
@@ -427,6 +432,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica was a validator of the partition, and is none now. Its peers soon stop answering it.
     pub fn has_left(&self) -> bool {
         self.cx.members.has_left()
+    }
+
+    /// The sets that a newcomer needs first.
+    pub fn anchor_sets(&self) -> Vec<SetId> {
+        self.storage.anchor().map_or_else(|| self.cx.sets().first_ids(), |header| header.draft.sets())
     }
 
     /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
@@ -1200,7 +1210,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
-        self.cx.members.restore(&survey.handovers, survey.rivals.clone());
+        self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
         for &ledger in self.cx.ledgers() {
             self.chain.recall_unverified(ledger, survey.sealed.get(&ledger).cloned());
         }

@@ -136,6 +136,7 @@ pub fn context(index: u8) -> Context {
         region: "here".into(),
         nonce: Hash::ZERO,
         seeds: Vec::new(),
+        history: Default::default(),
         timing: Timing::default(),
     };
     Context::new(config, Now { monotonic: Duration::from_secs(100), wall_ms: 100_000 })

@@ -133,6 +133,7 @@ impl Office<'_> {
             Body::SetValidators { changes, min_margin, require_overlap } => {
                 let next = validators::successor(&self.side.summary.set, self.next_set);
                 let next = validators::changed(next, changes, *min_margin, *require_overlap, self.network.scheme());
+                let next = next.filter(|set| validators::is_allowed(set, self.side.summary.rules));
                 report.business.epoch = Some(self.next_set.insert(next.ok_or(Reason::InvalidValidators)?).id.epoch);
                 Ok(())
             }

@@ -175,7 +175,7 @@ pub struct Channel {
     pub head: ChannelHead,
     /// The transfers that the peer hasn't acknowledged. The last is number `sent - 1`.
     pub outbox: Arc<VecDeque<Transfer>>,
-    /// The peer's validator sets: all of this ledger's, and its partners' as far as proofs have needed them.
+    /// The peer's last validator sets.
     pub peer_sets: Arc<Sets>,
     /// A mirror has this in place of the outbox and the sets.
     mirrored: Option<ChannelStatus>,

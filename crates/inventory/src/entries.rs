@@ -10,7 +10,8 @@ use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
 };
 
-use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG, PeerHandover};
+use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG};
+use crate::peer_sets::PeerHandover;
 use crate::prepare::{UNKNOWN_POOL, numbers_exist};
 use crate::records::Name;
 use crate::recovery::{Approved, RECOVERY_TAG};
@@ -95,7 +96,7 @@ impl<'a> Opened<'a> {
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
-                channel.is_some_and(|channel| channel.peer_sets.get(handover.set.id).is_none())
+                channel.is_some_and(|channel| !channel.peer_sets.has_reached(handover.set.id))
             }
             Opened::Handover(handover) => handover.set.id.epoch > side.set.id.epoch,
             Opened::Evidence(_, evidence) => {
@@ -108,7 +109,7 @@ impl<'a> Opened<'a> {
     }
 
     /// For a carried entry: whether this state has all that must come before it.
-    fn is_ready(&self, side: &SideSummary) -> bool {
+    fn is_ready(&self, network: &Network, side: &SideSummary) -> bool {
         match self {
             Opened::Import(import) => {
                 side.channels.get(&import.source()).is_some_and(|channel| import.is_ready(channel))
@@ -116,6 +117,7 @@ impl<'a> Opened<'a> {
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
                 channel.is_some_and(|channel| channel.can_read(&handover.decision))
+                    && !side.is_too_new(network, handover)
             }
             Opened::Handover(handover) => handover.set.id.epoch == side.set.id.epoch + 1,
             _ => true,
@@ -186,7 +188,7 @@ impl Inventory {
             return Err(Rejection::Stale);
         }
         let latest = &side.state.summary;
-        if !(opened.is_news(latest) && opened.is_ready(latest) && self.disputes.explain(opened)) {
+        if !(opened.is_news(latest) && opened.is_ready(&self.network, latest) && self.disputes.explain(opened)) {
             return Err(Rejection::Early);
         }
         let hash = entry.hash();

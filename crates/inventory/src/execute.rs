@@ -155,15 +155,18 @@ impl Inventory {
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
             Opened::Import(import) => side.import(&self.network, *import, checks),
-            Opened::PeerHandover(carried) => drop(side.learn(&carried.handover)),
+            Opened::PeerHandover(carried) => drop(side.learn(&self.network, &carried.handover)),
             Opened::Handover(handover) => {
-                if next_set.is_none() && handover.set.id.epoch == side.summary.set.id.epoch + 1 && side.learn(handover)
+                if next_set.is_none()
+                    && handover.set.id.epoch == side.summary.set.id.epoch + 1
+                    && side.learn(&self.network, handover)
                 {
                     *next_set = Some(ValidatorSet::clone(&handover.set));
                 }
             }
             Opened::Evidence(_, evidence) => {
                 let next = validators::without(validators::successor(&side.summary.set, next_set), &evidence.offender);
+                let next = next.filter(|set| validators::is_allowed(set, run.rules));
                 if next.is_some() && evidence.verify(&self.network) {
                     *next_set = next;
                 }
@@ -268,7 +271,7 @@ impl Inventory {
         let size = making.as_ref().map_or(0, Making::size);
         log_work = if size > EXTRACT_BYTES_MAX / 2 { u64::MAX / 2 } else { log_work };
         footprint.other += size as u64;
-        let due = trades && self.count_toward_snapshot(log_work, requests_snapshot);
+        let due = trades && self.count_toward_snapshot(log_work, requests_snapshot || !next_sets.is_empty());
         let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
         making.iter_mut().filter(|_| freezes).for_each(Making::mark_snapshot);
 

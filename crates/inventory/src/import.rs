@@ -8,14 +8,14 @@ use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    BLOCK_WORK_MAX, Entry, Handover, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets,
-    encode,
+    BLOCK_WORK_MAX, Entry, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, Sets, encode,
 };
 
 use crate::Inventory;
 use crate::business::ACCOUNTS_MAX;
 use crate::channel::{Channel, ChannelHead, Commitment, Heads, Item, Transfer, extend_chain};
 use crate::execute::Checks;
+use crate::peer_sets::Page;
 use crate::policies::Policy;
 use crate::pools::Change;
 use crate::side::Side;
@@ -36,13 +36,6 @@ pub struct Export {
     commitment: Commitment,
     outbox: Arc<VecDeque<Transfer>>,
     sets: Arc<Sets>,
-}
-
-/// A handover of another partition, which this one needs to check that partition's proofs, and to stop trusting the old set.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct PeerHandover {
-    pub ledger: LedgerId,
-    pub handover: Arc<Handover>,
 }
 
 /// The root of the proven block's extracts follows, unless that is older than those.
@@ -134,9 +127,8 @@ impl Import {
 /// old set's keys or the handovers before the last one.
 fn is_outdated(proof: &Proof, ledger: LedgerId, sets: &Sets) -> bool {
     proof.quorums.iter().any(|Quorum { statement, .. }| {
-        let own = statement.ballot.sets.iter().find(|set| set.ledger == ledger);
-        let successor = own.and_then(|&set| sets.handover(SetId { epoch: set.epoch.saturating_add(1), ..set }));
-        successor.is_some_and(|handover| handover.header.hash() != statement.block)
+        let retired = statement.ballot.sets.iter().find(|&&set| set.ledger == ledger && sets.has_retired(set));
+        retired.is_some_and(|set| sets.handover(set.next()).is_none_or(|last| last.header.hash() != statement.block))
     })
 }
 
@@ -211,29 +203,6 @@ impl Side {
             Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }
     }
-
-    /// Learns a handover of another partition, and says whether it is that partition's.
-    pub fn learn(&mut self, handover: &Arc<Handover>) -> bool {
-        let Some(channel) = self.summary.channels.get_mut(&handover.header.draft.partition) else { return false };
-        channel.after(handover).map(|sets| channel.peer_sets = sets).is_some()
-    }
-}
-
-impl Channel {
-    /// Whether the peer's sets that made a quorum are known here, or come with it.
-    pub fn can_read(&self, quorum: &Quorum) -> bool {
-        let ids = &quorum.statement.ballot.sets;
-        ids.iter().all(|&id| quorum.enclosed_set(id).or(self.peer_sets.get(id)).is_some())
-    }
-
-    /// The peer's sets with this handover among them, if it is valid.
-    pub fn after(&self, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
-        if let Some(known) = self.peer_sets.get(handover.set.id) {
-            return (*known == handover.set).then(|| self.peer_sets.clone());
-        }
-        let mut sets = Sets::clone(&self.peer_sets);
-        sets.adopt(handover).ok().map(|_| Arc::new(sets))
-    }
 }
 
 fn entry(tag: u8, value: &impl BorshSerialize) -> Entry {
@@ -262,7 +231,7 @@ impl Inventory {
         let own = |quorum: &Quorum| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
         proof.quorums.retain(|quorum| quorum.statement.kind == Kind::TwoA && own(quorum));
         // An idle channel needs the handovers too, or its other end would go on trusting the old keys.
-        let handed_over = !sets.handovers(ledger).is_empty();
+        let handed_over = sets.latest_ids() != sets.first_ids();
         let has_news = |channel: &Channel| handed_over || channel.head.sent + channel.head.received > 0;
         let used = mark.summary.channels.iter().filter(|(_, channel)| has_news(channel));
         let export = |(&to, channel): (&PartitionId, &Channel)| Export {
@@ -288,7 +257,12 @@ impl Inventory {
         self.channel_for(export).is_some_and(differs)
     }
 
-    /// The entries, in order, that bring this partition up to date with an export. Often there are none.
+    /// Whether the export has more handovers for this partition than [`Inventory::imports`] gives at once.
+    pub fn lags_behind(&self, export: &Export) -> bool {
+        self.channel_for(export).is_some_and(|channel| Page::new(export.ledger, &export.sets, channel).is_partial())
+    }
+
+    /// The next entries, in order, that bring this partition up to date with an export. Often there are none.
     pub fn imports(&self, export: &Export) -> Vec<Entry> {
         let entries = self.entries_for(export);
         entries.iter().filter_map(|entry| self.open_carried(entry)).for_each(|entry| self.disputes.believe(&entry));
@@ -303,24 +277,13 @@ impl Inventory {
         // An outdated proof has a successor, which this validator exports once it has executed the handover.
         let proves = (missing > 0 || head.received > channel.acknowledged())
             && !(is_outdated(proof, *ledger, sets) || is_outdated(proof, *ledger, &channel.peer_sets));
-        if !proves && channel.peer_sets.get(sets.latest(*ledger).id).is_some() {
-            return Vec::new();
-        }
-        // A partner that signed two sets under one number may have shown this partition the other.
-        let disputed = |partner: LedgerId| partner != *ledger && sets.disputes(&channel.peer_sets, partner);
-        let mut entries = Vec::new();
-        for handover in sets.history().iter().filter(|handover| channel.peer_sets.get(handover.set.id).is_none()) {
-            if !disputed(handover.set.id.ledger) {
-                let mut handover = handover.clone();
-                sets.enclose(&mut Arc::make_mut(&mut handover).decision, disputed);
-                entries.push(entry(PEER_HANDOVER_TAG, &PeerHandover { ledger: *ledger, handover }));
-            }
-        }
-        if !proves {
+        let page = Page::new(*ledger, sets, channel);
+        let mut entries: Vec<_> = page.handovers.iter().map(|handover| entry(PEER_HANDOVER_TAG, handover)).collect();
+        if !(proves && page.reaches_own_set()) {
             return entries;
         }
         let mut proof = proof.clone();
-        proof.quorums.iter_mut().for_each(|quorum| sets.enclose(quorum, disputed));
+        proof.quorums.iter_mut().for_each(|quorum| page.enclose(quorum, *ledger));
 
         let mut start = outbox.len() - missing;
         loop {

@@ -20,6 +20,7 @@ mod live;
 mod market;
 mod overdue;
 mod packed;
+mod peer_sets;
 mod place;
 mod policies;
 mod pools;

@@ -6,13 +6,14 @@ use chimera_types::Hash;
 
 use crate::Inventory;
 use crate::channel::{Channel, Transfer};
+use crate::peer_sets::STEPS_KEPT;
 use crate::pools::Effect;
 use crate::side::{Side, SideSummary, SideV2, Unsettled};
 
 /// About 25 million pools before stock waits.
 pub const SIDE_BYTES_DEFAULT: u64 = 4 << 30;
 const ACCOUNT_BYTES: usize = 256;
-const HANDOVER_BYTES: usize = 2 * size_of::<Hash>();
+const HANDOVER_BYTES: usize = 4 * size_of::<Hash>();
 
 impl Side {
     /// The parts that have no limit of their own. It is the same on every replica.
@@ -37,7 +38,7 @@ impl SideSummary {
             if Arc::ptr_eq(new, old) { 0 } else { bytes }
         }
         let channel = |(new, old): (&Channel, &Channel)| {
-            let handovers: usize = new.peer_sets.latest_ids().iter().map(|id| id.epoch as usize).sum();
+            let handovers = new.peer_sets.ledgers().len() * STEPS_KEPT;
             copied(&new.outbox, &old.outbox, new.outbox.len() * size_of::<Transfer>())
                 + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
         };

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Run;
 use chimera_ops::codec::Var;
-use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, Rules, ValidatorSet};
+use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, Rules, Step, ValidatorSet};
 
 use crate::Inventory;
 use crate::book::Book;
@@ -155,7 +155,7 @@ impl Side {
         };
         parts.push((Section::Public, Box::new(self.pools.freeze())));
         parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
-        let sets = summary.channels.values().map(|channel| later(channel.peer_sets.history()));
+        let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
         let rest = [later(saved), later(summary.v2.clone())].into_iter().chain(sets);
         parts.extend(rest.map(|part| (Section::Validators, part)));
     }
@@ -178,6 +178,11 @@ impl Side {
         }
         for (channel, (head, outbox)) in summary.channels.values_mut().zip(channels) {
             (channel.head, channel.outbox) = (head, outbox);
+            if reader.rules.forgets_old_sets() {
+                let steps: Vec<Step> = reader.value()?;
+                steps.into_iter().for_each(|step| Arc::make_mut(&mut channel.peer_sets).trust(step));
+                continue;
+            }
             for handover in reader.value::<Vec<Arc<Handover>>>()? {
                 channel.peer_sets = channel.after(&handover).ok_or("the snapshot has a bad handover")?;
             }

@@ -1,12 +1,16 @@
 //! How a base chain makes its ledger's next validator set.
 
 use chimera_ops::ValidatorChange;
-use chimera_types::{Scheme, SetId, Validator, ValidatorSet, VoteKey};
+use chimera_types::{Rules, Scheme, Validator, ValidatorSet, VoteKey};
 
 /// The set after `current`, with the changes that this block has made so far.
 pub fn successor(current: &ValidatorSet, next: &Option<ValidatorSet>) -> ValidatorSet {
-    let id = SetId { epoch: current.id.epoch + 1, ..current.id };
-    next.clone().unwrap_or_else(|| ValidatorSet { id, ..current.clone() })
+    next.clone().unwrap_or_else(|| ValidatorSet { id: current.id.next(), ..current.clone() })
+}
+
+/// Rules that keep every set limit a set's epoch times its size.
+pub fn is_allowed(set: &ValidatorSet, rules: Rules) -> bool {
+    rules.forgets_old_sets() || u64::from(set.id.epoch) * set.validators.len().max(64) as u64 <= 1 << 20
 }
 
 /// Fails if a card is missing or bad, or the result is no valid set.

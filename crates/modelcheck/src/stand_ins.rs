@@ -54,6 +54,7 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
         region: region.into(),
         nonce: Hash(secret.identity().0),
         seeds: Vec::new(),
+        history: Default::default(),
         timing: Timing::default(),
     };
     let mut log = Log::default();

@@ -29,6 +29,8 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     for &partition in &stores {
         let (from, into) = (source.store_path(partition), copy.store_path(partition));
         copy_files(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
+        let (from, into) = (source.handovers_path(partition), copy.handovers_path(partition));
+        copy_tree(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
         let mut store = Store::open(&copy.store(partition)?, Durability::Synced)?;
         Record::Lost(network.ledgers_of(partition).to_vec()).append_to(&mut store);
         store.close()?;
@@ -37,6 +39,17 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     copy_files(&config.data_dir, &partial)?;
     std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;
     Ok(files::sync_name(to)?)
+}
+
+fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    if from.is_dir() {
+        copy_files(from, to)?;
+        for entry in std::fs::read_dir(from)? {
+            let name = entry?.file_name();
+            copy_tree(&from.join(&name), &to.join(&name))?;
+        }
+    }
+    Ok(())
 }
 
 fn copy_files(from: &Path, to: &Path) -> Result<()> {

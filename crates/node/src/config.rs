@@ -17,6 +17,8 @@ pub struct Config {
     pub key: PathBuf,
     pub genesis: PathBuf,
     pub data_dir: PathBuf,
+    /// Validator sets to take on trust, so that a new process needn't verify every change since the genesis.
+    pub checkpoint: Option<PathBuf>,
     /// Where a validator accepts its peers. A gateway only dials.
     #[serde(default = "listen_default")]
     pub listen: SocketAddr,
@@ -54,6 +56,7 @@ impl Config {
             key: key.into(),
             genesis: genesis.into(),
             data_dir: data_dir.into(),
+            checkpoint: None,
             listen: listen_default(),
             region: None,
             block_interval_ms: None,
@@ -67,7 +70,8 @@ impl Config {
     /// Resolves relative paths against the directory of the file that named them.
     #[must_use]
     pub fn relative_to(mut self, directory: &Path) -> Config {
-        for path in [&mut self.key, &mut self.genesis, &mut self.data_dir].into_iter().chain(&mut self.conditions) {
+        let optional = self.conditions.iter_mut().chain(&mut self.checkpoint);
+        for path in [&mut self.key, &mut self.genesis, &mut self.data_dir].into_iter().chain(optional) {
             *path = directory.join(&path);
         }
         self

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, Inventory};
-use chimera_types::{Application, Disk, Entry, Evidence, Handover, Identity, LedgerId, PartitionId, Sets, VoteKey};
+use chimera_types::{Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
@@ -30,8 +30,8 @@ pub struct Parcel(Content);
 #[derive(Debug, Clone)]
 enum Content {
     Export(Box<Export>),
-    /// All of a base chain's.
-    Handovers(LedgerId, Vec<Arc<Handover>>),
+    /// A base chain's sets.
+    Handovers(LedgerId, Arc<Sets>),
     Evidence(LedgerId, Arc<Evidence>),
 }
 
@@ -73,7 +73,7 @@ struct Exported {
 pub struct Courier {
     validator: Identity,
     exported: BTreeMap<LedgerId, Exported>,
-    handovers_sent: usize,
+    announced: Option<SetId>,
     evidence: Vec<Arc<Evidence>>,
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
@@ -89,7 +89,7 @@ impl Courier {
         Courier {
             validator,
             exported: BTreeMap::new(),
-            handovers_sent: 0,
+            announced: None,
             evidence: Vec::new(),
             waiting: BTreeMap::new(),
             retry: false,
@@ -156,9 +156,10 @@ impl Courier {
             let bases = network.partitions().filter_map(|to| Some((to, only(network.ledgers_of(to))?)));
             parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
         }
-        if let Some(ledger) = only(sets.ledgers()).filter(|&l| sets.handovers(l).len() > self.handovers_sent) {
-            self.handovers_sent = sets.handovers(ledger).len();
-            let parcel = Parcel(Content::Handovers(ledger, sets.handovers(ledger).to_vec()));
+        let latest = only(sets.ledgers()).and_then(|ledger| sets.last_handover(ledger)).map(|last| last.set.id);
+        if let Some(SetId { ledger, .. }) = latest.filter(|_| latest != self.announced) {
+            self.announced = latest;
+            let parcel = Parcel(Content::Handovers(ledger, Arc::new(sets.clone())));
             let shared = |&to: &PartitionId| to != sets.partition() && network.ledgers_of(to).contains(&ledger);
             parcels.extend(network.partitions().filter(shared).map(|to| (to, parcel.clone())));
         }
@@ -171,7 +172,11 @@ impl Courier {
         D: Disk,
     {
         let (inventory, exported): (&Inventory, _) = (replica.app().borrow(), self.exported.entry(ledger).or_default());
-        let (version, urgent_sends) = (inventory.channel_version(ledger), inventory.urgent_sends(ledger));
+        // Partners' handovers travel at once too, or a later move would have to wait for years of them.
+        let sets = replica.sets();
+        let changes = sets.ledgers().iter().map(|&l| u64::from(sets.latest(l).id.epoch - sets.first(l).id.epoch));
+        let version = inventory.channel_version(ledger) + changes.sum::<u64>();
+        let urgent_sends = inventory.urgent_sends(ledger);
         let is_urgent = urgent_sends != exported.urgent_sends;
         let next_at = if is_urgent { exported.next_urgent_at } else { exported.next_at };
         exported.due_at = Some(next_at).filter(|&next_at| version != exported.version && now < next_at);
@@ -199,7 +204,7 @@ impl Courier {
         D: Disk,
     {
         let set = replica.sets().latest(parcel.ledger());
-        let epoch = set.id.epoch as usize;
+        let next = set.id.next();
         if set.weight_of(&self.validator) == 0 {
             return false;
         }
@@ -208,8 +213,9 @@ impl Courier {
                 replica.carry(Entry::Evidence(evidence.clone())) != Err(Refusal::Overloaded)
             }
             // One at a time, since each is decided by the set that the one before brings in.
-            Content::Handovers(_, handovers) => {
-                handovers.get(epoch).map(|next| replica.carry(Entry::Handover(next.clone()))).is_none()
+            Content::Handovers(_, sets) => {
+                let _ = sets.handover(next).map(|handover| replica.carry(Entry::Handover(handover)));
+                !sets.has_reached(next)
             }
             Content::Export(export) => import(replica, export, self.carried.entry(parcel.slot()).or_default()),
         }
@@ -230,7 +236,7 @@ where
     if carried.len() >= EXPORTS_CARRIED_MAX || bytes >= EXPORT_BYTES_CARRIED_MAX {
         return false;
     }
-    let mut bytes = 0;
+    let (mut bytes, lags) = (0, inventory.lags_behind(export));
     for entry in inventory.imports(export) {
         let size = entry.size();
         match replica.carry(entry) {
@@ -239,8 +245,8 @@ where
             Err(Refusal::Rejected(_)) => {}
         }
     }
-    carried.extend((bytes > 0).then(|| (export.clone(), bytes)));
-    true
+    carried.extend((bytes > 0 && !lags).then(|| (export.clone(), bytes)));
+    !lags
 }
 
 fn only(ledgers: &[LedgerId]) -> Option<LedgerId> {

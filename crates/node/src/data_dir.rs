@@ -6,6 +6,7 @@
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
+//! PARTITION.handovers/  its handovers
 //! ```
 
 use std::fs::{File, TryLockError};
@@ -126,6 +127,10 @@ impl DataDir {
 
     pub fn store_path(&self, partition: PartitionId) -> PathBuf {
         self.path.join(format!("{}.store", self.network.partition_name(partition)))
+    }
+
+    pub fn handovers_path(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(format!("{}.handovers", self.network.partition_name(partition)))
     }
 
     pub fn has_store(&self, partition: PartitionId) -> bool {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chimera_types::{Network, Secret};
+use chimera_types::{Checkpoint, Network, Secret};
 use serde::de::DeserializeOwned;
 
 pub const PRIVATE: u32 = 0o600;
@@ -25,6 +25,15 @@ pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
 }
 
 /// Reads a key file, which is a 32-byte seed in hexadecimal. One that isn't private is refused.
+pub fn read_checkpoint(path: &Path, network: &Network) -> Result<Checkpoint> {
+    let read = || {
+        let checkpoint: Checkpoint =
+            serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?;
+        checkpoint.check(network).map(|()| checkpoint).map_err(anyhow::Error::msg)
+    };
+    read().with_context(|| format!("cannot use the checkpoint {}", path.display()))
+}
+
 pub fn read_key(path: &Path) -> Result<Secret> {
     let read = || {
         let (mut file, mut text, mut seed) = (File::open(path)?, String::new(), [0; 32]);

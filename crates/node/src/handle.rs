@@ -9,9 +9,9 @@ use chimera_net::Waker;
 use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
-use crate::Connected;
 use crate::fate::Fate;
 use crate::metrics::Metrics;
+use crate::{Connected, Handovers};
 
 /// The most requests that wait for one partition's hook.
 pub const REQUESTS_QUEUED_MAX: usize = 16_384;
@@ -34,6 +34,7 @@ pub(crate) struct Shared<R> {
     pub fate: Arc<Fate>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
+    pub handovers: RwLock<BTreeMap<PartitionId, Arc<Handovers>>>,
 }
 
 impl<R> Clone for Handle<R> {
@@ -60,6 +61,12 @@ impl<R> Handle<R> {
     /// The partitions that take requests. A validator gains more when it joins a ledger.
     pub fn running(&self) -> Vec<PartitionId> {
         self.0.doors.read().unwrap_or_else(PoisonError::into_inner).keys().copied().collect()
+    }
+
+    /// `None` until the partition takes requests and has opened its log.
+    pub fn handovers(&self, partition: PartitionId) -> Option<Arc<Handovers>> {
+        let all = self.0.handovers.read().unwrap_or_else(PoisonError::into_inner);
+        all.get(&partition).filter(|_| self.running().contains(&partition)).cloned()
     }
 
     pub fn network(&self) -> &Arc<Network> {

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
-use chimera_types::{PartitionId, Secret, Sets};
+use chimera_types::{Checkpoint, LedgerId, PartitionId, Secret, Sets};
 
 use crate::courier::Slot;
 use crate::data_dir::DataDir;
@@ -25,6 +25,9 @@ pub(crate) struct Launcher<H: Hook> {
     pub role: Role,
     /// The partitions that the configuration lets this process run.
     pub allowed: Vec<PartitionId>,
+    /// The ledgers that a validator agrees to serve.
+    pub served: Vec<LedgerId>,
+    pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
     pub transport: Transport,
     pub make_hook: MakeHook<H>,
@@ -80,7 +83,7 @@ impl<H: Hook> Launcher<H> {
     /// Records any ledger that these sets show this validator to have joined, and starts its partitions.
     pub fn notice_membership(self: &Arc<Self>, sets: &Sets) -> Result<()> {
         for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
-            if sets.handovers(ledger).iter().any(|handover| handover.set.weight_of(&self.shared.identity) > 0) {
+            if sets.in_memory(ledger).any(|step| step.handover.set.weight_of(&self.shared.identity) > 0) {
                 ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
                 tracing::info!(ledger = self.shared.network.ledger(ledger).name, "a ledger has named this validator");
                 self.data.mark_joined(ledger)?;

@@ -4,6 +4,7 @@
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
 //! parcels of their [`Courier`]s.
 
+mod archive;
 mod backup;
 mod census;
 mod config;
@@ -16,6 +17,7 @@ mod hook;
 mod launcher;
 mod metrics;
 mod node;
+mod old_handovers;
 mod owner;
 mod partition;
 mod peers;
@@ -33,10 +35,11 @@ pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
 pub use fate::DiskFailure;
 pub use files::{
-    Existing, PRIVATE, PUBLIC, check_private, random, read_genesis, read_key, read_toml, sync_name, sync_path,
-    write_file, write_key,
+    Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
+    sync_path, write_file, write_key,
 };
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize, is_initialized};
+pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;

@@ -15,7 +15,7 @@ use crate::data_dir::DataDir;
 use crate::handle::Shared;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, read_genesis, read_key};
+use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_genesis, read_key};
 
 pub enum Role {
     Validator,
@@ -87,8 +87,9 @@ impl<R: Send + 'static> Node<R> {
         // A follower doesn't sync its log, and a replica votes wherever its key has weight.
         ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
         ensure!(validates || config.ledgers.is_empty(), "`ledgers` is for validators; a gateway follows its keys");
+        let served = if validates { config.served_ledgers(&network, &identity)? } else { Vec::new() };
+        let checkpoint = config.checkpoint.as_deref().map(|path| read_checkpoint(path, &network)).transpose()?;
         if validates {
-            let served = config.served_ledgers(&network, &identity)?;
             allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
         }
         config.region = config.region.or(card.map(|card| card.region.clone()));
@@ -102,14 +103,16 @@ impl<R: Send + 'static> Node<R> {
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         claim(&data, validates)?;
 
-        let (connected, fate, doors) = Default::default();
-        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), connected, fate, doors });
+        let (connected, fate, doors, handovers) = Default::default();
+        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), connected, fate, doors, handovers });
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
             secret,
             role,
             allowed,
+            served,
+            checkpoint,
             data,
             transport,
             make_hook: Box::new(make_hook),

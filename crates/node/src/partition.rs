@@ -1,19 +1,21 @@
 //! The loop of one partition's thread.
 
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use chimera_consensus::{Message, Now, Output, Timing};
+use chimera_consensus::{History, Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, OsDirectory, Store};
 use chimera_types::{Hash, Identity, PartitionId, encode};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
+use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
 use crate::launcher::Launcher;
+use crate::old_handovers::Keeper;
 use crate::peers::Peers;
 use crate::rations::Rations;
 use crate::report::Report;
@@ -32,6 +34,7 @@ pub(crate) struct Partition<H: Hook> {
     replica: ArcMutexGuard<RawMutex, Replica>,
     endpoint: Endpoint,
     peers: Peers,
+    keeper: Keeper,
     rations: Rations,
     storage: Storage,
     /// Only a validator has one.
@@ -54,7 +57,12 @@ pub fn must_start_afresh(replica: &Replica) -> bool {
     replica.has_lost_its_share() || (replica.app().has_gap_to_fill() && has_started())
 }
 
-fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started: Instant) -> Result<Replica> {
+fn open_replica<H: Hook>(
+    launcher: &Launcher<H>,
+    partition: PartitionId,
+    archive: &Arc<DiskArchive>,
+    started: Instant,
+) -> Result<Replica> {
     let (network, config) = (launcher.shared.network.clone(), &launcher.config);
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
     let keys = launcher.role.accounts_in(partition);
@@ -77,7 +85,10 @@ fn open_replica<H: Hook>(launcher: &Launcher<H>, partition: PartitionId, started
         true => Inventory::new(network.clone(), partition, inventory),
         false => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
+    let mut checkpoint = archive.newest();
+    checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());
     let config = chimera_consensus::Config {
+        history: History { archive: archive.clone(), checkpoint, ..History::default() },
         network,
         partition,
         secret: launcher.secret.clone(),
@@ -99,7 +110,11 @@ impl<H: Hook> Partition<H> {
         requests: Receiver<H::Request>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
-        let mut replica = SharedReplica::new(open_replica(&launcher, id, started)?.into()).lock_arc();
+        let (path, served) = (launcher.data.handovers_path(id), launcher.served.iter().copied().collect());
+        let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.fate.clone())?);
+        let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
+        let keeper = Keeper::new(archive, &replica);
+        shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
         let meters = shared.metrics.of(shared.network.partition_name(id));
         Ok(Partition {
@@ -109,6 +124,7 @@ impl<H: Hook> Partition<H> {
             hook: (launcher.make_hook)(id, &mut replica),
             replica,
             peers: Peers::new(launcher.config.seeds.clone()),
+            keeper,
             rations: Rations::default(),
             storage: Storage::start(shared.fate.clone(), endpoint.waker(), meters.clone())?,
             endpoint,
@@ -227,7 +243,9 @@ impl<H: Hook> Partition<H> {
 
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self) -> Result<bool> {
-        if self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint) {
+        let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
+        self.keeper.turn(&self.replica, changed, &self.launcher.shared.fate, self.replica.now().monotonic)?;
+        if changed {
             self.launcher.notice_membership(self.replica.sets())?;
         }
         let mut news = Vec::new();

@@ -59,8 +59,9 @@ impl Peers {
         (self.sets, self.version) = (sets.latest_ids(), version);
         let newer = newest.exchange(sets);
         // Those who have just left may still hold blocks that others need.
-        let previous = self.sets.iter().map(|&id| SetId { epoch: id.epoch.saturating_sub(1), ..id });
-        let validators = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id)).chain(&newer);
+        let previous = self.sets.iter().map(|id| id.previous());
+        let recent: Vec<_> = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id)).collect();
+        let validators = recent.iter().chain(&newer);
         let cards = validators.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card.address));
         let mut addresses = BTreeMap::<_, Vec<_>>::new();
         for (identity, address) in self.seeds.iter().map(|seed| (seed.identity, &seed.address)).chain(cards) {

@@ -212,4 +212,7 @@ impl Receipt {
 pub struct SetHistory {
     #[cfg_attr(feature = "openapi", schema(value_type = BTreeMap<String, Vec<Object>>))]
     pub partitions: BTreeMap<String, Vec<Arc<Handover>>>,
+    /// Later handovers follow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
 }

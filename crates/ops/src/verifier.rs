@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use chimera_types::merkle::Climber;
-use chimera_types::{Hash, Height, LedgerId, Network, PartitionId, Proof, ProofError, Proven, SetId, Sets, merkle};
+use chimera_types::{
+    Hash, Height, LedgerId, Network, PROOF_QUORUMS_MAX, PartitionId, Proof, ProofError, Proven, SetId, Sets, merkle,
+};
 
 use crate::codec::{List, Var};
 use crate::wire::{Key, PoolDigest};
@@ -67,7 +69,7 @@ pub fn retired_sets(certificate: &Certificate, sets: &Sets) -> Vec<SetId> {
     let quorums = certificate.proof.iter().flat_map(|proof| &proof.quorums);
     let matters = |id: &SetId| certificate.scope().is_none_or(|ledger| ledger == id.ledger);
     let voters = quorums.flat_map(|quorum| &quorum.statement.ballot.sets).copied().filter(matters);
-    let mut retired: Vec<_> = voters.filter(|id| sets.handovers(id.ledger).len() > id.epoch as usize).collect();
+    let mut retired: Vec<_> = voters.filter(|&id| sets.has_retired(id)).collect();
     retired.sort_unstable();
     retired.dedup();
     retired
@@ -103,6 +105,10 @@ pub struct ProvenBlock {
 
 impl ProvenBlock {
     pub fn verify(proof: &Proof, sets: &Sets) -> Result<ProvenBlock, ProofError> {
+        let quorums = proof.quorums.iter().take(PROOF_QUORUMS_MAX);
+        if let Some(id) = quorums.flat_map(|quorum| sets.forgotten(&quorum.statement.ballot)).next() {
+            return Err(ProofError::ForgottenSet(id));
+        }
         Ok(ProvenBlock {
             proven: proof.verify(sets)?,
             network: sets.network().clone(),

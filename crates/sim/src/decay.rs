@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use chimera_consensus::{Note, Output, Record, Repairs, Standing};
 use chimera_store::{Access, Directory, Durability, MemoryDirectory, Store, place_of};
-use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position};
+use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position, Step};
 
 use crate::process::ProcessId;
 use crate::world::{MS, Micros, SECOND, Seat, World};
@@ -35,7 +35,9 @@ impl Contents {
         for position in store.recovered() {
             match Record::read(&mut store, position) {
                 Some(Record::Block(block)) => _ = contents.items.insert(block.header.hash()),
-                Some(Record::Handover(handover)) => _ = contents.items.insert(handover.set.hash()),
+                Some(Record::Handover(handover) | Record::Step(Step { handover, .. })) => {
+                    _ = contents.items.insert(handover.set.hash())
+                }
                 Some(Record::Snapshot(manifest)) => _ = manifests.insert(manifest.statement().block),
                 Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => {
                     contents.items.extend(manifests.get(&quorum.statement.block));

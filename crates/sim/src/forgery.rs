@@ -78,7 +78,7 @@ impl World {
                 shares.push(secret.share(Scheme::Simulated, &digest));
             }
         }
-        let enclosed = layout.iter().filter(|set| sets.get(set.id) != Some(set)).cloned().collect();
+        let enclosed = layout.iter().filter(|set| !sets.has(set)).cloned().collect();
         Some(Quorum { enclosed, ..Quorum::new(statement.clone(), bitmap, Scheme::Simulated.aggregate(shares.iter())?) })
     }
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Now, Record};
+use chimera_consensus::{Config, History, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Courier, Parcel, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedShelf;
@@ -33,6 +33,8 @@ pub struct Process {
     /// Of two twins, a process reaches the one in its own camp.
     pub camp: bool,
     pub disks: Vec<MemoryDirectory>,
+    /// No fault touches these, since it is the node that repairs them.
+    pub handovers: Vec<Arc<MemoryArchive>>,
     /// The ledgers that it has joined since the genesis. This is on disk too.
     pub joined: BTreeSet<LedgerId>,
     /// A disk of this process was tampered with at some time.
@@ -87,6 +89,7 @@ impl Process {
             adversary: validator.and_then(|id| cast.adversaries.get(&id).copied()),
             camp: dice.percent(50),
             disks: new_disks(&cast.network, validator.is_some()),
+            handovers: cast.network.partitions().map(|_| Arc::default()).collect(),
             joined: BTreeSet::new(),
             tampered: false,
             decayed: false,
@@ -258,6 +261,12 @@ impl World {
             region: process.region.clone(),
             nonce,
             seeds: Vec::new(),
+            // A short tail makes replicas use the archive.
+            history: History {
+                archive: process.handovers[usize::from(partition)].clone(),
+                tail: 1,
+                checkpoint: Vec::new(),
+            },
             timing: self.timing,
         };
         let replica =

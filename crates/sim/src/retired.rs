@@ -49,8 +49,10 @@ impl World {
         let channel = replica.app().channel(ledger, source);
         let retired = channel.peer_epoch.checked_sub(1).and_then(|epoch| replica.sets().get(SetId { ledger, epoch }));
         let there = process.hosts.get(&source).map(|host| host.replica.sets());
-        let last =
-            retired.zip(there).and_then(|(set, sets)| sets.handover(SetId { epoch: channel.peer_epoch, ..set.id }));
+        let last = retired
+            .clone()
+            .zip(there)
+            .and_then(|(set, sets)| sets.handover(SetId { epoch: channel.peer_epoch, ..set.id }));
         let Some((set, last)) = retired.zip(last) else { return Ok(()) };
 
         let unit = Lot { pool: POOLS[0].into(), units: [0].into_iter().collect() };
@@ -59,7 +61,7 @@ impl World {
         let heads = vec![(ledger, seat.partition, (channel.received + 1, chain, 0u64, 0u64))];
         let mut header = last.header.clone();
         (header.results.channels, header.results.handovers) = (Rules::V1.digest("channels", &heads), Vec::new());
-        let Some(quorum) = self.sign_as(set, &header, &me) else { return Ok(()) };
+        let Some(quorum) = self.sign_as(&set, &header, &me) else { return Ok(()) };
         let proof = Proof { header, descendants: Vec::new(), quorums: vec![quorum] };
         let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![transfer], Vec::<Hash>::new());
         let entry = Entry::Application(encode(&import).into());
@@ -78,7 +80,11 @@ impl World {
         let (replica, me) = (&process.hosts[&seat.partition].replica, process.secret.identity());
         let next_block = |&ledger: &LedgerId| {
             let (height, parent) = replica.decided(ledger);
-            let last = replica.sets().handovers(ledger).iter().find(|last| last.header.draft.height > height)?;
+            let last = replica
+                .sets()
+                .history()
+                .into_iter()
+                .find(|last| last.set.id.ledger == ledger && last.header.draft.height > height)?;
             let set = replica.sets().get(SetId { epoch: last.set.id.epoch - 1, ledger })?.clone();
             let (links, body) = (vec![Link { set: set.id, parent }], Rules::LATEST.body_digest(&[]));
             let below = replica.block(&parent)?.header.draft.clone();

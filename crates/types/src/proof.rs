@@ -12,6 +12,8 @@ pub const PROOF_QUORUMS_MAX: usize = 9;
 pub enum ProofError {
     #[error("validator set {} of ledger {} is unknown: newer handovers are needed", .0.epoch, .0.ledger)]
     UnknownSet(SetId),
+    #[error("validator set {} of ledger {} is older than those that are known: earlier handovers are needed", .0.epoch, .0.ledger)]
+    ForgottenSet(SetId),
     #[error("the ballot does not fit the partition")]
     BadBallot,
     #[error("the signers are no ledger's quorum at that height")]

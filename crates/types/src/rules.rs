@@ -80,6 +80,12 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a ledger can change its validators for ever, since a channel keeps only its peer's last sets. `V1` kept
+    /// them all, and limited their number.
+    pub fn forgets_old_sets(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Units, keys of operations, and their answers.
 
     /// Whether legs that compete for a pool try their other choices, and an option that lists a pool twice is refused.

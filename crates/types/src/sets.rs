@@ -1,62 +1,62 @@
+//! The validator sets of one partition, and the checks of quorums against them.
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    Ballot, Card, Committee, Hash, Header, Height, Kind, LedgerId, Network, PartitionId, ProofError, Quorum, SetId,
-    Statement, ValidatorSet,
+    Ballot, Card, Committee, Handover, HandoverArchive, Hash, Height, Kind, LedgerId, Network, PartitionId, ProofError,
+    Quorum, SetId, Statement, Step, ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
 const CARDS_REMEMBERED_MAX: usize = 16_384;
 
-/// Proof that a partition passed one ledger's chain from a set to the next.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Handover {
-    pub set: Arc<ValidatorSet>,
-    pub header: Header,
-    /// The old set's 2a quorum on that header.
-    pub decision: Quorum,
-}
-
-impl Handover {
-    /// The same for every proof of one handover.
-    fn digest(&self) -> Hash {
-        Hash::of("chimera/1/handover", &(self.header.hash(), self.set.hash()))
-    }
-}
-
 /// The validator sets that one partition is known to have had.
+///
+/// It always knows each ledger's first set and its latest. Those between may be in memory, in an archive, or forgotten.
 #[derive(Debug, Clone)]
 pub struct Sets {
     network: Arc<Network>,
     partition: PartitionId,
-    /// For each ledger, the handover to epoch 1, then to epoch 2, and so on.
-    handovers: BTreeMap<LedgerId, Vec<Arc<Handover>>>,
-    /// All of them, in the order of their adoption. Heights won't do: a Byzantine ledger can name any.
-    history: Vec<Arc<Handover>>,
-    /// For each adopted set, a digest of its ledger's handovers up to it.
-    lines: BTreeMap<SetId, Hash>,
+    ledgers: Arc<[LedgerId]>,
+    /// The set that each of them began with.
+    first: Arc<[Arc<ValidatorSet>]>,
+    /// For each ledger, the steps that are in memory, by epoch, each with its line.
+    steps: BTreeMap<LedgerId, Vec<(Step, Hash)>>,
+    /// With it, how many steps of each ledger stay in memory.
+    archive: Option<(Arc<dyn HandoverArchive>, usize)>,
     committees: Arc<Mutex<BTreeMap<Vec<SetId>, Arc<Committee>>>>,
     /// The digests of cards that have passed their checks.
     sound_cards: Arc<Mutex<BTreeSet<Hash>>>,
 }
 
 impl Sets {
+    /// These keep every handover in memory, until they are told to forget.
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
-        let handovers = network.ledgers_of(partition).iter().map(|&ledger| (ledger, Vec::new())).collect();
+        let first = network.ledgers_of(partition).iter().map(|&ledger| network.ledger(ledger).set.clone()).collect();
+        Sets::starting(network, partition, first)
+    }
+
+    /// The same with these first sets, one for each of the partition's ledgers, in order.
+    pub fn starting(network: Arc<Network>, partition: PartitionId, first: Vec<Arc<ValidatorSet>>) -> Sets {
+        let ledgers: Arc<[_]> = first.iter().map(|set| set.id.ledger).collect();
+        let (steps, first) = (ledgers.iter().map(|&ledger| (ledger, Vec::new())).collect(), first.into());
         Sets {
             network,
             partition,
-            handovers,
-            history: Vec::new(),
-            lines: BTreeMap::new(),
+            ledgers,
+            first,
+            steps,
+            archive: None,
             committees: Arc::default(),
             sound_cards: Arc::default(),
         }
+    }
+
+    /// From now on every step is put in the archive, and only each ledger's last `tail` stay in memory.
+    #[must_use]
+    pub fn with_archive(self, archive: Arc<dyn HandoverArchive>, tail: usize) -> Sets {
+        Sets { archive: Some((archive, tail)), ..self }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -68,66 +68,160 @@ impl Sets {
     }
 
     pub fn ledgers(&self) -> &[LedgerId] {
-        self.network.ledgers_of(self.partition)
+        &self.ledgers
     }
 
-    pub fn get(&self, id: SetId) -> Option<&Arc<ValidatorSet>> {
-        let handovers = self.handovers.get(&id.ledger)?;
-        match id.epoch.checked_sub(1) {
-            None => Some(&self.network.ledger(id.ledger).set),
-            Some(index) => handovers.get(index as usize).map(|handover| &handover.set),
-        }
+    /// The set that one of the partition's ledgers began it with.
+    pub fn first(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
+        self.first.iter().find(|set| set.id.ledger == ledger).unwrap_or_else(|| &self.network.ledger(ledger).set)
+    }
+
+    pub fn first_ids(&self) -> Vec<SetId> {
+        self.first.iter().map(|set| set.id).collect()
     }
 
     /// The newest known set of one of the partition's ledgers.
     pub fn latest(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
-        self.handovers(ledger).last().map_or(&self.network.ledger(ledger).set, |handover| &handover.set)
+        self.last_handover(ledger).map_or_else(|| self.first(ledger), |handover| &handover.set)
     }
 
     pub fn latest_ids(&self) -> Vec<SetId> {
         self.ledgers().iter().map(|&ledger| self.latest(ledger).id).collect()
     }
 
-    pub fn handovers(&self, ledger: LedgerId) -> &[Arc<Handover>] {
-        self.handovers.get(&ledger).map_or(&[], Vec::as_slice)
+    pub fn last_handover(&self, ledger: LedgerId) -> Option<&Arc<Handover>> {
+        self.in_memory(ledger).next_back().map(|step| &step.handover)
     }
 
-    /// Every handover, in an order in which [`Sets::adopt`] takes them.
-    pub fn history(&self) -> Vec<Arc<Handover>> {
-        self.history.clone()
+    /// Whether a set is the latest or an earlier one, even if it is forgotten.
+    pub fn has_reached(&self, id: SetId) -> bool {
+        self.steps.contains_key(&id.ledger) && id.epoch <= self.latest(id.ledger).id.epoch
+    }
+
+    pub fn has_retired(&self, id: SetId) -> bool {
+        self.has_reached(id) && id != self.latest(id.ledger).id
+    }
+
+    pub fn get(&self, id: SetId) -> Option<Arc<ValidatorSet>> {
+        let first = self.steps.get(&id.ledger).map(|_| self.first(id.ledger))?;
+        if id == first.id { Some(first.clone()) } else { self.handover(id).map(|handover| handover.set.clone()) }
+    }
+
+    /// Whether this very set is known under its number.
+    pub fn has(&self, set: &Arc<ValidatorSet>) -> bool {
+        self.get(set.id).as_ref() == Some(set)
     }
 
     /// The handover that brought in a set.
-    pub fn handover(&self, id: SetId) -> Option<&Arc<Handover>> {
-        self.handovers(id.ledger).get(id.epoch.checked_sub(1)? as usize)
+    pub fn handover(&self, id: SetId) -> Option<Arc<Handover>> {
+        self.step(id).map(|step| step.handover)
+    }
+
+    pub fn step(&self, id: SetId) -> Option<Step> {
+        let archived = || self.archive.as_ref().filter(|_| self.has_reached(id))?.0.get(id);
+        self.kept(id).map(|(step, _)| step.clone()).or_else(archived)
+    }
+
+    fn kept(&self, id: SetId) -> Option<&(Step, Hash)> {
+        let steps = self.steps.get(&id.ledger)?;
+        steps.binary_search_by_key(&id, |(step, _)| step.id()).ok().map(|at| &steps[at])
+    }
+
+    /// A ledger's steps that are in memory, oldest first.
+    pub fn in_memory(&self, ledger: LedgerId) -> impl DoubleEndedIterator<Item = &Step> {
+        self.steps.get(&ledger).into_iter().flatten().map(|(step, _)| step)
+    }
+
+    /// Each ledger's last `count` steps, as far as they are in memory.
+    pub fn tail(&self, count: usize) -> Vec<Step> {
+        let last = self.steps.values().flat_map(|steps| &steps[steps.len().saturating_sub(count)..]);
+        last.map(|(step, _)| step.clone()).collect()
+    }
+
+    /// The steps after these sets, of their ledgers only, in an order in which [`Sets::adopt`] takes them.
+    ///
+    /// A ledger's end where one is missing, or was decided together with a set that the others don't reach.
+    pub fn following(&self, after: &[SetId]) -> impl Iterator<Item = Step> + use<'_> {
+        let mut reached: BTreeMap<_, _> = after.iter().map(|id| (id.ledger, id.epoch)).collect();
+        let mut next: BTreeMap<_, _> =
+            after.iter().filter_map(|&id| Some((id.ledger, self.step(id.next())?))).collect();
+        std::iter::from_fn(move || {
+            let is_reached = |id: &SetId| reached.get(&id.ledger).is_none_or(|&epoch| id.epoch <= epoch);
+            let is_readable = |quorum: &Quorum| {
+                quorum.statement.ballot.sets.iter().all(|id| is_reached(id) || quorum.enclosed_set(*id).is_some())
+            };
+            let ready = next.values().filter(|step| is_readable(&step.handover.decision));
+            let id = ready.min_by_key(|step| step.handover.header.draft.height)?.id();
+            reached.insert(id.ledger, id.epoch);
+            let step = next.remove(&id.ledger);
+            next.extend(self.step(id.next()).map(|step| (id.ledger, step)));
+            step
+        })
+    }
+
+    /// Every handover from the first sets on, as far as none is missing. There may be very many.
+    pub fn history(&self) -> Vec<Arc<Handover>> {
+        self.following(&self.first_ids()).map(|step| step.handover).collect()
     }
 
     /// A digest of the line of handovers that leads to a set. Correct ledgers have only one line.
     pub fn line(&self, id: SetId) -> Option<Hash> {
-        self.get(id).map(|_| self.lines.get(&id).copied().unwrap_or(Hash::ZERO))
+        let first = || self.first_ids().contains(&id).then_some(Hash::ZERO);
+        self.kept(id).map(|&(_, line)| line).or_else(first).or_else(|| self.step(id).map(|step| step.line()))
     }
 
-    /// Whether `other` has followed another line of a ledger's handovers.
+    /// Whether `other` is known to have followed another line of a ledger's handovers.
     pub fn disputes(&self, other: &Sets, ledger: LedgerId) -> bool {
         let shared = self.latest(ledger).id.min(other.latest(ledger).id);
-        self.line(shared) != other.line(shared)
+        self.line(shared).zip(other.line(shared)).is_some_and(|(own, other)| own != other)
     }
 
     /// Verifies a handover and adds it. Returns whether it was new.
     pub fn adopt(&mut self, handover: &Arc<Handover>) -> Result<bool, ProofError> {
         let set = &handover.set;
-        if self.get(set.id).is_some() {
+        if self.has_reached(set.id) {
             return Ok(false);
         }
         self.check_decision(handover)?;
         if !self.has_sound_cards(set) {
             return Err(ProofError::BadHandover);
         }
-        let before = self.line(self.latest(set.id.ledger).id);
-        self.lines.insert(set.id, Hash::of("chimera/1/line", &(before, handover.digest())));
-        self.handovers.entry(set.id.ledger).or_default().push(handover.clone());
-        self.history.push(handover.clone());
+        let last = self.kept(self.latest(set.id.ledger).id).map(|(step, line)| (step, *line));
+        self.trust(Step::after(last, handover.clone()));
         Ok(true)
+    }
+
+    /// Adds a step without verifying it, unless it can't be this partition's. It may be old, or leave a gap.
+    pub fn trust(&mut self, step: Step) {
+        let id = step.id();
+        let fits = step.handover.header.draft.partition == self.partition && self.steps.contains_key(&id.ledger);
+        if !fits || id <= self.first(id.ledger).id {
+            return;
+        }
+        self.archive.iter().for_each(|(archive, _)| archive.put(&step));
+        let (line, steps) = (step.line(), self.steps.entry(id.ledger).or_default());
+        match steps.binary_search_by_key(&id, |(step, _)| step.id()) {
+            Ok(at) => steps[at] = (step, line),
+            Err(at) => steps.insert(at, (step, line)),
+        }
+        self.archive.as_ref().map(|&(_, tail)| tail).into_iter().for_each(|tail| self.keep_last(tail));
+    }
+
+    /// Trusts those of a checkpoint's steps that are beyond the latest sets.
+    pub fn skip_to(&mut self, checkpoint: &[Step]) {
+        let beyond: Vec<_> = checkpoint.iter().filter(|step| !self.has_reached(step.id())).collect();
+        beyond.into_iter().for_each(|step| self.trust(step.clone()));
+    }
+
+    /// Drops from memory all but each ledger's last `count` steps, and never the last.
+    pub fn keep_last(&mut self, count: usize) {
+        self.steps.values_mut().for_each(|steps| drop(steps.drain(..steps.len().saturating_sub(count.max(1)))));
+    }
+
+    /// The steps that a quorum of this ballot needs, and that are forgotten.
+    pub fn forgotten(&self, ballot: &Ballot) -> Vec<SetId> {
+        let needed = ballot.sets.iter().filter(|&&id| self.has_retired(id)).flat_map(|&id| [id, id.next()]);
+        needed.filter(|&id| self.get(id).is_none()).collect()
     }
 
     /// Whether the set before it has decided this handover too, besides the one that was adopted.
@@ -135,9 +229,9 @@ impl Sets {
         let Some(adopted) = self.handover(handover.set.id) else { return false };
         // The adopted handover ended the old set's service, perhaps below the rival's height.
         let before = || {
-            let mut sets = self.clone();
-            let kept = sets.handovers.entry(adopted.set.id.ledger).or_default();
-            kept.truncate(adopted.set.id.epoch as usize - 1);
+            let (mut sets, id) = (self.clone(), adopted.set.id);
+            let previous = self.step(id.previous()).map(|step| (step.clone(), step.line()));
+            sets.steps.insert(id.ledger, previous.into_iter().collect());
             sets
         };
         (adopted.header != handover.header || adopted.set != handover.set) && before().check_decision(handover).is_ok()
@@ -189,11 +283,12 @@ impl Sets {
     }
 
     pub fn committee(&self, ids: &[SetId]) -> Result<Arc<Committee>, ProofError> {
-        let sets = ids.iter().map(|&id| self.get(id).cloned().ok_or(ProofError::UnknownSet(id)));
+        let sets = ids.iter().map(|&id| self.get(id).ok_or(ProofError::UnknownSet(id)));
         let sets = sets.collect::<Result<Vec<_>, _>>()?;
         let mut cache = self.committees.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         // Clones share the cache, and may have adopted different sets under one number.
-        let same = |committee: &&Arc<Committee>| committee.sets().iter().zip(&sets).all(|(a, b)| Arc::ptr_eq(a, b));
+        let same =
+            |committee: &&Arc<Committee>| committee.sets().iter().zip(&sets).all(|(a, b)| Arc::ptr_eq(a, b) || a == b);
         if let Some(committee) = cache.get(ids).filter(same) {
             return Ok(committee.clone());
         }
@@ -239,30 +334,31 @@ impl Sets {
         if quorum.enclosed.len() > ballot.sets.len() || !quorum.enclosed.iter().all(fits) {
             return Err(ProofError::Malformed);
         }
-        let set = |&id: &SetId| quorum.enclosed_set(id).or(self.get(id)).cloned().ok_or(ProofError::UnknownSet(id));
+        let set =
+            |&id: &SetId| quorum.enclosed_set(id).cloned().or_else(|| self.get(id)).ok_or(ProofError::UnknownSet(id));
         Ok(Arc::new(Committee::new(self.network.scheme(), ballot.sets.iter().map(set).collect::<Result<_, _>>()?)))
     }
 
-    /// Adds to a joint quorum the sets that it is read with here, of the ledgers that are `disputed`.
-    pub fn enclose(&self, quorum: &mut Quorum, disputed: impl Fn(LedgerId) -> bool) {
+    /// Adds to a joint quorum the sets that it is read with here, if they are `disputed`.
+    pub fn enclose(&self, quorum: &mut Quorum, disputed: impl Fn(SetId) -> bool) {
         let ids = &quorum.statement.ballot.sets;
-        let lacks =
-            |id: &&SetId| ids.len() > 1 && id.epoch > 0 && disputed(id.ledger) && quorum.enclosed_set(**id).is_none();
-        let sets: Vec<_> = ids.iter().filter(lacks).filter_map(|&id| self.get(id).cloned()).collect();
+        let lacks = |id: &&SetId| {
+            ids.len() > 1 && !self.first_ids().contains(id) && disputed(**id) && quorum.enclosed_set(**id).is_none()
+        };
+        let sets: Vec<_> = ids.iter().filter(lacks).filter_map(|&id| self.get(id)).collect();
         quorum.enclosed.extend(sets);
     }
 
     /// The enclosed sets that aren't the ones adopted here.
     fn foreign<'a>(&self, quorum: &'a Quorum) -> impl Iterator<Item = &'a Arc<ValidatorSet>> {
-        quorum.enclosed.iter().filter(|set| self.get(set.id) != Some(set))
+        quorum.enclosed.iter().filter(|set| !self.has(set))
     }
 
-    /// Whether the set was the partition's at this height, as far as is known.
+    /// Whether the set was the partition's at this height, as far as is known. One whose end is forgotten never was.
     fn served_at(&self, id: SetId, height: Height) -> bool {
-        let handovers = self.handovers(id.ledger);
-        let height_of = |epoch: u32| handovers.get(epoch as usize).map(|handover| handover.header.draft.height);
-        id.epoch.checked_sub(1).and_then(height_of).is_none_or(|start| start < height)
-            && height_of(id.epoch).is_none_or(|end| height <= end)
+        let height_of = |id: SetId| self.handover(id).map(|handover| handover.header.draft.height);
+        height_of(id).is_none_or(|start| start < height)
+            && (!self.has_retired(id) || height_of(id.next()).is_some_and(|end| height <= end))
     }
 
     /// The ledgers whose quorum the signers are, without checking the signature.

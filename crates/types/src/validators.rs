@@ -8,10 +8,6 @@ use crate::{Aggregate, Epoch, Hash, Identity, LedgerId, Scheme, Secret, Signatur
 
 pub const VALIDATORS_PER_LEDGER_MAX: usize = 1_000;
 pub const CARD_TEXT_BYTES_MAX: usize = 255;
-/// The most that a set's epoch times its size may be, since every replica and verifier keeps all of a ledger's sets.
-pub const SET_HISTORY_MAX: u64 = 1 << 20;
-/// A smaller set counts as this many there.
-const SET_SIZE_MIN: usize = 64;
 /// Ten percent.
 pub const MIN_MARGIN_DEFAULT: u32 = WHOLE / 10;
 
@@ -86,6 +82,19 @@ pub struct SetId {
     pub epoch: Epoch,
 }
 
+impl SetId {
+    #[must_use]
+    pub fn next(self) -> SetId {
+        SetId { epoch: self.epoch.saturating_add(1), ..self }
+    }
+
+    /// Set 0 is its own.
+    #[must_use]
+    pub fn previous(self) -> SetId {
+        SetId { epoch: self.epoch.saturating_sub(1), ..self }
+    }
+}
+
 /// A ledger's validators and its policy on overlap, for one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,8 +122,8 @@ impl ValidatorSet {
         if !(1..=VALIDATORS_PER_LEDGER_MAX).contains(&count) {
             return Err(format!("a ledger has 1 to {VALIDATORS_PER_LEDGER_MAX} validators"));
         }
-        if u64::from(self.id.epoch) * count.max(SET_SIZE_MIN) as u64 > SET_HISTORY_MAX {
-            return Err(format!("a ledger can't have {count} validators after {} changes", self.id.epoch));
+        if self.id.epoch == Epoch::MAX {
+            return Err("the set's number is too high".into());
         }
         if !(1..=WHOLE).contains(&self.min_margin) {
             return Err("min_margin must be above 0% and at most 100%".into());

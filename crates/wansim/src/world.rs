@@ -102,6 +102,7 @@ impl World {
                     region: layout.regions[process.region].clone(),
                     nonce: Hash::of("nonce", &(scenario.seed, seats.len() as u64)),
                     seeds: Vec::new(),
+                    history: Default::default(),
                     timing,
                 };
                 let mut log = Log::new(blocks.clone());

@@ -6,6 +6,7 @@ pub mod bulk;
 pub mod control;
 pub mod feed;
 pub mod items;
+mod known_sets;
 pub mod output;
 pub mod pools;
 pub mod rebalance;

@@ -102,16 +102,20 @@ async fn objections(
     against: impl Fn(&LedgerStatus, Epoch) -> Vec<String>,
 ) -> Result<Option<Vec<String>>> {
     let (network, mut objections, mut known) = (&connection.network, Vec::new(), false);
+    let has_it = |set: &ValidatorSet| set.validators.iter().any(|validator| is_meant(&validator.card));
+    let mut unsearched = Vec::new();
     for (ledger, id) in network.genesis().ledgers.iter().zip(0..) {
         let seen = status.ledgers.iter().find(|seen| seen.name == ledger.name);
         let Some((seen, sets)) = seen.zip(connection.sets_with(id, status).await?) else {
             objections.push(format!("this node doesn't follow {}; ask one that does", ledger.name));
             continue;
         };
-        let has_it = |set: &ValidatorSet| set.validators.iter().any(|validator| is_meant(&validator.card));
-        let served = |&epoch: &Epoch| sets.get(SetId { ledger: id, epoch }).is_some_and(|set| has_it(set));
-        let Some(last_epoch) = (0..=sets.latest(id).id.epoch).rev().find(served) else { continue };
-        known = true;
+        // A set that is forgotten here may have had it.
+        let earlier = (sets.first(id).id.epoch..=sets.latest(id).id.epoch).rev();
+        let mut earlier = earlier.map(|epoch| (epoch, sets.get(SetId { ledger: id, epoch })));
+        let Some((last_epoch, set)) = earlier.find(|(_, set)| set.as_deref().is_none_or(has_it)) else { continue };
+        known |= set.is_some() || has_it(sets.first(id));
+        unsearched.extend(set.is_none().then_some(sets.partition()));
         objections.extend(against(seen, last_epoch));
         for handover in status.handovers.iter().filter(|late| late.ledger == ledger.name) {
             objections.push(format!("{} has yet to hand over to {}'s newest set", handover.partition, ledger.name));
@@ -121,6 +125,11 @@ async fn objections(
         }
         let unseen = unseen_partitions(network, id, status);
         objections.extend(unseen.map(|name| format!("this node has no word of {name}; ask one that follows it")));
+    }
+    for partition in unsearched {
+        if !known && objections.is_empty() {
+            connection.client.read_history(partition, |handover| known |= has_it(&handover.set)).await?;
+        }
     }
     Ok((known || !objections.is_empty()).then_some(objections))
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_client::{Client, Config};
+use chimera_client::{Client, Config, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::{Outcome, Request};
 use chimera_types::{LedgerId, Network, PartitionId, Sets};
 
+use super::known_sets::KnownSets;
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
@@ -31,6 +32,9 @@ pub struct Target {
     /// The genesis that certificates are verified against
     #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Validator sets to take on trust, from `chimera validators checkpoint`, in place of verifying all since the genesis
+    #[arg(long, env = "CHIMERA_CHECKPOINT", value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
     /// The bearer token. Other users can see a command line, so prefer the variable or --token-file
     #[arg(long, env = "CHIMERA_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -61,6 +65,12 @@ impl Target {
         }
     }
 
+    /// Gives a verifier the checkpoint, if there is one.
+    pub fn prime(&self, verifier: &Verifier) -> Result<()> {
+        let Some(path) = &self.checkpoint else { return Ok(()) };
+        verifier.trust(&chimera_node::read_checkpoint(path, verifier.network())?).map_err(anyhow::Error::msg)
+    }
+
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
     pub fn connect(&self) -> Result<Connection> {
         // A variable left over from work on a real network would take a localnet's command there.
@@ -81,7 +91,10 @@ impl Target {
         let mut config = Config::new(self.network()?, urls, token);
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
-        Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))
+        let known = KnownSets::load(&config.verifier, self.dir.as_deref()).map(Arc::new);
+        self.prime(&config.verifier)?;
+        let connection = Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))?;
+        Ok(Connection { _known: known, ..connection })
     }
 }
 
@@ -94,6 +107,7 @@ pub struct Connection {
     pub network: Arc<Network>,
     pub client: Client,
     config: Config,
+    _known: Option<Arc<KnownSets>>,
     /// On a localnet, a client with each ledger's operator token.
     operators: BTreeMap<String, Client>,
 }
@@ -114,7 +128,7 @@ impl Connection {
             Ok((ledger, client))
         };
         let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
-        Ok(Connection { network: client.network().clone(), client, config, operators })
+        Ok(Connection { network: client.network().clone(), client, config, _known: None, operators })
     }
 
     pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
@@ -122,6 +136,10 @@ impl Connection {
         let mut config = Config::new(network, gateway_urls(manifest), manifest.token.clone());
         config.patience = Duration::from_secs(PATIENCE_S_DEFAULT);
         Connection::new(config, manifest.operator_tokens.clone(), Some(manifest))
+    }
+
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.config.verifier
     }
 
     pub fn urls(&self) -> &[String] {

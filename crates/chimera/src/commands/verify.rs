@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_client::Verifier;
@@ -27,6 +28,9 @@ pub struct Args {
     /// The answer of /v1/sets, which is needed once validators have changed
     #[arg(long, value_name = "FILE")]
     sets: Option<PathBuf>,
+    /// Fetches from a gateway the validator sets that the certificates name, however old, and verifies them
+    #[arg(long)]
+    fetch: bool,
     /// The operation that the outcome must answer
     #[arg(long, value_name = "FILE")]
     op: Option<PathBuf>,
@@ -45,15 +49,17 @@ pub struct Args {
 
 /// Reports on every file, in order. Checking the genesis is most of the work, and is done once.
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let (basis, mut codes) = (args.basis(), BTreeSet::new());
-    let connection = args.current.then(|| args.target.connect()).transpose()?;
+    let connection = (args.current || args.fetch).then(|| args.target.connect()).transpose()?;
+    let source = connection.as_ref().filter(|_| args.fetch);
+    let (basis, mut codes) = (args.basis(source), BTreeSet::new());
     for file in &args.files {
         let basis = basis.as_ref().map_err(|error| anyhow!("{error:#}"));
-        let mut verdict = basis.and_then(|(verifier, request)| {
+        let fetched = fetch_sets(source, file).await;
+        let mut verdict = fetched.and(basis).and_then(|(verifier, request)| {
             let expected = request.as_ref().map(Expected::from).unwrap_or_default();
             check(file, Expected { account: args.account.as_deref(), ..expected }, verifier)
         });
-        if let (Ok(verified), Some(connection)) = (&mut verdict, &connection) {
+        if let (Ok(verified), Some(connection)) = (&mut verdict, connection.as_ref().filter(|_| args.current)) {
             match verified.ask_network(connection, args.ledger.as_deref()).await {
                 Ok(code) => codes.extend(code),
                 Err(error) => verdict = Err(error),
@@ -77,12 +83,23 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
-    fn basis(&self) -> Result<(Verifier, Option<Request>)> {
-        let verifier = Verifier::new(genesis::read_checked(&self.target.genesis()?)?);
+    fn basis(&self, source: Option<&Connection>) -> Result<(Arc<Verifier>, Option<Request>)> {
+        let network = genesis::read_checked(&self.target.genesis()?)?;
+        let verifier = source.map_or_else(|| Verifier::new(network).into(), |source| source.verifier().clone());
+        self.target.prime(&verifier)?;
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;
         Ok((verifier, self.op.as_deref().map(read_request).transpose()?))
     }
+}
+
+/// A file that is no outcome is left to the check.
+async fn fetch_sets(source: Option<&Connection>, file: &Path) -> Result<()> {
+    let Some((source, outcome)) = source.and_then(|source| Some((source, files::read_json::<Outcome>(file).ok()?)))
+    else {
+        return Ok(());
+    };
+    source.client.fetch_sets_for(&outcome).await.context("cannot fetch its validator sets")
 }
 
 /// What a file proves, for people and for programs.
@@ -204,7 +221,8 @@ fn check_evidence(evidence: &Evidence, verifier: &Verifier) -> Result<String> {
     ensure!(evidence.verify(network), "these are not two conflicting votes by that key in this network");
     let sets = verifier.sets(partition);
     let statement = &evidence.votes[0].statement;
-    let members = statement.ballot.sets.iter().filter_map(|&id| sets.get(id)).flat_map(|set| &set.validators);
+    let voters: Vec<_> = statement.ballot.sets.iter().filter_map(|&id| sets.get(id)).collect();
+    let members = voters.iter().flat_map(|set| &set.validators);
     let card = members.map(|validator| &validator.card).find(|card| card.vote_key == evidence.offender);
     let name = printable(&card.context("the key is no known validator's in that ballot; --sets may name it")?.name);
     let (partition, height) = (network.partition_name(partition), statement.height);

@@ -287,6 +287,7 @@ impl Site {
             tls_key: None,
             block_interval_ms: Some(plan.tuning.block_interval_ms),
             conditions: Some(layout.conditions()),
+            checkpoint: None,
         };
         let role = match member.peer {
             // One party runs them all, so any ledger may take on any validator.

@@ -56,6 +56,9 @@ pub struct Common {
     pub key: PathBuf,
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
+    /// Validator sets to take on trust, from `chimera validators checkpoint`, in place of verifying all since the genesis
+    #[arg(long, value_name = "FILE")]
+    pub checkpoint: Option<PathBuf>,
     /// Where to serve HTTP
     #[arg(long, default_value = "127.0.0.1:8080", value_name = "IP:PORT")]
     pub api: SocketAddr,
@@ -115,7 +118,7 @@ impl Common {
     fn split(self) -> (chimera_node::Config, ApiConfig) {
         let mut node = chimera_node::Config::new(self.key, self.genesis, self.data_dir);
         node.block_interval_ms = self.block_interval_ms;
-        node.conditions = self.conditions;
+        (node.conditions, node.checkpoint) = (self.conditions, self.checkpoint);
         let mut api = ApiConfig::new(self.api, self.tokens);
         api.account = self.account;
         api.tls = self.tls_certificate.zip(self.tls_key).map(|(certificate, key)| Tls { certificate, key });

@@ -53,7 +53,7 @@ impl Ran {
 
 pub fn command(dir: &Path) -> Command {
     let mut command = Command::new(PROGRAM);
-    command.current_dir(dir).stdin(Stdio::null());
+    command.current_dir(dir).env("XDG_CACHE_HOME", dir.join("caches")).stdin(Stdio::null());
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("CHIMERA_") && name != "CHIMERA_LOG") {
         command.env_remove(name);
     }

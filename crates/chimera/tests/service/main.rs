@@ -5,6 +5,7 @@
 mod common;
 mod deploy;
 mod first_start;
+mod handovers;
 mod health;
 mod operators;
 mod processes;

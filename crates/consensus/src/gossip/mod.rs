@@ -7,7 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX, LedgerId, Quorum, SetId, Vote};
+use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX, LedgerId, Quorum, Vote};
 
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
@@ -19,9 +19,6 @@ use crate::{Message, SideStatus, Status};
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
 const SECOND_OPINION_TURNS: usize = 4;
 const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
-pub(crate) const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
-/// A message takes no further handover once it has this size, since an unknown peer's frames must be small.
-const HANDOVER_BYTES_FULL: usize = 128 << 10;
 /// Each ledger may be in another term, whose certificate has a quorum of every ledger.
 const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 1;
 /// How many of the next leaders a replica keeps in touch with.
@@ -110,8 +107,8 @@ impl Gossip {
         match message {
             Message::Status(status) if status.sides.len() == cx.ledgers().len() => {
                 cx.members.compare_lines(from, &status.sides, around.outbox);
-                let behind = status.sides.iter().any(|side| cx.sets().get(side.set).is_none());
-                if !send_handovers(cx, around.outbox, from, status) && behind && status.reply {
+                let behind = status.sides.iter().any(|side| !cx.sets().has_reached(side.set));
+                if !cx.members.send_handovers(from, &status.sides, around.outbox) && behind && status.reply {
                     self.send_status(around, [from], false);
                 }
             }
@@ -164,8 +161,11 @@ pub(crate) fn compare(cx: &Context, outbox: &mut Outbox, from: Identity, status:
         return None;
     }
     cx.members.compare_lines(from, &status.sides, outbox);
-    let unknown = |side: &SideStatus| !cx.members.is_disputed(side.set.ledger) && cx.sets().get(side.set).is_none();
-    Some(Comparison { informed: send_handovers(cx, outbox, from, status), is_behind: status.sides.iter().any(unknown) })
+    let unknown = |side: &SideStatus| !cx.members.is_disputed(side.set.ledger) && !cx.sets().has_reached(side.set);
+    Some(Comparison {
+        informed: cx.members.send_handovers(from, &status.sides, outbox),
+        is_behind: status.sides.iter().any(unknown),
+    })
 }
 
 /// The quorums of a status that are worth a look. While proposals flow they bring all that is needed, and each newer
@@ -175,27 +175,6 @@ pub(crate) fn news(facts: Facts, status: &Status) -> Vec<Quorum> {
         matches!(statement.kind, Kind::OneB | Kind::TwoA) && facts.is_flowing(&statement.ballot)
     };
     status.quorums.iter().filter(|quorum| !routine(quorum)).cloned().collect()
-}
-
-/// Returns whether the peer lacked any.
-fn send_handovers(cx: &Context, outbox: &mut Outbox, to: Identity, status: &Status) -> bool {
-    // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
-    let follows = |side: &&SideStatus| cx.sets().line(side.set) == Some(side.line);
-    let lacks = |id: SetId| {
-        status.sides.iter().filter(follows).any(|side| side.set.ledger == id.ledger && side.set.epoch < id.epoch)
-    };
-    if !cx.sets().latest_ids().into_iter().any(lacks) {
-        return false;
-    }
-    let missing = cx.sets().history().into_iter().filter(|handover| lacks(handover.set.id));
-    let mut bytes = 0;
-    let fitting = missing.take(HANDOVERS_PER_MESSAGE_MAX).take_while(|handover| {
-        let room = bytes < HANDOVER_BYTES_FULL;
-        bytes += borsh::object_length(handover).unwrap_or(HANDOVER_BYTES_FULL);
-        room
-    });
-    outbox.send([to], Message::Handovers(fitting.collect()));
-    true
 }
 
 /// A follower that complains may only have missed a change of leader. One in several validators is enough to tell it.

@@ -15,7 +15,7 @@ const RETIRED_VIEWS_MAX: u32 = 16;
 /// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either: those
 /// who followed its certificate in time would wait for the rest for ever.
 pub(super) fn is_credible(cx: &Context, ballot: &Ballot, ledger: LedgerId) -> bool {
-    let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(cx.sets().handovers(ledger).last()) else {
+    let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(cx.sets().last_handover(ledger)) else {
         return true;
     };
     let last = &handover.decision.statement.ballot;

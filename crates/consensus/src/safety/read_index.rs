@@ -41,7 +41,7 @@ pub(crate) fn answer(cx: &Context, chain: &impl Chains, ledger: LedgerId, lock: 
 }
 
 fn handed_over_at(cx: &Context, ledger: LedgerId) -> Height {
-    cx.sets().handovers(ledger).last().map_or(0, |handover| handover.header.draft.height)
+    cx.sets().last_handover(ledger).map_or(0, |handover| handover.header.draft.height)
 }
 
 impl ReadIndex {

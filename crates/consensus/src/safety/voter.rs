@@ -90,7 +90,7 @@ impl Voter {
         let (decided_height, decided) = chain.decided(ledger);
         // Rule 9.
         require(draft.link(ledger).is_some_and(|link| link.set == set), VoteRefusal::WrongSets)?;
-        let handover = cx.sets().handovers(ledger).last();
+        let handover = cx.sets().last_handover(ledger);
         require(handover.is_none_or(|h| h.header.draft.height <= decided_height), VoteRefusal::HandoverUndecided)?;
         // Rule 2.
         require(chain.extends(ledger, &node.hash, &decided), VoteRefusal::ForksFromDecided)?;

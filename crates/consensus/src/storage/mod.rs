@@ -83,6 +83,11 @@ impl<D: Disk> Storage<D> {
         &self.snapshots
     }
 
+    /// The block of the snapshot that a newcomer is given, once the first blocks are gone.
+    pub fn anchor(&self) -> Option<&Header> {
+        self.snapshots.certified().filter(|_| self.archive.floor() > 0).map(|snapshot| &snapshot.manifest.header)
+    }
+
     pub fn wanted_pieces(&self) -> &WantedPieces {
         &self.wanted_pieces
     }
@@ -123,8 +128,7 @@ impl<D: Disk> Storage<D> {
         let certified = self.snapshots.certified().cloned();
         let snapshot = certified.map(|own| [Record::Snapshot(own.manifest), Record::Quorum(own.quorum)]);
         let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
-        records.extend(cx.sets().history().into_iter().map(Record::Handover));
-        records.extend(cx.members.rivals().cloned().map(Record::Rival));
+        records.extend(cx.members.records());
         let quorums = distinct(highest_quorums(cx, around.chain, around.pacemaker));
         records.extend(quorums.into_iter().map(Record::Quorum).chain(self.wal.repairs()));
         records.into_iter().for_each(|record| _ = self.log(record));

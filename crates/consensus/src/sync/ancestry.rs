@@ -42,7 +42,7 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     /// Whether the word of `set` on a block counts. If that can't be told yet, the missing headers will be fetched.
     pub fn trusts(&mut self, cx: &Context, tree: &Tree, set: SetId, block: &Hash) -> bool {
-        let Some(handover) = cx.sets().handovers(set.ledger).last().filter(|handover| handover.set.id > set) else {
+        let Some(handover) = cx.sets().last_handover(set.ledger).filter(|handover| handover.set.id > set) else {
             return true;
         };
         let (last, height) = (handover.header.hash(), handover.header.draft.height);
@@ -120,7 +120,7 @@ impl Trace {
     /// Those who stayed through the handover are likeliest to have the past, then those who left.
     fn next_peer(&mut self, cx: &Context, ledger: LedgerId) -> Identity {
         let (new, me) = (cx.sets().latest(ledger), usize::from(cx.me.0[0]));
-        let old = cx.sets().get(SetId { epoch: new.id.epoch.saturating_sub(1), ..new.id }).unwrap_or(new);
+        let old = &cx.sets().get(new.id.previous()).unwrap_or_else(|| new.clone());
         self.turn += 1;
         let members = &[new, old][self.turn % 2].validators;
         members[(self.turn / 2 + me) % members.len()].card.identity

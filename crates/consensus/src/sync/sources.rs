@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_types::{Hash, Identity, SetId};
+use chimera_types::{Hash, Identity};
 
 use crate::context::Context;
 use crate::peers::FailureDetector;
@@ -41,8 +41,8 @@ impl Sources {
         self.turn += 1;
         let (turn, sides) = (self.turn, cx.ledgers().len());
         let latest = cx.sets().latest(cx.ledgers()[turn / 2 % sides]).id;
-        let recent = [latest, SetId { epoch: latest.epoch.saturating_sub(1), ..latest }];
-        let cards = recent.iter().filter_map(|&id| cx.sets().get(id)).flat_map(|set| &set.validators).map(|v| &v.card);
+        let recent = [latest, latest.previous()].map(|id| cx.sets().get(id));
+        let cards = recent.iter().flatten().flat_map(|set| &set.validators).map(|v| &v.card);
         let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == cx.config.region)).collect();
         let usable = |peer: &Identity| self.is_worth_asking(cx, peer) && !detector.is_down(cx, peer);
         let mut peers: Vec<_> = all.keys().copied().filter(usable).collect();

@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Block, Disk, Handover, Hash, Header, Height, LedgerId, Position, Quorum, encode};
+use chimera_types::{Block, Disk, Handover, Hash, Header, Height, LedgerId, Position, Quorum, Step, encode};
 
 use crate::acceptor::Acceptor;
 use crate::{Manifest, Payer};
@@ -40,6 +40,8 @@ pub enum Record {
     },
     /// The gaps in this log whose records have been written again, or were never needed. The last such record counts.
     Repaired(Vec<Range<Position>>),
+    /// One of a ledger's last handovers, which needs none before it.
+    Step(Step),
 }
 
 impl Record {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_types::{Disk, Handover, Height, Kind, LedgerId, Position, Quorum};
+use chimera_types::{Disk, Handover, Height, Kind, LedgerId, Position, Quorum, Step};
 
 use super::Record;
 use crate::acceptor::{Acceptor, Mark};
@@ -33,6 +33,7 @@ pub(crate) struct Survey {
     /// Those that were logged with the last votes.
     pub polkas: Vec<Quorum>,
     pub handovers: Vec<Arc<Handover>>,
+    pub steps: Vec<Step>,
     pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
     /// The last sealed polka of each ledger.
     pub sealed: BTreeMap<LedgerId, Quorum>,
@@ -85,6 +86,7 @@ impl Survey {
                 Record::Voter { votes: Acceptor::default(), lost: Vec::new(), polkas: Vec::new(), sealed: Vec::new() },
             ),
             Record::Handover(handover) => self.handovers.push(handover),
+            Record::Step(step) => self.steps.push(step),
             Record::Rival(rival) => _ = self.rivals.insert(rival.set.id.ledger, rival),
             Record::Snapshot(manifest) => _ = self.manifests.insert(manifest.header.draft.height, manifest),
             Record::Sealed(polka) => self.sealed.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone()))),

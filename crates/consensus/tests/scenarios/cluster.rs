@@ -173,6 +173,7 @@ impl Cluster {
             region: format!("r{}", index % 3),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             seeds: Vec::new(),
+            history: Default::default(),
             timing: self.timing,
         };
         Replica::open(config, self.tape, disk, self.clock())

@@ -118,10 +118,10 @@ fn dead_end(sets: &Sets, height: Height, next: &ValidatorSet) -> Arc<Handover> {
 }
 
 #[test]
-fn a_ledger_cannot_hand_over_without_end() {
+fn a_ledger_that_hands_over_without_end_takes_no_more_memory() {
     let mut sets = disjoint().replica(GATEWAY).sets().clone();
-    let mut hand_over = |height| sets.adopt(&dead_end(&sets, height, sets.latest(B))).is_ok();
-    assert_eq!((1..20_000).take_while(|&height| hand_over(height)).count(), 16_384);
+    (1..20_000).for_each(|height| assert_eq!(sets.adopt(&dead_end(&sets, height, sets.latest(B))), Ok(true)));
+    assert_eq!((sets.latest(B).id.epoch, sets.in_memory(B).count()), (19_999, 16));
 }
 
 #[test]

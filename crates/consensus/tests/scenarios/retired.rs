@@ -20,7 +20,7 @@ fn handed_over(before_ms: u64) -> (Cluster, Arc<Handover>) {
     cluster.submit(Command::NextSet(set(A, 1, NEW)));
     cluster.load(300, |_, _| {});
     cluster.load(300, |_, _| {});
-    let handover = cluster.replica(GATEWAY).sets().handovers(A)[0].clone();
+    let handover = cluster.replica(GATEWAY).sets().last_handover(A).unwrap().clone();
     (cluster, handover)
 }
 

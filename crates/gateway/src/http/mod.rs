@@ -9,6 +9,7 @@ pub mod metrics;
 mod render;
 pub mod routes;
 pub mod seats;
+mod sets;
 mod status;
 mod stream;
 pub mod tokens;

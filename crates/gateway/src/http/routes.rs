@@ -11,7 +11,7 @@ use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
-use chimera_ops::{ErrorCode, OpError, Outcome, Request, SetHistory};
+use chimera_ops::{ErrorCode, OpError, Outcome, Request};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -25,7 +25,7 @@ use super::metrics::exposition;
 use super::render::Renderer;
 use super::seats::Seat;
 use super::tokens::{Credential, Roles};
-use super::{console, status, stream};
+use super::{console, sets, status, stream};
 use crate::errors::unauthorized;
 use crate::reply::{Class, Mailbox};
 use crate::status::{Status, TroubleKind};
@@ -48,7 +48,9 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(operate))
         .routes(routes!(operate_many))
         .routes(routes!(get_status))
-        .routes(routes!(get_sets))
+        .routes(routes!(sets::get_sets))
+        .routes(routes!(sets::get_step))
+        .routes(routes!(sets::get_checkpoint))
         .routes(routes!(get_me))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
@@ -62,7 +64,13 @@ pub fn router(api: Arc<Api>) -> Router {
 }
 
 /// A request that failed before it became an operation.
-struct Failure(OpError);
+pub(super) struct Failure(OpError);
+
+impl From<OpError> for Failure {
+    fn from(error: OpError) -> Failure {
+        Failure(error)
+    }
+}
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
@@ -93,7 +101,7 @@ fn respond(status: u16, json: Vec<u8>) -> Response {
 }
 
 /// A client whose token this process knows.
-struct Caller {
+pub(super) struct Caller {
     credential: Credential,
     roles: Roles,
 }
@@ -214,31 +222,6 @@ struct Me {
 async fn get_me(State(api): State<Arc<Api>>, Caller { roles, .. }: Caller) -> Json<Me> {
     let operates = roles.operator_of.iter().map(|&ledger| api.shared.network().ledger(ledger).name.clone());
     Json(Me { account: api.shared.authority.account.clone(), books: roles.account, operates: operates.collect() })
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct SetsOptions {
-    /// Only this partition.
-    partition: Option<String>,
-}
-
-/// The certified handovers that a verifier needs besides the genesis.
-#[utoipa::path(get, path = "/v1/sets", security(("bearer" = [])), params(SetsOptions), responses(
-    (status = 200, description = "The handovers of each partition that this node replicates", body = SetHistory),
-    (status = 400, description = "`invalid`", body = Outcome),
-    (status = 401, description = "`unauthorized`", body = Outcome),
-    (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome),
-))]
-async fn get_sets(
-    State(api): State<Arc<Api>>,
-    _: Caller,
-    options: Result<Query<SetsOptions>, QueryRejection>,
-) -> Result<Json<SetHistory>, Failure> {
-    let named = |name: String| api.shared.network().partition_named(&name);
-    let unknown = || Failure(OpError::invalid("partition", "there is no such partition"));
-    let only = options?.0.partition.map(|name| named(name).ok_or_else(unknown)).transpose()?;
-    status::handovers(&api.router, only).await.map(Json).map_err(Failure)
 }
 
 /// Whether the process is alive.

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_ops::{OpError, SetHistory};
 use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -33,16 +32,6 @@ async fn reports(router: &Router, partitions: &[PartitionId], roll_call: bool) -
         }
     }
     reports
-}
-
-pub async fn handovers(router: &Router, only: Option<PartitionId>) -> Result<SetHistory, OpError> {
-    let partitions = only.map_or_else(|| router.running(), |partition| vec![partition]);
-    let reports = reports(router, &partitions, false).await;
-    let history = |&partition| match reports.get(&partition) {
-        Some(report) => Ok((router.shared().network().partition_name(partition).into(), report.sets.history())),
-        None => Err(router.not_ready(partition)),
-    };
-    Ok(SetHistory { partitions: partitions.iter().map(history).collect::<Result<_, _>>()? })
 }
 
 pub async fn gather(router: &Router, roll_call: bool) -> Status {

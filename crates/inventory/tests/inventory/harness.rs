@@ -339,10 +339,13 @@ impl World {
             for (from, to) in NETWORK.partitions().flat_map(|from| NETWORK.partitions().map(move |to| (from, to))) {
                 for &ledger in NETWORK.ledgers_of(from).iter().filter(|l| NETWORK.ledgers_of(to).contains(l)) {
                     let mut entries = self.imports(ledger, NETWORK.partition_name(from), NETWORK.partition_name(to));
-                    let [source, destination] =
-                        [from, to].map(|id| self.chains[usize::from(id)].sets.handovers(ledger));
+                    let [source, destination] = [from, to].map(|id| &self.chains[usize::from(id)].sets);
                     if from == NETWORK.base_chain(ledger) {
-                        entries.extend(source[destination.len()..].iter().cloned().map(Entry::Handover));
+                        entries.extend(
+                            source
+                                .following(&[destination.latest(ledger).id])
+                                .map(|step| Entry::Handover(step.handover)),
+                        );
                     }
                     for entry in entries {
                         let chain = &mut self.chains[usize::from(to)];

@@ -64,7 +64,7 @@ fn what_the_old_set_had_sent_arrives_on_the_strength_of_its_handover() {
     world.order(move_rooms("m", 3, "hotel+rail", "air+hotel"));
     let early = world.imports(HOTEL, "hotel+rail", "air+hotel");
     world.order(replace_hotel_validators());
-    let handover = Entry::Handover(world.chain("hotel").sets.handovers(HOTEL)[0].clone());
+    let handover = Entry::Handover(world.chain("hotel").sets.history()[0].clone());
     world.main().commit(vec![handover]);
     let [record, import] = <[Entry; 2]>::try_from(world.imports(HOTEL, "hotel+rail", "air+hotel")).unwrap();
 

@@ -27,7 +27,7 @@ fn changes_in_one_block_make_one_set_which_every_partition_adopts_in_order() {
     assert_eq!(base.outcome(block, (0, 1), &ops[1], &[HOTEL]).epoch, Some(1));
     assert_eq!(world.order(change("c", "hotel", json!([{"name": "v0", "weight": 5}]))).epoch, Some(2));
 
-    let second = Entry::Handover(world.chain("hotel").sets.handovers(HOTEL)[1].clone());
+    let second = Entry::Handover(world.chain("hotel").sets.history()[1].clone());
     assert_eq!(world.main().app.admit(&second), Err(Rejection::Early));
     world.carry();
     assert_eq!(weights(world.main(), HOTEL), [("v0", 5), ("v1", 3), ("v9", 2)]);
@@ -51,7 +51,7 @@ fn bad_changes_and_forged_handovers_leave_the_set_alone() {
         assert_eq!(world.send(change(&key.to_string(), "hotel", validators)).reason, Some(Reason::InvalidValidators));
     }
     world.order(change("good", "hotel", json!([joins(9, 2)])));
-    let mut handover = Handover::clone(&world.chain("hotel").sets.handovers(HOTEL)[0]);
+    let mut handover = Handover::clone(&world.chain("hotel").sets.history()[0]);
     Arc::make_mut(&mut handover.set).validators[0].weight = 99;
     let (chain, forged) = (world.main(), Entry::Handover(Arc::new(handover)));
     assert_eq!(chain.app.admit(&forged), Err(Rejection::Invalid));

@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_localnet::Localnet;
 use chimera_ops::{SetHistory, SetValidators, ValidatorChange};
-use chimera_types::{Card, Secret};
+use chimera_types::{Card, Checkpoint, Secret};
 use serde_json::Value;
 
 use self::draft::{Draft, member};
@@ -17,7 +17,7 @@ use super::output::print_json;
 use super::target::{Operator, Target};
 use crate::margins::parse_percent;
 use crate::setup::keygen::PublicCard;
-use crate::tables::plain_name;
+use crate::tables::{partition_named, plain_name};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,6 +33,8 @@ pub enum Command {
     },
     /// Prints the handovers since the genesis, which `chimera verify --sets` takes
     History(Target),
+    /// Prints recent validator sets, from which new processes and commands can start. Ask a node that you trust
+    Checkpoint(Target),
 }
 
 #[derive(clap::Args)]
@@ -99,7 +101,17 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             how.finish(&draft, change, &[], preview).await
         }
         Command::History(target) => {
-            print_json(&target.connect()?.client.get::<SetHistory>("/v1/sets").await?)?;
+            let (connection, mut history) = (target.connect()?, SetHistory::default());
+            for partition in connection.status().await?.partitions {
+                let id = partition_named(&connection.network, &partition.name)?;
+                let handovers = history.partitions.entry(partition.name).or_default();
+                connection.client.read_history(id, |handover| handovers.push(handover)).await?;
+            }
+            print_json(&history)?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Checkpoint(target) => {
+            print_json(&target.connect()?.client.get::<Checkpoint>("/v1/checkpoint").await?)?;
             Ok(ExitCode::SUCCESS)
         }
     }

@@ -1,0 +1,82 @@
+//! More changes of validators than any process keeps in memory or in its log.
+
+use std::io::Write;
+
+use serde_json::{Value, json};
+
+use crate::common::*;
+use crate::site::*;
+
+/// Enough for two snapshots, and so for the first blocks to be gone.
+const CHANGES: u64 = 180;
+
+fn reweigh(site: &Site, number: u64) {
+    let change = json!([{ "name": "a", "weight": 1 + number % 2 }]);
+    let op = json!({ "op": "set_validators", "key": format!("set-{number}"), "ledger": "hotel", "validators": change });
+    let head =
+        format!("POST /v1/ops HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}", site.read("../hotel.token").trim());
+    eventually("a change", || {
+        let (mut socket, body) = (site.connect(GATEWAY)?, op.to_string());
+        write!(socket, "{head}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
+        answer(socket).filter(|(_, body)| body.contains("\"committed\""))
+    });
+}
+
+fn await_handovers(site: &Site) {
+    eventually("every partition to follow", || {
+        let status: Value = serde_json::from_str(&site.get(GATEWAY, "/v1/status")?.1).ok()?;
+        (status["handovers"] == json!([]) && status["unrecorded_handovers"] == json!([])).then_some(())
+    });
+}
+
+fn start_from_checkpoint(site: &Site, config: &str) {
+    site.write(config, site.read(config).replace("[node]", "[node]\ncheckpoint = 'checkpoint.json'"));
+}
+
+#[test]
+fn old_handovers_stay_with_their_ledger_and_others_start_from_a_checkpoint() {
+    let mut site = Site::up(&["a", "b"]);
+    (1..=3).for_each(|number| reweigh(&site, number));
+    await_handovers(&site);
+    site.write("old.json", site.book("old").to_string());
+    (4..=CHANGES).for_each(|number| reweigh(&site, number));
+    await_handovers(&site);
+    site.book("after");
+    site.run("hotel", "move --ledger hotel --from hotel+rail --to hotel --count 1 room").ok();
+    site.write("checkpoint.json", site.run("account", "validators checkpoint").ok().out);
+    let first = |name: &str, partition: &str| format!("data/{name}/{partition}.handovers/0/0/1");
+
+    // A new gateway never has the early handovers, and still gets them for a client that has only the genesis.
+    site.add_gateway("late");
+    start_from_checkpoint(&site, "late.gateway.toml");
+    site.start("late");
+    site.await_ready("late");
+    std::fs::remove_dir_all(site.path("caches")).unwrap();
+    site.run_at(site.api("late"), "account", "book --key late hotel:room rail:seat").ok();
+    assert!(site.path(&first(GATEWAY, "hotel+rail")).exists() && !site.path(&first("late", "hotel+rail")).exists());
+
+    // The command now remembers only the latest sets, and reaches the old ones by their hashes.
+    site.local("verify old.json --genesis genesis.json --checkpoint checkpoint.json").fails_with("earlier handovers");
+    let verified = site.run_at(site.api("late"), "account", "verify old.json --fetch --json").ok().json();
+    assert_eq!(verified["retired"], json!([{ "ledger": "hotel", "epoch": 3 }]));
+    site.write("sets.json", site.run_at(site.api("late"), "account", "validators history").ok().out);
+    site.local("verify old.json --genesis genesis.json --checkpoint checkpoint.json --sets sets.json").ok();
+
+    // A new validator votes at once, and then fetches its ledger's past. So does one whose copy is damaged.
+    site.configure_validator("c", "hotel");
+    start_from_checkpoint(&site, "c.validator.toml");
+    site.local("validator init --config c.validator.toml").ok();
+    site.start("c");
+    site.run("hotel", "validators set --ledger hotel c=1 --card c.card.json").ok();
+    site.kill("b");
+    let whole = std::fs::read(site.path(&first("b", "hotel"))).unwrap();
+    site.write(&first("b", "hotel"), &whole[..100]);
+    site.start("b");
+    for name in ["b", "c"] {
+        site.await_ready(name);
+        let is_whole = || std::fs::read(site.path(&first(name, "hotel"))).ok().filter(|now| now.len() == whole.len());
+        eventually("the first handover", is_whole);
+    }
+    eventually("the shared partition's past", || site.path(&first("c", "hotel+rail")).exists().then_some(()));
+    site.book("last");
+}

@@ -1,0 +1,95 @@
+//! Fetching validator sets: newer ones by their handovers' signatures, and older ones by the hashes of the newer.
+
+use std::sync::Arc;
+
+use chimera_ops::{Outcome, SetHistory, VerifyError};
+use chimera_types::{Handover, PartitionId, ProofError, SetId, Sets, Step};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// The partition's last validator sets, brought up to date and verified.
+    pub async fn sets(&self, partition: PartitionId) -> Result<Sets, Error> {
+        self.follow(None, partition).await?;
+        Ok(Sets::clone(&self.config.verifier.sets(partition)))
+    }
+
+    /// Gives the verifier the sets that an outcome's certificate names, however old or new they are.
+    pub async fn fetch_sets_for(&self, outcome: &Outcome) -> Result<(), Error> {
+        let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
+        let proof = proof.ok_or(VerifyError::Missing)?;
+        let partition = Some(proof.header.draft.partition).filter(|id| self.network().partitions().contains(id));
+        let partition = partition.ok_or(VerifyError::Proof(ProofError::Malformed))?;
+        let mut sets = self.sets(partition).await?;
+        let mut wanted: Vec<_> =
+            proof.quorums.iter().flat_map(|quorum| sets.forgotten(&quorum.statement.ballot)).collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        let mut recalled = Vec::new();
+        for id in wanted.into_iter().rev() {
+            let step = self.recall(&sets, id).await?;
+            sets.trust(step.clone());
+            recalled.push(step);
+        }
+        self.config.verifier.recall(partition, recalled);
+        Ok(())
+    }
+
+    /// Shows `each` every handover of a partition from its first sets on. Nothing is verified.
+    pub async fn read_history(&self, partition: PartitionId, mut each: impl FnMut(Arc<Handover>)) -> Result<(), Error> {
+        let mut after = self.config.verifier.sets(partition).first_ids();
+        loop {
+            let (page, before) = (self.page(None, partition, &after).await?, after.clone());
+            for handover in page.partitions.into_values().flatten() {
+                if let Some(id) = after.iter_mut().find(|id| id.next() == handover.set.id) {
+                    *id = handover.set.id;
+                    each(handover);
+                }
+            }
+            if !page.more || after == before {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Learns the partition's new handovers from one gateway, or else from any.
+    pub(crate) async fn follow(&self, gateway: Option<usize>, partition: PartitionId) -> Result<(), Error> {
+        let latest = || self.config.verifier.sets(partition).latest_ids();
+        loop {
+            let after = latest();
+            let page = self.page(gateway, partition, &after).await?;
+            self.config.verifier.follow(&page).map_err(VerifyError::Proof)?;
+            if !page.more || latest() == after {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn page(&self, gateway: Option<usize>, partition: PartitionId, after: &[SetId]) -> Result<SetHistory, Error> {
+        let epochs: Vec<_> = after.iter().map(|id| id.epoch.to_string()).collect();
+        let path = format!("/v1/sets?{}&after={}", self.query_for(partition), epochs.join(","));
+        match gateway {
+            Some(gateway) => self.get_from(gateway, &path).await,
+            None => self.get(&path).await,
+        }
+    }
+
+    /// Walks down to a forgotten step from the nearest that is known.
+    async fn recall(&self, sets: &Sets, id: SetId) -> Result<Step, Error> {
+        let unknown = || VerifyError::Proof(ProofError::ForgottenSet(id));
+        let mut step = sets.in_memory(id.ledger).find(|step| step.id() >= id).ok_or_else(unknown)?.clone();
+        let (partition, ledger) = (self.query_for(sets.partition()), &self.network().ledger(id.ledger).name);
+        while step.id() != id {
+            let (next, line) = step.toward(id.epoch);
+            step = self.get(&format!("/v1/sets/step?{partition}&ledger={ledger}&epoch={}", next.epoch)).await?;
+            if (step.id(), step.line()) != (next, line) {
+                return Err(VerifyError::Proof(ProofError::BadHandover).into());
+            }
+        }
+        Ok(step)
+    }
+
+    fn query_for(&self, partition: PartitionId) -> String {
+        format!("partition={}", self.network().partition_name(partition).replace('+', "%2B"))
+    }
+}

@@ -1,0 +1,122 @@
+//! What a channel knows of its peer's validator sets, and the entries that keep it up to date.
+//!
+//! It keeps only each ledger's last few. That is enough, since a retired set proves nothing but its own handover, and a
+//! partner's set that the channel lacks travels with the quorum that needs it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Epoch, Handover, LedgerId, Network, Quorum, SetId, Sets};
+
+use crate::channel::Channel;
+use crate::side::{Side, SideSummary};
+
+pub const STEPS_KEPT: usize = 32;
+/// How many of each ledger's handovers are on their way to a channel at once.
+const PAGE: Epoch = 8;
+/// A shared partition still has to take up each of its base chain's sets, so it records them no further ahead than this.
+const LEAD_MAX: Epoch = 16;
+
+/// A handover of another partition, which this one needs to check that partition's proofs, and to stop trusting the old set.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PeerHandover {
+    pub ledger: LedgerId,
+    pub handover: Arc<Handover>,
+}
+
+impl SideSummary {
+    /// Whether a handover of the base chain is too far ahead of this side's own set to be recorded yet.
+    pub fn is_too_new(&self, network: &Network, handover: &Handover) -> bool {
+        handover.header.draft.partition == network.base_chain(self.set.id.ledger)
+            && handover.set.id.epoch > self.set.id.epoch.saturating_add(LEAD_MAX)
+    }
+}
+
+impl Side {
+    /// Learns a handover of another partition, and says whether it is that partition's.
+    pub fn learn(&mut self, network: &Network, handover: &Arc<Handover>) -> bool {
+        let (forgets, own) = (self.summary.rules.forgets_old_sets(), self.summary.set.id);
+        let (source, too_new) = (handover.header.draft.partition, self.summary.is_too_new(network, handover));
+        let channel = self.summary.channels.get_mut(&source).filter(|_| !(forgets && too_new));
+        let Some((mut sets, channel)) = channel.and_then(|channel| Some((channel.after(handover)?, channel))) else {
+            return false;
+        };
+        if forgets && !Arc::ptr_eq(&sets, &channel.peer_sets) {
+            let lead = sets.latest(own.ledger).id.epoch.saturating_sub(own.epoch) as usize;
+            Arc::make_mut(&mut sets)
+                .keep_last(STEPS_KEPT + if source == network.base_chain(own.ledger) { lead } else { 0 });
+        }
+        channel.peer_sets = sets;
+        true
+    }
+}
+
+impl Channel {
+    /// Whether the peer's sets that made a quorum are known here, or come with it.
+    pub fn can_read(&self, quorum: &Quorum) -> bool {
+        let ids = &quorum.statement.ballot.sets;
+        ids.iter().all(|&id| quorum.enclosed_set(id).is_some() || self.peer_sets.get(id).is_some())
+    }
+
+    /// The peer's sets with this handover among them, if it is valid.
+    pub fn after(&self, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
+        if self.peer_sets.has_reached(handover.set.id) {
+            return self.peer_sets.has(&handover.set).then(|| self.peer_sets.clone());
+        }
+        let mut sets = Sets::clone(&self.peer_sets);
+        sets.adopt(handover).ok().map(|_| Arc::new(sets))
+    }
+}
+
+/// The next handovers that a channel of `ledger` lacks, of the `source`'s own sets.
+pub struct Page<'a> {
+    ledger: LedgerId,
+    source: &'a Sets,
+    /// What the channel will have after them, of the ledgers whose lines it shares with the source.
+    reached: Vec<SetId>,
+    pub handovers: Vec<PeerHandover>,
+}
+
+impl<'a> Page<'a> {
+    pub fn new(ledger: LedgerId, source: &'a Sets, channel: &Channel) -> Page<'a> {
+        // A partner that signed two sets under one number may have shown the channel the other.
+        let mut start = channel.peer_sets.latest_ids();
+        start.retain(|id| id.ledger == ledger || !source.disputes(&channel.peer_sets, id.ledger));
+        let mut page = Page { ledger, source, reached: start.clone(), handovers: Vec::new() };
+        loop {
+            let next = |at: usize| {
+                let id = Some(page.reached[at].next()).filter(|id| id.epoch - start[at].epoch <= PAGE)?;
+                let handover = source.handover(id)?;
+                let is_ahead = |set: &SetId| page.reached.iter().any(|own| own.ledger == set.ledger && own < set);
+                let waits = handover.decision.statement.ballot.sets.iter().any(is_ahead);
+                // A partner can hand over faster than any channel follows, so the ledger's own handovers never wait.
+                (!waits || id.ledger == ledger).then_some(((waits, handover.header.draft.height), at, handover))
+            };
+            let Some((_, at, mut handover)) = (0..start.len()).filter_map(next).min_by_key(|(rank, ..)| *rank) else {
+                return page;
+            };
+            page.enclose(&mut Arc::make_mut(&mut handover).decision, start[at].ledger);
+            page.reached[at] = handover.set.id;
+            page.handovers.push(PeerHandover { ledger, handover });
+        }
+    }
+
+    /// Whether it brings the channel to the ledger's own latest set.
+    pub fn reaches_own_set(&self) -> bool {
+        self.reached.iter().any(|id| id.ledger == self.ledger && !self.source.has_retired(*id))
+    }
+
+    /// Whether another page can follow.
+    pub fn is_partial(&self) -> bool {
+        !self.handovers.is_empty() && self.reached.iter().any(|&id| self.source.has_retired(id))
+    }
+
+    /// Adds to a quorum of `signer` the other ledgers' sets that the channel may lack after this page.
+    pub fn enclose(&self, quorum: &mut Quorum, signer: LedgerId) {
+        let is_kept = |id: SetId, last: &SetId| {
+            last.ledger == id.ledger
+                && last.epoch.checked_sub(id.epoch).is_some_and(|age| age < STEPS_KEPT as Epoch / 2)
+        };
+        self.source.enclose(quorum, |id| id.ledger != signer && !self.reached.iter().any(|last| is_kept(id, last)));
+    }
+}

@@ -1,0 +1,230 @@
+//! A partition's handovers on disk, one file for each: `LEDGER/THOUSANDS/EPOCH`, with a checksum and a [`Step`].
+//!
+//! A validator keeps those of the ledgers that it serves for ever. Of any other ledger a process keeps the newest up to a
+//! limit in bytes, and those that the blocks since its snapshot may need, so no partner can fill its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use chimera_store::StoreError;
+use chimera_types::{Epoch, HandoverArchive, Hash, LedgerId, SetId, Sets, Step, encode};
+use parking_lot::Mutex;
+
+use crate::fate::Fate;
+use crate::files::{self, Existing, PRIVATE};
+
+/// About a year of hourly changes among a hundred validators.
+pub(crate) const FOREIGN_BYTES_MAX: u64 = 256 << 20;
+/// A snapshot is due every eighty handovers, and a partner that is solo can't fit many more into its allowance.
+const ANCHORED_MAX: Epoch = 1_024;
+const FILES_PER_FOLDER: Epoch = 1_000;
+const BLOCK_BYTES: u64 = 4 << 10;
+/// Holds steps that are verified forward, until they are known to lead to the adopted line.
+const STAGING: &str = "staging";
+
+pub(crate) struct DiskArchive {
+    path: PathBuf,
+    served: BTreeSet<LedgerId>,
+    foreign_bytes_max: u64,
+    fate: Arc<Fate>,
+    shelves: Mutex<BTreeMap<LedgerId, Shelf>>,
+}
+
+/// What is there of one ledger.
+#[derive(Default)]
+struct Shelf {
+    /// Ascending and apart.
+    held: Vec<Range<Epoch>>,
+    /// Counted only for a ledger that isn't served.
+    bytes: u64,
+    /// The epoch of the replica's snapshot, once that is known.
+    anchor: Option<Epoch>,
+}
+
+impl Shelf {
+    fn holds(&self, epoch: Epoch) -> bool {
+        self.first_from(epoch) == Some(epoch)
+    }
+
+    fn first_from(&self, epoch: Epoch) -> Option<Epoch> {
+        self.held.get(self.held.partition_point(|run| run.end <= epoch)).map(|run| run.start.max(epoch))
+    }
+
+    fn set(&mut self, epoch: Epoch, held: bool) {
+        let parts = self.held.iter().flat_map(|run| [run.start..run.end.min(epoch), run.start.max(epoch + 1)..run.end]);
+        self.held = parts.chain(held.then(|| epoch..epoch + 1)).filter(|run| !run.is_empty()).collect();
+        self.held.sort_by_key(|run| run.start);
+        self.held.dedup_by(|next, run| (run.end == next.start).then(|| run.end = next.end).is_some());
+    }
+
+    /// The oldest step that can go, which is never the newest.
+    fn spare(&self) -> Option<Epoch> {
+        let (anchor, first) = (self.anchor?, self.first_from(0)?);
+        let spare = if first < anchor { first } else { self.first_from(anchor.saturating_add(ANCHORED_MAX))? };
+        (spare + 1 < self.held.last()?.end).then_some(spare)
+    }
+}
+
+impl std::fmt::Debug for DiskArchive {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.path.fmt(formatter)
+    }
+}
+
+/// The entries of a folder whose names are numbers, in order.
+fn numbered<T: std::str::FromStr + Ord>(folder: &Path) -> Result<Vec<(T, PathBuf)>> {
+    let entries = if folder.is_dir() { std::fs::read_dir(folder)?.collect::<Result<_, _>>()? } else { Vec::new() };
+    let number = |entry: std::fs::DirEntry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path()));
+    let mut found: Vec<_> = entries.into_iter().filter_map(number).collect();
+    found.sort();
+    Ok(found)
+}
+
+fn file_of(root: &Path, id: SetId) -> PathBuf {
+    root.join(format!("{}/{}/{}", id.ledger, id.epoch / FILES_PER_FOLDER, id.epoch))
+}
+
+fn room_of(file: &Path) -> u64 {
+    file.metadata().map_or(0, |metadata| metadata.len().next_multiple_of(BLOCK_BYTES))
+}
+
+fn write(file: &Path, step: &Step) -> Result<()> {
+    let bytes = encode(step);
+    chimera_store::create_durably(file.parent().context("it has a folder")?)?;
+    files::write_file(file, &[&Hash::of_bulk(&bytes).0[..], &bytes].concat(), PRIVATE, Existing::Replace)
+}
+
+impl DiskArchive {
+    pub fn open(path: PathBuf, served: BTreeSet<LedgerId>, foreign_bytes_max: u64, fate: Arc<Fate>) -> Result<Self> {
+        let mut shelves = BTreeMap::<LedgerId, Shelf>::new();
+        for (ledger, folder) in numbered(&path)? {
+            let shelf = shelves.entry(ledger).or_default();
+            for (_, folder) in numbered::<Epoch>(&folder)? {
+                for (epoch, file) in numbered(&folder)?.into_iter().filter(|(epoch, _)| *epoch < Epoch::MAX) {
+                    shelf.set(epoch, true);
+                    shelf.bytes += if served.contains(&ledger) { 0 } else { room_of(&file) };
+                }
+            }
+        }
+        Ok(DiskArchive { path, served, foreign_bytes_max, fate, shelves: shelves.into() })
+    }
+
+    /// Each ledger's newest step.
+    pub fn newest(&self) -> Vec<Step> {
+        let last = |(&ledger, shelf): (_, &Shelf)| Some(SetId { ledger, epoch: shelf.held.last()?.end - 1 });
+        let ids: Vec<_> = self.shelves.lock().iter().filter_map(last).collect();
+        ids.into_iter().filter_map(|id| self.get(id)).collect()
+    }
+
+    /// Notes the sets of the replica's snapshot. Nothing is dropped before the first call.
+    pub fn anchor_at(&self, ids: &[SetId]) {
+        ids.iter().for_each(|id| self.shelves.lock().entry(id.ledger).or_default().anchor = Some(id.epoch));
+    }
+
+    pub fn anchor(&self, ledger: LedgerId) -> Option<SetId> {
+        Some(SetId { ledger, epoch: self.shelves.lock().get(&ledger)?.anchor? })
+    }
+
+    /// The epochs of a ledger that must be here, given what the replica has adopted.
+    pub fn wanted(&self, sets: &Sets, ledger: LedgerId) -> Range<Epoch> {
+        let (first, end) = (sets.first(ledger).id.next().epoch, sets.latest(ledger).id.next().epoch);
+        match self.anchor(ledger) {
+            _ if self.served.contains(&ledger) => first..end,
+            Some(SetId { epoch, .. }) if epoch >= first => epoch..end.min(epoch.saturating_add(ANCHORED_MAX)),
+            _ => end..end,
+        }
+    }
+
+    /// How many of those are missing.
+    pub fn missing(&self, sets: &Sets) -> u64 {
+        let missing = |&ledger: &LedgerId| {
+            let (wanted, shelves) = (self.wanted(sets, ledger), self.shelves.lock());
+            let runs = shelves.get(&ledger).into_iter().flat_map(|shelf| &shelf.held);
+            let held = runs.map(|run| (run.start.max(wanted.start)..run.end.min(wanted.end)).len());
+            (wanted.len() - held.sum::<usize>()) as u64
+        };
+        sets.ledgers().iter().map(missing).sum()
+    }
+
+    /// Reads the first step after `id`, so that damage to it shows, and returns where to go on.
+    pub fn scrub_after(&self, id: SetId) -> SetId {
+        let shelves = self.shelves.lock();
+        let next = shelves.range(id.ledger..).find_map(|(&ledger, shelf)| {
+            Some(SetId { ledger, epoch: shelf.first_from(if ledger == id.ledger { id.next().epoch } else { 0 })? })
+        });
+        drop(shelves);
+        next.inspect(|&next| drop(self.get(next))).unwrap_or(SetId { ledger: 0, epoch: 0 })
+    }
+
+    pub fn stage(&self, step: &Step) -> Result<()> {
+        write(&file_of(&self.path.join(STAGING), step.id()), step)
+    }
+
+    /// Puts the staged steps of these epochs.
+    pub fn promote(&self, ledger: LedgerId, epochs: Range<Epoch>) {
+        let staged = epochs.rev().map(|epoch| SetId { ledger, epoch });
+        staged.filter_map(|id| read(&file_of(&self.path.join(STAGING), id), id)).for_each(|step| self.put(&step));
+    }
+
+    pub fn clear_staging(&self) -> Result<()> {
+        let staging = self.path.join(STAGING);
+        Ok(staging.exists().then(|| std::fs::remove_dir_all(staging)).transpose().map(drop)?)
+    }
+
+    fn remove(&self, shelf: &mut Shelf, id: SetId) {
+        let file = file_of(&self.path, id);
+        shelf.set(id.epoch, false);
+        shelf.bytes = shelf.bytes.saturating_sub(room_of(&file));
+        // A folder goes with its last file.
+        let _ = std::fs::remove_file(&file).map(|()| file.parent().map(std::fs::remove_dir));
+    }
+}
+
+fn read(file: &Path, id: SetId) -> Option<Step> {
+    let bytes = std::fs::read(file).ok()?;
+    let (_, step) = bytes.split_first_chunk().filter(|(sum, step)| Hash::of_bulk(step).0 == **sum)?;
+    borsh::from_slice(step).ok().filter(|step: &Step| step.id() == id)
+}
+
+impl HandoverArchive for DiskArchive {
+    fn get(&self, id: SetId) -> Option<Step> {
+        self.shelves.lock().get(&id.ledger).filter(|shelf| shelf.holds(id.epoch))?;
+        let step = read(&file_of(&self.path, id), id);
+        if step.is_none()
+            && let Some(shelf) = self.shelves.lock().get_mut(&id.ledger).filter(|shelf| shelf.holds(id.epoch))
+        {
+            // The file stays until it is replaced, since the fault may lie elsewhere and pass.
+            tracing::warn!(file = %file_of(&self.path, id).display(), "cannot read a handover; peers will be asked for it");
+            shelf.set(id.epoch, false);
+        }
+        step
+    }
+
+    fn put(&self, step: &Step) {
+        let (id, file) = (step.id(), file_of(&self.path, step.id()));
+        if self.get(id).is_some_and(|held| held.line() == step.line()) {
+            return;
+        }
+        let replaced = room_of(&file);
+        if let Err(error) = write(&file, step) {
+            let (directory, cause) = (self.path.display().to_string(), format!("{error:#}"));
+            let is_full = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::StorageFull;
+            return self.fate.end(Err(match error.downcast_ref().is_some_and(is_full) {
+                true => StoreError::Full { directory }.into(),
+                false => StoreError::Io { directory, action: "keep a handover", cause }.into(),
+            }));
+        }
+        let mut shelves = self.shelves.lock();
+        let shelf = shelves.entry(id.ledger).or_default();
+        shelf.set(id.epoch, true);
+        if !self.served.contains(&id.ledger) {
+            shelf.bytes = (shelf.bytes + room_of(&file)).saturating_sub(replaced);
+            while let Some(epoch) = shelf.spare().filter(|_| shelf.bytes > self.foreign_bytes_max) {
+                self.remove(shelf, SetId { epoch, ..id });
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Fetches handovers that the archive lacks from the validators of their ledger, beside the partition's thread: to fill
+//! the archive, and for clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use chimera_consensus::Message;
+use chimera_net::{Endpoint, Event, Settings, Transport};
+use chimera_types::{Epoch, HandoverArchive, LedgerId, Secret, SetId, Sets, Step, encode};
+use parking_lot::Mutex;
+
+use crate::Replica;
+use crate::archive::DiskArchive;
+use crate::fate::Fate;
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_millis(1_500);
+/// A validator drops the questions of a stranger that has had its share of time.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// How many validators are asked for one page.
+const SOURCES_TRIED_MAX: usize = 6;
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3_600);
+/// One handover of each partition is read this often, so years of them take days.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
+/// While a line is walked, this many of each ledger's sets are at hand.
+const WALK_TAIL: usize = 256;
+
+/// Asks a partition's validators from a key of no standing, one after another.
+struct Asker {
+    endpoint: Endpoint,
+    _transport: Transport,
+    turn: usize,
+}
+
+impl Asker {
+    fn new(sets: &Sets) -> Result<Asker> {
+        let seed = crate::random()?;
+        let transport = Transport::new(Settings::new(sets.network().id(), Secret::from_seed(seed)))?;
+        let turn = usize::from(u16::from_le_bytes([seed[0], seed[1]]));
+        Ok(Asker { endpoint: transport.endpoint(sets.partition())?, _transport: transport, turn })
+    }
+
+    /// Stays with a validator for as long as it has any. Nothing in the answer is verified.
+    fn page(&mut self, sets: &Sets, after: &[SetId], count: u16, stopped: &AtomicBool) -> Result<Vec<Step>> {
+        let behind: Vec<_> = after.iter().filter(|&&id| sets.has_retired(id)).collect();
+        let question = encode(&Message::FetchSteps { after: after.to_vec(), count });
+        for _ in (0..SOURCES_TRIED_MAX).take_while(|_| !behind.is_empty() && !stopped.load(Relaxed)) {
+            let validators = &sets.latest(behind[self.turn % behind.len()].ledger).validators;
+            let card = &validators[self.turn / behind.len() % validators.len()].card;
+            self.endpoint.know(card.identity, vec![card.address.clone()]);
+            let (start, mut due, mut events, mut answer) = (Instant::now(), Duration::ZERO, Vec::new(), None);
+            while answer.is_none() && start.elapsed() < ANSWER_WAIT_MAX {
+                if start.elapsed() >= due {
+                    due += REPEAT_INTERVAL;
+                    self.endpoint.send(card.identity, question.clone().into());
+                }
+                self.endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
+                answer = events.drain(..).find_map(|event| match event {
+                    Event::Frame(from, frame) if from == card.identity => match borsh::from_slice(&frame) {
+                        Ok(Message::Steps { after: asked, steps }) if asked == after => Some(steps),
+                        _ => None,
+                    },
+                    Event::Down(peer) if peer == card.identity => Some(Vec::new()),
+                    _ => None,
+                });
+            }
+            match answer.filter(|steps| !steps.is_empty()) {
+                Some(steps) => return Ok(steps),
+                None => {
+                    self.endpoint.forget(&card.identity);
+                    self.turn += 1;
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+/// A partition's handovers, for any thread. Its calls block.
+pub struct Handovers {
+    archive: Arc<DiskArchive>,
+    stopped: AtomicBool,
+    /// The replica's, as of its last handover.
+    sets: Mutex<Arc<Sets>>,
+    /// Clients' questions go out one at a time, over a connection that is kept for a while.
+    asker: Mutex<Option<(Asker, Instant)>>,
+}
+
+/// Keeps a partition's [`Handovers`] in step with its replica, and runs their thread once there are any.
+pub(crate) struct Keeper {
+    pub handovers: Arc<Handovers>,
+    thread: Option<JoinHandle<()>>,
+    due: Duration,
+}
+
+impl Keeper {
+    pub fn new(archive: Arc<DiskArchive>, replica: &Replica) -> Keeper {
+        archive.anchor_at(&replica.anchor_sets());
+        let (sets, stopped, asker) = (Arc::new(replica.sets().clone()).into(), false.into(), Mutex::default());
+        Keeper { handovers: Arc::new(Handovers { archive, stopped, sets, asker }), thread: None, due: Duration::ZERO }
+    }
+
+    /// Must be called as soon as the sets have `changed`, before any client can hear of that.
+    pub fn turn(&mut self, replica: &Replica, changed: bool, fate: &Arc<Fate>, now: Duration) -> Result<()> {
+        if !changed && now < self.due {
+            return Ok(());
+        }
+        self.due = now + ANCHOR_INTERVAL;
+        self.handovers.archive.anchor_at(&replica.anchor_sets());
+        if changed {
+            *self.handovers.sets.lock() = Arc::new(replica.sets().clone());
+        }
+        if self.thread.is_none() && replica.sets().latest_ids() != replica.sets().first_ids() {
+            let handovers = self.handovers.clone();
+            self.thread = Some(fate.spawn("handovers".into(), move || {
+                handovers.tend();
+                Ok(())
+            })?);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.handovers.stopped.store(true, Relaxed);
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Handovers {
+    pub fn sets(&self) -> Arc<Sets> {
+        self.sets.lock().clone()
+    }
+
+    /// How many handovers this process should keep, and has yet to fetch.
+    pub fn missing(&self) -> u64 {
+        self.archive.missing(&self.sets())
+    }
+
+    /// Up to `count` steps after these sets, and few beyond `bytes_max`. If the first isn't here, they are a validator's word.
+    pub fn after(&self, after: &[SetId], count: usize, bytes_max: usize) -> Result<Vec<Step>> {
+        let (sets, mut bytes) = (self.sets(), 0);
+        let fits = |step: &Step| {
+            let room = bytes < bytes_max;
+            bytes += borsh::object_length(step).unwrap_or(bytes_max);
+            room
+        };
+        let own: Vec<_> = sets.following(after).take(count).take_while(fits).collect();
+        if !own.is_empty() || !after.iter().any(|&id| sets.has_retired(id)) {
+            return Ok(own);
+        }
+        let Some(mut slot) = self.asker.try_lock_for(ANSWER_WAIT_MAX) else { bail!("others are waiting for some too") };
+        let mut asker = slot.take().map_or_else(|| Asker::new(&sets), |(asker, _)| Ok(asker))?;
+        let steps = asker.page(&sets, after, count.try_into().unwrap_or(u16::MAX), &self.stopped)?;
+        // One validator's false answers must not be all that a client gets.
+        asker.turn += usize::from(count > 1);
+        *slot = Some((asker, Instant::now()));
+        ensure!(!steps.is_empty(), "no validator that was asked has them");
+        Ok(steps)
+    }
+
+    /// The steps from which another process can catch up.
+    pub fn checkpoint(&self) -> Vec<Step> {
+        let sets = self.sets();
+        let steps = |anchor: SetId| {
+            let (latest, wanted) = (sets.latest(anchor.ledger).id, self.archive.wanted(&sets, anchor.ledger));
+            // What lies between may be gone, if a partner has handed over very often since.
+            let beyond = (wanted.end <= latest.epoch && !wanted.is_empty()).then_some(latest);
+            [anchor].into_iter().chain(beyond)
+        };
+        let anchors = sets.ledgers().iter().filter_map(|&ledger| self.archive.anchor(ledger));
+        anchors.flat_map(steps).filter_map(|id| sets.step(id)).collect()
+    }
+
+    /// Looks for damage and fills the archive's gaps, for as long as the partition runs.
+    fn tend(&self) {
+        let (mut scrubbed, mut pause, mut due) = (SetId { ledger: 0, epoch: 0 }, SCRUB_INTERVAL, Instant::now());
+        while !self.stopped.load(Relaxed) {
+            scrubbed = self.archive.scrub_after(scrubbed);
+            self.asker.lock().take_if(|(_, used)| used.elapsed() > SCRUB_INTERVAL);
+            if let missing @ 1.. = self.missing()
+                && Instant::now() >= due
+            {
+                tracing::info!(missing, "fetching old handovers");
+                pause = match self.fill().and(self.archive.clear_staging()) {
+                    Ok(()) => {
+                        tracing::info!("has all the old handovers that it should keep");
+                        SCRUB_INTERVAL
+                    }
+                    Err(error) => {
+                        tracing::warn!("cannot fetch old handovers yet: {error:#}");
+                        RETRY_PAUSE_MAX.min(2 * pause)
+                    }
+                };
+                due = Instant::now() + pause;
+            }
+            std::thread::park_timeout(SCRUB_INTERVAL);
+        }
+    }
+
+    /// Verifies the partition's handovers from its first sets on, until none is missing. Retired keys could sign other
+    /// ones, so those that are missing count only once they have led to one that the replica has.
+    fn fill(&self) -> Result<()> {
+        let sets = self.sets();
+        let (mut walk, mut asker) = (Sets::new(sets.network().clone(), sets.partition()), Asker::new(&sets)?);
+        let mut staged_from = BTreeMap::<LedgerId, Epoch>::new();
+        self.archive.clear_staging()?;
+        while self.archive.missing(&sets) > 0 {
+            ensure!(!self.stopped.load(Relaxed), "the process is stopping");
+            let (before, mut page): (_, Vec<_>) =
+                (walk.latest_ids(), sets.following(&walk.latest_ids()).take(64).collect());
+            let is_own = !page.is_empty();
+            if !is_own {
+                page = asker.page(&sets, &before, u16::MAX, &self.stopped)?;
+            }
+            for step in page.into_iter().take_while(|step| sets.has_reached(step.id())) {
+                let id = step.id();
+                if is_own {
+                    let follows = walk.line(id.previous()) == Some(step.before);
+                    ensure!(follows, "a validator has shown handovers that lead elsewhere");
+                    walk.trust(step);
+                } else {
+                    walk.adopt(&step.handover)?;
+                }
+                let Some(step) = walk.step(id) else { continue };
+                if let Some(line) = sets.line(id) {
+                    ensure!(line == step.line(), "a validator has shown handovers that lead elsewhere");
+                    let from = staged_from.remove(&id.ledger).unwrap_or(id.epoch);
+                    self.archive.promote(id.ledger, from..id.epoch);
+                    if self.archive.wanted(&sets, id.ledger).contains(&id.epoch) {
+                        self.archive.put(&step);
+                    }
+                } else if self.archive.wanted(&sets, id.ledger).contains(&id.epoch) {
+                    self.archive.stage(&step)?;
+                    staged_from.entry(id.ledger).or_insert(id.epoch);
+                }
+            }
+            ensure!(walk.latest_ids() != before, "no validator that was asked has the next ones");
+            walk.keep_last(WALK_TAIL);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! Handovers, the line of digests that ties each to all before it, and where old ones are kept.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Hash, Header, Network, PartitionId, Quorum, SetId, ValidatorSet};
+
+/// Each step also names the line at the last multiple of this, so that an old one is reached without all between.
+const MILESTONE_EPOCHS: Epoch = 128;
+
+/// Proof that a partition passed one ledger's chain from a set to the next.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    pub set: Arc<ValidatorSet>,
+    pub header: Header,
+    /// The old set's 2a quorum on that header.
+    pub decision: Quorum,
+}
+
+/// A handover in its place on a ledger's line. Whoever believes one step can check any earlier one by hashes alone.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Step {
+    pub handover: Arc<Handover>,
+    /// The line of the step before, and of the last milestone. They are zero where there is no such step.
+    pub before: Hash,
+    pub milestone: Hash,
+}
+
+impl Step {
+    /// The step that `handover` makes after `last`, whose line is given with it.
+    pub(crate) fn after(last: Option<(&Step, Hash)>, handover: Arc<Handover>) -> Step {
+        let (before, milestone) = last.map_or((Hash::ZERO, Hash::ZERO), |(step, line)| {
+            (line, if step.id().epoch.is_multiple_of(MILESTONE_EPOCHS) { line } else { step.milestone })
+        });
+        Step { handover, before, milestone }
+    }
+
+    /// The set that it brought in.
+    pub fn id(&self) -> SetId {
+        self.handover.set.id
+    }
+
+    /// A digest of the ledger's handovers up to this one. It is the same for every proof of them.
+    pub fn line(&self) -> Hash {
+        let Handover { set, header, .. } = &*self.handover;
+        Hash::of("chimera/2/line", &(self.before, self.milestone, header.hash(), set.hash()))
+    }
+
+    /// The next step to look at on the way down to an earlier epoch, and the line that it must have.
+    pub fn toward(&self, epoch: Epoch) -> (SetId, Hash) {
+        let previous = self.id().epoch.saturating_sub(1);
+        let milestone = previous - previous % MILESTONE_EPOCHS;
+        let (epoch, line) = if milestone >= epoch { (milestone, self.milestone) } else { (previous, self.before) };
+        (SetId { epoch, ..self.id() }, line)
+    }
+}
+
+/// Steps to start from in place of the genesis's sets. Nothing proves them, so their source must be trusted.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    pub network: Hash,
+    pub partitions: BTreeMap<String, Vec<Step>>,
+}
+
+impl Checkpoint {
+    /// Fails if it is another network's, or has a set that no partition can have.
+    pub fn check(&self, network: &Network) -> Result<(), String> {
+        if self.network != network.id() {
+            return Err(format!("the checkpoint is of another network, {}", self.network));
+        }
+        self.partitions.values().flatten().try_for_each(|step| step.handover.set.check_shape())
+    }
+
+    pub fn steps(&self, network: &Network, partition: PartitionId) -> &[Step] {
+        self.partitions.get(network.partition_name(partition)).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// One partition's steps, beyond the few that stay in memory. Any of them may be missing.
+pub trait HandoverArchive: Send + Sync + std::fmt::Debug {
+    fn get(&self, id: SetId) -> Option<Step>;
+
+    /// The step is durable when this returns.
+    fn put(&self, step: &Step);
+}
+
+/// An archive for simulations.
+#[derive(Debug, Default)]
+pub struct MemoryArchive(Mutex<BTreeMap<SetId, Step>>);
+
+impl HandoverArchive for MemoryArchive {
+    fn get(&self, id: SetId) -> Option<Step> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
+    }
+
+    fn put(&self, step: &Step) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(step.id(), step.clone());
+    }
+}
