@@ -1,18 +1,22 @@
 //! One `/v1/stream` connection: lines out, and whole lines back.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use chimera_ops::Outcome;
+use chimera_types::{Hash, Proof};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 
 use crate::http::{Body, Lines, STREAM_PATH, STREAM_TYPE};
 use crate::{Client, Error};
 
 const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A pairing takes over a millisecond, and the partitions together may decide a block every two.
+const PAIRINGS_AT_ONCE_MAX: usize = 4;
 
 /// Tells a connection from the earlier ones to the same gateway.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +33,8 @@ pub(crate) enum Event {
     Closed(Box<Result<Outcome, Error>>),
     /// A fetch of handovers for this connection's certificates has ended.
     CaughtUp(Result<(), Error>),
+    /// The proof that this connection brought for a block has been checked, and is remembered if it is good.
+    Checked(Hash),
 }
 
 pub(crate) type Events = mpsc::Sender<(LinkId, Event)>;
@@ -41,6 +47,7 @@ pub(crate) struct Link {
     unsent: BytesMut,
     next_line: u64,
     task: JoinHandle<()>,
+    pairings: Arc<Semaphore>,
 }
 
 impl Link {
@@ -52,7 +59,14 @@ impl Link {
             let end = receive(&client, id, StreamBody::new(frames).boxed_unsync(), &events).await;
             let _ = events.send((id, Event::Closed(Box::new(end)))).await;
         });
-        Link { id, outgoing, unsent: BytesMut::new(), next_line: 0, task }
+        Link {
+            id,
+            outgoing,
+            unsent: BytesMut::new(),
+            next_line: 0,
+            task,
+            pairings: Semaphore::new(PAIRINGS_AT_ONCE_MAX).into(),
+        }
     }
 
     /// Buffers an operation, and returns the `line` that its outcome will have.
@@ -61,6 +75,16 @@ impl Link {
         self.unsent.extend_from_slice(b"\n");
         self.next_line += 1;
         self.next_line - 1
+    }
+
+    /// Checks a block's proof on another thread, so that other blocks' answers and new operations don't wait for it.
+    pub fn check(&self, client: &Client, block: Hash, proof: Arc<Proof>, events: Events) {
+        let (id, pairings, verifier) = (self.id, self.pairings.clone(), client.config.verifier.clone());
+        tokio::spawn(async move {
+            let Ok(_turn) = pairings.acquire().await else { return };
+            let _ = tokio::task::spawn_blocking(move || verifier.prove(block, &proof)).await;
+            let _ = events.send((id, Event::Checked(block))).await;
+        });
     }
 
     pub fn flush(&mut self) {
@@ -74,6 +98,7 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
+        self.pairings.close();
     }
 }
 

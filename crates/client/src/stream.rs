@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chimera_ops::{Outcome, Request, Status};
-use chimera_types::PartitionId;
+use chimera_types::{Hash, PartitionId};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 
@@ -73,6 +73,8 @@ struct Gateway<T> {
     lost: bool,
     /// By line.
     flights: BTreeMap<u64, Flight<T>>,
+    /// Answers that wait for the check of their block's proof.
+    unchecked: BTreeMap<Hash, Vec<(Flight<T>, Outcome)>>,
     /// Answers that wait for handovers, in order, since a proof comes only with the first of its block.
     parked: VecDeque<(Flight<T>, Outcome)>,
 }
@@ -94,7 +96,13 @@ pub struct Stream<T> {
 
 impl<T> Stream<T> {
     pub(crate) fn new(client: Client) -> Stream<T> {
-        let gateway = |_| Gateway { link: None, lost: false, flights: BTreeMap::new(), parked: VecDeque::new() };
+        let gateway = |_| Gateway {
+            link: None,
+            lost: false,
+            flights: BTreeMap::new(),
+            unchecked: BTreeMap::new(),
+            parked: VecDeque::new(),
+        };
         let mut tick = tokio::time::interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stream = Stream {
@@ -212,7 +220,13 @@ impl<T> Stream<T> {
                 Ok(())
             }
             Event::Lines(lines) => Lines::split(&lines).try_for_each(|line| self.on_line(id, line)),
-            Event::Closed(end) => return self.close(gateway, *end),
+            Event::Checked(block) => self.on_checked(id, block),
+            Event::Closed(end) => {
+                // A gateway that drains has answered these, and they need no other attempt.
+                let blocks = Vec::from_iter(self.gateways[gateway].unchecked.keys().copied());
+                let judged = blocks.into_iter().try_for_each(|block| self.on_checked(id, block));
+                return self.close(gateway, judged.and(*end));
+            }
             Event::CaughtUp(fetched) => fetched.and_then(|()| self.on_caught_up(id)),
         };
         if let Err(error) = handled {
@@ -224,7 +238,27 @@ impl<T> Stream<T> {
         let (number, outcome) = self.client.http.outcome_in_line(id.gateway, line)?;
         let flight = self.gateways[id.gateway].flights.remove(&number);
         let flight = flight.ok_or_else(|| self.client.http.stray(id.gateway, line))?;
+        let Gateway { link, unchecked, .. } = &mut self.gateways[id.gateway];
+        if let Some((certificate, link)) = outcome.certificate.as_ref().zip(link.as_ref()) {
+            let block = certificate.block;
+            let is_new = || !unchecked.contains_key(&block) && !self.client.config.verifier.has_proof_of(block);
+            if let Some(proof) = certificate.proof.as_ref().filter(|_| is_new()) {
+                link.check(&self.client, block, proof.clone(), self.events.0.clone());
+                unchecked.insert(block, Vec::new());
+            }
+            if let Some(waiting) = unchecked.get_mut(&block) {
+                waiting.push((flight, outcome));
+                return Ok(());
+            }
+        }
         self.judge(id, flight, outcome, true)
+    }
+
+    fn on_checked(&mut self, id: LinkId, block: Hash) -> Result<(), Error> {
+        let mut waiting = self.gateways[id.gateway].unchecked.remove(&block).into_iter().flatten();
+        let judged = waiting.by_ref().try_for_each(|(flight, outcome)| self.judge(id, flight, outcome, true));
+        self.gateways[id.gateway].parked.extend(waiting);
+        judged
     }
 
     /// Ends the attempt or parks it. An answer that is not believable ends the connection too.
@@ -266,11 +300,11 @@ impl<T> Stream<T> {
             Status::Error => Ok(outcome),
             _ => Err(self.client.http.unreachable(gateway, "it refused the stream without an error")),
         });
-        let Gateway { link, lost, flights, parked } = &mut self.gateways[gateway];
+        let Gateway { link, lost, flights, unchecked, parked } = &mut self.gateways[gateway];
         (*link, *lost) = (None, true);
         let flights = std::mem::take(flights).into_values();
-        let parked = std::mem::take(parked).into_iter().map(|(flight, _)| flight);
-        for flight in parked.chain(flights) {
+        let answered = std::mem::take(parked).into_iter().chain(std::mem::take(unchecked).into_values().flatten());
+        for flight in answered.map(|(flight, _)| flight).chain(flights) {
             self.end(gateway, flight, end.clone());
         }
     }

@@ -223,6 +223,15 @@ impl Verifier {
         self.partitions.get(usize::from(certificate.proof.as_ref()?.header.draft.partition))
     }
 
+    pub(crate) fn has_proof_of(&self, block: Hash) -> bool {
+        lock(&self.remembered).by_block.contains_key(&block)
+    }
+
+    /// Remembers the proof if it is good, so that the block's certificates then cost no pairing.
+    pub(crate) fn prove(&self, block: Hash, proof: &Arc<Proof>) {
+        let _ = self.proofs_with(block, proof, |_| true);
+    }
+
     fn proofs(&self, block: Hash) -> Proofs {
         lock(&self.remembered).by_block.get(&block).cloned().unwrap_or_default()
     }
