@@ -52,6 +52,10 @@ fn is_put_off(body: &Body, reason: Reason) -> bool {
 impl Market<'_> {
     #[inline]
     pub fn slot(&self, ledger: LedgerId) -> usize {
+        // The usual case has no branch to mispredict.
+        if let [first, _] = *self.ledgers {
+            return usize::from(first < ledger);
+        }
         self.ledgers.iter().take_while(|&&other| other < ledger).count()
     }
 
@@ -114,10 +118,14 @@ impl Market<'_> {
         answer: &mut Answer,
     ) -> Result<Var, Reason> {
         let name = Name { account: standing.account, key: subject.key.clone() };
-        let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
-        if let Some((height, first)) = repeated(&self.book.records, &found, &subject.operation) {
-            *answer = first;
-            return Ok(height);
+        let mut preempted = false;
+        if !self.book.records.is_surely_new(probe) {
+            let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
+            if let Some((height, first)) = repeated(&self.book.records, &found, &subject.operation) {
+                *answer = first;
+                return Ok(height);
+            }
+            preempted = found.preempted;
         }
         let (rules, suspended) = (self.book.summary.rules, standing.barred == Some(Reason::AccountSuspended));
         if rules.meters_work() && !self.has_room(standing, suspended, body) {
@@ -128,7 +136,7 @@ impl Market<'_> {
         answer.holds.clear();
         answer.others.clear();
         let (role, original) = match body {
-            Body::Book(bundle) => (Role::Booking, self.book(standing, bundle, numbers, found.preempted, answer)),
+            Body::Book(bundle) => (Role::Booking, self.book(standing, bundle, numbers, preempted, answer)),
             other => (self.amend(standing, other, &mut answer.verdict), None),
         };
         if let Some(reason) = answer.verdict.reason.filter(|&reason| is_put_off(body, reason)) {

@@ -100,12 +100,20 @@ impl<const N: usize> Packed<N> {
         }
     }
 
-    /// Removes and returns the lowest `count` units, if they are a run with more right above it, as is usual.
+    /// Removes and returns the lowest `count` units, if they are a run and the set isn't spilled, as is usual.
     #[inline]
     pub fn pop_run(&mut self, count: usize) -> Option<Run> {
         let lowest = &mut self.0[0];
         let rest = u16::try_from(count).ok().filter(|&count| count > 0)?.checked_add(lowest.first)?;
-        (rest <= lowest.last).then(|| Run { first: std::mem::replace(&mut lowest.first, rest), last: rest - 1 })
+        let run = Run { first: lowest.first, last: rest - 1 };
+        if rest <= lowest.last {
+            lowest.first = rest;
+        } else if run.last == lowest.last {
+            self.0 = std::array::from_fn(|at| self.0.get(at + 1).copied().unwrap_or(UNUSED));
+        } else {
+            return None;
+        }
+        Some(run)
     }
 }
 

@@ -262,14 +262,13 @@ impl Pools {
         units.runs().iter().for_each(|&run| self.change_run(pool, change, run));
     }
 
-    /// Takes the lowest `count` free units, if there are that many.
-    #[inline]
-    pub fn take_lowest(&mut self, pool: u32, count: usize) -> Option<Units> {
-        if let Some(run) = self.table.pools[pool].pop_run(count) {
-            self.note(pool, Change::Take, run);
-            return Some(run.into());
-        }
-        self.take(pool, self.free(pool).lowest(count), count)
+    /// Takes the lowest `count` free units, if they are a run that is quickly found.
+    #[inline(always)]
+    pub fn take_lowest_run(&mut self, pool: u32, count: usize) -> Option<Run> {
+        let (length, row) = (self.journal_start + self.journal.len() as u64 + 1, &mut self.table.pools[pool]);
+        let run = row.pop_run(count)?;
+        self.journal.push_back(Effect { pool, run, change: Change::Take, stamp: row.set_stamp(length as u32) });
+        Some(run)
     }
 
     /// Takes these free units, unless they are fewer than `count`.

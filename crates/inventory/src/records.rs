@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::codec::{List, Var, append};
+use chimera_ops::codec::{List, Var, Word, append, push_pair};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Effect, Held, Remarks, Verdict};
 use chimera_types::{Hash, LedgerId, PartitionId, Piece};
@@ -78,7 +78,7 @@ impl Link {
     }
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshDeserialize)]
 pub struct Head {
     pub name: Name,
     pub height: Var,
@@ -87,7 +87,17 @@ pub struct Head {
     pub role: Role,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+impl Head {
+    #[inline]
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        append(bytes, &self.name.account);
+        append(bytes, &self.name.key);
+        push_pair(bytes, self.height.0, self.hold_until.0);
+        append(bytes, &self.role);
+    }
+}
+
+#[derive(Default)]
 pub struct Answer {
     /// The first half of the operation's digest.
     pub operation: [u8; 16],
@@ -97,10 +107,8 @@ pub struct Answer {
     /// The pools that the operation named and didn't take. Its key is kept until these are retired too.
     pub others: List<(LedgerId, Var), 12>,
     /// The time of its block. It follows the fields above, except in a record of 0.1.0, where it is 0.
-    #[borsh(skip)]
     pub time_ms: Var,
     /// It follows the time, unless it has its default value.
-    #[borsh(skip)]
     pub trailer: Trailer,
 }
 
@@ -133,9 +141,20 @@ impl Answer {
 
     #[inline]
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        append(bytes, self);
+        bytes.extend_from_slice(&self.operation);
+        self.index.push(bytes);
+        self.verdict.push(bytes);
+        append(bytes, &Var(self.holds.len() as u64));
+        for &Held { leg, ledger, pool, ref units } in self.holds.iter() {
+            match Word::small(pool.0) {
+                Some(pool) => Word::byte(leg).then(Word::byte(ledger)).then(pool).push(bytes),
+                None => append(bytes, &(leg, ledger, pool)),
+            }
+            units.push(bytes);
+        }
+        append(bytes, &self.others);
         if self.time_ms.0 > 0 {
-            append(bytes, &self.time_ms);
+            self.time_ms.push(bytes);
             if self.trailer != Trailer::default() {
                 append(bytes, &self.trailer);
             }
@@ -267,6 +286,12 @@ impl Records {
         self.chunks.get(ordinal)
     }
 
+    /// Shows `visit` the bytes of some records.
+    #[inline]
+    pub fn for_each_raw(&self, ordinals: Range<Ordinal>, visit: impl FnMut(Ordinal, &[u8])) {
+        self.chunks.for_each(ordinals, visit);
+    }
+
     /// Nothing for a record that was pruned.
     pub fn head(&self, ordinal: Ordinal) -> Option<Head> {
         head_of(&self.chunks.get(ordinal))
@@ -347,6 +372,9 @@ impl Records {
 
     /// Starts fetching those of a name's records that are on the disk, and returns the work of reading them all.
     pub fn read_ahead(&self, probe: Probe) -> u64 {
+        if self.is_surely_new(probe) {
+            return 0;
+        }
         let work = |ordinal| {
             let on_disk = self.chunks.read_ahead(ordinal);
             self.read_work(ordinal, || {
@@ -359,6 +387,12 @@ impl Records {
     /// How often the disk was read since the last call.
     pub fn take_reads(&mut self) -> usize {
         self.chunks.take_reads()
+    }
+
+    /// If so, nothing can be found under the probe's name.
+    #[inline]
+    pub fn is_surely_new(&self, probe: Probe) -> bool {
+        self.index.lacks(probe)
     }
 
     pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
@@ -382,7 +416,7 @@ impl Records {
     pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>, time_ms: u64) -> usize {
         self.index.insert(probe, self.len());
         self.chunks.push(time_ms, |bytes| {
-            append(bytes, head);
+            head.write(bytes);
             answer.into_iter().for_each(|answer| answer.write(bytes));
         })
     }
@@ -391,7 +425,8 @@ impl Records {
     pub fn append_dated_note(&mut self, probe: Probe, head: &Head, time_ms: u64, revocation: Option<&Revocation>) {
         self.index.insert(probe, self.len());
         self.chunks.push(time_ms, |bytes| {
-            append(bytes, &(head, Var(time_ms)));
+            head.write(bytes);
+            Var(time_ms).push(bytes);
             revocation.into_iter().for_each(|revocation| append(bytes, revocation));
         });
     }

@@ -39,7 +39,9 @@ impl Market<'_> {
         if !self.book.summary.rules.tries_every_choice() {
             return self.take_in_order(bundle, numbers, answer);
         }
-        if let Some(offer) = offers(bundle, numbers).find(|offer| has_repeat(offer.numbers)) {
+        if may_have_repeat(numbers)
+            && let Some(offer) = offers(bundle, numbers).find(|offer| has_repeat(offer.numbers))
+        {
             return Err((Reason::Invalid, offer.choice.leg));
         }
         let before = self.journals();
@@ -78,7 +80,13 @@ impl Market<'_> {
     }
 }
 
+/// Whether two of the numbers end in the same six bits.
 #[inline]
+fn may_have_repeat(numbers: &[u32]) -> bool {
+    let bits = numbers.iter().map(|number| 1u64 << (number % u64::BITS));
+    bits.fold((0, 0), |(seen, twice), bit| (seen | bit, twice | seen & bit)).1 != 0
+}
+
 fn has_repeat(numbers: &[u32]) -> bool {
     (1..numbers.len()).any(|at| numbers[at] != UNKNOWN_POOL && numbers[..at].contains(&numbers[at]))
 }
@@ -119,9 +127,14 @@ pub fn take_option(pools: &mut Pools, offer: Offer, want: &Want, answer: &mut An
         }
     };
     let (journal, holds) = (pools.mark().journal, answer.holds.len());
+    let held = |number: u32, units| Held { leg: choice.leg, ledger: choice.ledger, pool: Var(number.into()), units };
     for &number in numbers {
         let taken = match fixed {
-            None => pools.take_lowest(number, count),
+            None if let Some(run) = pools.take_lowest_run(number, count) => {
+                answer.holds.push(held(number, run.into()));
+                continue;
+            }
+            None => pools.take(number, pools.free(number).lowest(count), count),
             Some(units) => pools.take(number, pools.free(number).intersection(units), count),
         };
         let Some(units) = taken else {
@@ -129,7 +142,7 @@ pub fn take_option(pools: &mut Pools, offer: Offer, want: &Want, answer: &mut An
             answer.holds.truncate(holds);
             return Err(want_of(&choice.want));
         };
-        answer.holds.push(Held { leg: choice.leg, ledger: choice.ledger, pool: Var(number.into()), units });
+        answer.holds.push(held(number, units));
     }
     Ok(())
 }

@@ -27,32 +27,124 @@ impl Var {
         T::try_from(Var::deserialize_reader(reader)?.0).map_err(|_| malformed("a number is out of range"))
     }
 
-    /// Like [`append`], without a branch on its length, which a processor would often mispredict.
+    /// Like [`append`], but quicker. See [`Word`].
     #[inline(always)]
     pub fn push(self, bytes: &mut Vec<u8>) {
         let value = self.0;
-        if value >> 28 != 0 {
+        if value >> 56 != 0 {
             return append(bytes, &self);
         }
-        let spread = value & 0x7f | value << 1 & 0x7f00 | value << 2 & 0x7f_0000 | value << 3 & 0x7f00_0000;
-        let last = (spread | 1).ilog2() / 8;
-        let end = bytes.len() + 1 + last as usize;
-        bytes.extend_from_slice(&(spread as u32 | 0x80_8080 & !(u32::MAX << (8 * last))).to_le_bytes());
-        bytes.truncate(end);
+        let halves = value & 0x0fff_ffff | value >> 28 << 32;
+        let quarters = halves + 3 * (halves & 0x0fff_c000_0fff_c000);
+        Word::of_groups(quarters + (quarters & 0x3f80_3f80_3f80_3f80)).push(bytes);
     }
 
-    /// What follows the first `count` numbers. It has no branch on their lengths either.
+    /// Like [`BorshDeserialize::deserialize`], but quicker for the usual lengths.
     #[inline(always)]
-    pub fn skip(mut bytes: &[u8], count: usize) -> Option<&[u8]> {
-        for _ in 0..count {
-            let ends = bytes.first_chunk().map_or(0, |word| !u64::from_le_bytes(*word) & 0x8080_8080_8080_8080);
-            let last = match ends {
-                0 => bytes.iter().position(|&byte| byte < 0x80)?,
-                _ => ends.trailing_zeros() as usize / 8,
-            };
-            bytes = bytes.get(last + 1..)?;
+    pub fn take(bytes: &mut &[u8]) -> Option<u64> {
+        let low = |byte: u8| u64::from(byte & 0x7f);
+        let value;
+        (value, *bytes) = match **bytes {
+            [one @ ..0x80, ref rest @ ..] => (low(one), rest),
+            [one, two @ ..0x80, ref rest @ ..] => (low(one) | low(two) << 7, rest),
+            [one, two, three @ ..0x80, ref rest @ ..] => (low(one) | low(two) << 7 | low(three) << 14, rest),
+            _ => Var::take_long(bytes)?,
+        };
+        Some(value)
+    }
+
+    #[inline(never)]
+    fn take_long(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
+        Some((Var::deserialize(&mut bytes).ok()?.0, bytes))
+    }
+
+    /// What follows the first `COUNT` numbers, with no branch on their lengths.
+    #[inline(always)]
+    pub fn skip<const COUNT: usize>(bytes: &[u8]) -> Option<&[u8]> {
+        let ends = bytes.first_chunk().map_or(0, |word| !u64::from_le_bytes(*word) & TOP_BITS);
+        match (1..COUNT).fold(ends, |ends, _| ends & ends.wrapping_sub(1)) {
+            0 => Var::skip_many(bytes, COUNT),
+            ends => bytes.get(ends.trailing_zeros() as usize / 8 + 1..),
         }
-        Some(bytes)
+    }
+
+    #[inline(never)]
+    pub fn skip_many(bytes: &[u8], count: usize) -> Option<&[u8]> {
+        (0..count).try_fold(bytes, |bytes, _| bytes.get(bytes.iter().position(|&byte| byte < 0x80)? + 1..))
+    }
+}
+
+const TOP_BITS: u64 = 0x8080_8080_8080_8080;
+
+/// Up to eight bytes of an encoding, which are put together in a register and appended at once.
+///
+/// Every validator encodes each booking several times. Byte by byte that takes twice as long, since the branch on each
+/// number's length is often mispredicted.
+#[derive(Clone, Copy)]
+pub struct Word {
+    bytes: u64,
+    bits: u32,
+}
+
+impl Word {
+    #[inline(always)]
+    pub fn byte(byte: u8) -> Word {
+        Word { bytes: byte.into(), bits: 8 }
+    }
+
+    /// A [`Var`] of three bytes at most.
+    #[inline(always)]
+    pub fn short(value: u16) -> Word {
+        Word::groups_of(value.into())
+    }
+
+    /// A [`Var`], if it has four bytes at most.
+    #[inline(always)]
+    pub fn small(value: u64) -> Option<Word> {
+        (value >> 28 == 0).then(|| Word::groups_of(value))
+    }
+
+    #[inline(always)]
+    fn groups_of(value: u64) -> Word {
+        let halves = value + 3 * (value & 0x0fff_c000);
+        Word::of_groups(halves + (halves & 0x3f80_3f80))
+    }
+
+    /// Each byte of `groups` has seven bits of a number.
+    #[inline(always)]
+    fn of_groups(groups: u64) -> Word {
+        const CONTINUED: [u64; 8] = {
+            let (mut masks, mut last) = ([0; 8], 1);
+            while last < masks.len() {
+                (masks[last], last) = (TOP_BITS >> (64 - 8 * last), last + 1);
+            }
+            masks
+        };
+        let last = (groups | 1).ilog2() / 8;
+        Word { bytes: groups | CONTINUED[last as usize], bits: 8 * last + 8 }
+    }
+
+    /// The two must have eight bytes at most.
+    #[inline(always)]
+    pub fn then(self, next: Word) -> Word {
+        debug_assert!(self.bits + next.bits <= u64::BITS);
+        Word { bytes: self.bytes | next.bytes << self.bits, bits: self.bits + next.bits }
+    }
+
+    #[inline(always)]
+    pub fn push(self, bytes: &mut Vec<u8>) {
+        let end = bytes.len() + self.bits as usize / 8;
+        bytes.extend_from_slice(&self.bytes.to_le_bytes());
+        bytes.truncate(end);
+    }
+}
+
+/// Appends two numbers.
+#[inline(always)]
+pub fn push_pair(bytes: &mut Vec<u8>, one: u64, other: u64) {
+    match Word::small(one).zip(Word::small(other)) {
+        Some((one, other)) => one.then(other).push(bytes),
+        None => [one, other].into_iter().for_each(|value| Var(value).push(bytes)),
     }
 }
 
@@ -153,15 +245,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_quick_ways_to_write_and_skip_a_number_agree_with_its_encoding() {
-        for value in (0..u64::BITS).flat_map(|bits| [(1 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
+    fn the_quick_ways_to_write_read_and_skip_a_number_agree_with_its_encoding() {
+        for value in (0..u64::BITS).flat_map(|bits| [(1 << bits) - 1, 1 << bits, 0xd3b5_96e7_a1c4_8f29 >> bits]) {
             for rest in [&[][..], &[0x80; 3], &[1; 9]] {
                 let (mut quick, mut plain) = (vec![9], vec![9]);
                 Var(value).push(&mut quick);
-                append(&mut plain, &Var(value));
+                push_pair(&mut quick, value, 300);
+                Word::short(value as u16).push(&mut quick);
+                append(&mut plain, &[value, value, 300, value & 0xffff].map(Var));
                 assert_eq!(quick, plain);
-                assert_eq!(Var::skip(&plain[..plain.len() - 1], 2), None);
-                assert_eq!(Var::skip(&[&plain, rest].concat(), 2), Some(rest));
+                assert_eq!(Var::skip::<5>(&plain[..plain.len() - 1]), None);
+                assert_eq!(Var::skip::<5>(&[&plain, rest].concat()), Some(rest));
+                let mut bytes = &plain[1..];
+                let taken: Vec<_> = std::iter::from_fn(|| Var::take(&mut bytes)).collect();
+                assert_eq!(taken, [value, value, 300, value & 0xffff]);
             }
         }
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, LedgerId};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{List, Var, append};
+use crate::codec::{List, Var, append, push_pair};
 use crate::wire::{Key, PoolDigest};
 use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Units};
 
@@ -53,13 +53,22 @@ impl Verdict {
         Verdict { reason: Some(reason), ..Verdict::default() }
     }
 
+    /// Appends its encoding. That of an ordinary booking has nothing in it.
+    #[inline(always)]
+    pub fn push(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Verdict { reason: None, leg: None, effect: None, expires_ms: None, business: None } => bytes.extend([0; 5]),
+            _ => append(bytes, self),
+        }
+    }
+
     pub fn sent(&self) -> &[Sent] {
         self.business.as_ref().map_or(&[], |business| &business.sent)
     }
 }
 
 /// What follows the holds in a leaf of format 2.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshDeserialize)]
 pub struct Notes {
     pub scope: Scope,
     pub op: OpKind,
@@ -126,9 +135,25 @@ impl Leaf {
         notes: Option<&Notes>,
     ) {
         let format = FORMATS[usize::from(notes.is_some())];
-        append(bytes, &(format, author, key, operation, height, index, verdict, Var(holds.len() as u64)));
-        holds.for_each(|(held, pool)| append(bytes, &([held.leg, held.ledger], pool, &held.units)));
-        notes.into_iter().for_each(|notes| append(bytes, notes));
+        bytes.push(format);
+        append(bytes, author);
+        append(bytes, key);
+        bytes.extend_from_slice(&operation.0);
+        push_pair(bytes, height.0, index.0);
+        verdict.push(bytes);
+        append(bytes, &Var(holds.len() as u64));
+        for (held, pool) in holds {
+            let mut place = [held.leg; 2 + size_of::<PoolDigest>()];
+            place[1] = held.ledger;
+            place[2..].copy_from_slice(&pool.0);
+            bytes.extend_from_slice(&place);
+            held.units.push(bytes);
+        }
+        if let Some(Notes { scope, op, time_ms, remarks, put_off }) = notes {
+            append(bytes, &(scope, op));
+            time_ms.push(bytes);
+            append(bytes, &(remarks, put_off));
+        }
     }
 
     pub fn read(bytes: &[u8]) -> Option<Leaf> {

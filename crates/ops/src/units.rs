@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::codec::{List, Var, append, malformed};
+use crate::codec::{List, Var, Word, append, malformed};
 
 /// The units from `first` to `last`, both included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,11 +22,11 @@ impl Run {
         usize::from(self.last - self.first) + 1
     }
 
-    /// Appends its encoding. See [`Var::push`].
+    /// Its encoding, of six bytes at most.
     #[inline(always)]
-    pub fn push(self, bytes: &mut Vec<u8>) {
-        Var(self.first.into()).push(bytes);
-        append(bytes, &Var((self.last - self.first).into()));
+    pub fn word(self) -> Word {
+        let more = self.last - self.first;
+        Word::short(self.first).then(if more < 0x80 { Word::byte(more as u8) } else { Word::short(more) })
     }
 }
 
@@ -54,7 +54,17 @@ impl Units {
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.0.iter().map(|run| run.size()).sum()
+        if let [run] = self.runs() { run.size() } else { self.0.iter().map(|run| run.size()).sum() }
+    }
+
+    /// Appends its encoding.
+    #[inline(always)]
+    pub fn push(&self, bytes: &mut Vec<u8>) {
+        #[inline(never)]
+        fn push_any(units: &Units, bytes: &mut Vec<u8>) {
+            append(bytes, units);
+        }
+        if let [run] = self.runs() { Word::byte(1).then(run.word()).push(bytes) } else { push_any(self, bytes) }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use chimera_types::{Hash, Piece};
@@ -119,6 +120,16 @@ impl Chunks {
             None if ordinal >= self.len() => &[],
             None => self.open.get(slot),
         })
+    }
+
+    /// Shows `visit` some items, which must exist.
+    #[inline]
+    pub fn for_each(&self, ordinals: Range<u64>, mut visit: impl FnMut(u64, &[u8])) {
+        let open = self.full.len() as u64 * CHUNK_ITEMS;
+        (ordinals.start..ordinals.end.min(open)).for_each(|ordinal| visit(ordinal, &self.get(ordinal)));
+        for ordinal in ordinals.start.max(open)..ordinals.end {
+            visit(ordinal, self.open.get((ordinal - open) as usize));
+        }
     }
 
     /// The bytes that a read of an item from the disk would take, wherever it is now. It must be in a full chunk.

@@ -163,6 +163,15 @@ impl Index {
         prefetch_index(&*table.slots, home + SLOTS_PER_LINE);
     }
 
+    /// Whether there are no [`Index::candidates`].
+    #[inline]
+    pub fn lacks(&self, probe: Probe) -> bool {
+        let table = self.shards[probe.shard].table(probe.tag);
+        let (before, after) = table.slots.split_at(table.home(probe.tag));
+        let ends = |slot: &&u64| **slot == EMPTY || **slot & !POSITION_MASK == probe.tag;
+        after.iter().find(ends).or_else(|| before.iter().find(ends)).is_none_or(|&slot| slot == EMPTY)
+    }
+
     /// The positions of the name, modulo 2^32, and seldom those of another.
     pub fn candidates(&self, probe: Probe) -> impl Iterator<Item = u64> {
         let table = self.shards[probe.shard].table(probe.tag);
@@ -213,6 +222,7 @@ mod tests {
 
         probes.iter().zip(0..).step_by(2).for_each(|(&probe, position)| index.remove(probe, position));
         for (&probe, position) in probes.iter().zip(0..) {
+            assert_eq!(index.lacks(probe), index.candidates(probe).next().is_none());
             assert_eq!(index.candidates(probe).any(|found| found == position), position % 2 == 1);
         }
     }

@@ -6,31 +6,21 @@ use std::sync::Arc;
 /// The blocks that follow a freeze copy a page for nearly every pool that they touch, so pages are small.
 const PAGE_ITEMS: usize = 128;
 
+/// It stays in its box when it is shared, which then copies nothing.
+type Items<T> = Box<[T; PAGE_ITEMS]>;
+
 /// Unlike `Arc::make_mut`, a write to an owned page touches no reference count, which would be a second cache miss.
 enum Page<T> {
-    Owned(Box<[T]>),
-    Shared(Arc<Box<[T]>>),
+    Owned(Items<T>),
+    Shared(Arc<Items<T>>),
 }
 
 impl<T: Clone> Page<T> {
-    #[inline]
-    fn own(&mut self) -> &mut [T] {
-        if let Page::Shared(shared) = self {
-            *self = Page::Owned(std::mem::take(Arc::make_mut(shared)));
-        }
+    fn share(self) -> Arc<Items<T>> {
         match self {
-            Page::Owned(items) => items,
-            Page::Shared(shared) => Arc::<Box<[T]>>::make_mut(shared),
+            Page::Owned(items) => Arc::new(items),
+            Page::Shared(shared) => shared,
         }
-    }
-
-    fn share(&mut self) -> Page<T> {
-        let shared = match self {
-            Page::Owned(items) => Arc::new(std::mem::take(items)),
-            Page::Shared(shared) => shared.clone(),
-        };
-        *self = Page::Shared(shared.clone());
-        Page::Shared(shared)
     }
 }
 
@@ -55,10 +45,18 @@ impl<T: Clone> Paged<T> {
         let at = self.len;
         self.len += 1;
         if at as usize == self.pages.len() * PAGE_ITEMS {
-            self.pages.push(Page::Owned(vec![item; PAGE_ITEMS].into()));
+            self.pages.push(Page::Owned(Box::new(std::array::from_fn(|_| item.clone()))));
         } else {
             self[at] = item;
         }
+    }
+
+    /// Copies a page only if a frozen vector still has it.
+    #[cold]
+    fn own(&mut self, number: usize) {
+        let (shared, last) = (self.pages.swap_remove(number).share(), self.pages.len());
+        self.pages.push(Page::Owned(Arc::unwrap_or_clone(shared)));
+        self.pages.swap(number, last);
     }
 
     pub fn truncate(&mut self, len: u32) {
@@ -66,14 +64,17 @@ impl<T: Clone> Paged<T> {
     }
 
     pub fn freeze(&mut self) -> Paged<T> {
-        Paged { pages: self.pages.iter_mut().map(Page::share).collect(), len: self.len }
+        let both = |page| (Page::Shared(Arc::clone(&page)), Page::Shared(page));
+        let pages;
+        (self.pages, pages) = self.pages.drain(..).map(Page::share).map(both).unzip();
+        Paged { pages, len: self.len }
     }
 }
 
 impl<T> Index<u32> for Paged<T> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, at: u32) -> &T {
         debug_assert!(at < self.len);
         match &self.pages[at as usize / PAGE_ITEMS] {
@@ -84,9 +85,16 @@ impl<T> Index<u32> for Paged<T> {
 }
 
 impl<T: Clone> IndexMut<u32> for Paged<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, at: u32) -> &mut T {
         debug_assert!(at < self.len);
-        &mut self.pages[at as usize / PAGE_ITEMS].own()[at as usize % PAGE_ITEMS]
+        let number = at as usize / PAGE_ITEMS;
+        if let Page::Shared(_) = self.pages[number] {
+            self.own(number);
+        }
+        match &mut self.pages[number] {
+            Page::Owned(items) => &mut items[at as usize % PAGE_ITEMS],
+            Page::Shared(_) => unreachable!("it has just become owned"),
+        }
     }
 }

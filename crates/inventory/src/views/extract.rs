@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_ops::Run;
 use chimera_ops::codec::{Var, append};
 use chimera_types::merkle::{self, Tree};
 use chimera_types::{Hash, Identity, Rules, ValidatorSet};
@@ -18,7 +17,6 @@ use super::shares::Sparse;
 use super::standings::Listed;
 use crate::channel::ChannelStatus;
 use crate::policies::Policy;
-use crate::pools::{Change, Effect};
 use crate::receipts::{Placed, Proven};
 use crate::side::Authority;
 use crate::sweep::Pruned;
@@ -49,7 +47,7 @@ pub struct Public {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct SideNews {
     pub new_pools: Vec<String>,
-    /// See [`pack`].
+    /// See [`super::effects`].
     pub effects: Vec<u8>,
     pub next_set: Option<Arc<ValidatorSet>>,
     pub keys: Option<Keys>,
@@ -200,43 +198,4 @@ impl Extract {
         let leaves: Vec<_> = [(0, public_leaf(&self.public))].into_iter().chain(leaves).collect();
         Some(Tree::partial(self.leaf_count, &leaves, &self.siblings).filter(|_| parts().all(is_whole))?.root())
     }
-}
-
-/// The changes that bear on reads, in the order of their numbers in an extract.
-const CHANGES: [Change; 6] = [Change::Take, Change::Free, Change::Arrive, Change::Leave, Change::Retire, Change::Lapse];
-
-/// Encodes effects by pool, with neighbouring runs joined, so that nothing shows which were one booking's. Each is the
-/// distance from the last pool times eight plus its change, and then its run.
-pub fn pack<'a>(journal: impl Iterator<Item = &'a Effect>) -> Vec<u8> {
-    /// Fewer are sorted sooner by comparing them.
-    const RADIX_SORTED_MIN: usize = 100;
-    let numbered =
-        |effect: &Effect| Some((effect.pool, CHANGES.iter().position(|&change| change == effect.change)?, effect.run));
-    let mut effects = Vec::with_capacity(journal.size_hint().0);
-    journal.filter_map(numbered).for_each(|(pool, change, run)| effects.push((pool, change as u8, run)));
-    match effects.len() {
-        ..RADIX_SORTED_MIN => effects.sort_by_key(|&(pool, ..)| pool),
-        _ => radsort::sort_by_key(&mut effects, |&(pool, ..)| pool),
-    }
-    effects.dedup_by(|(pool, change, run), (last_pool, last_change, last)| {
-        let joins = (*pool, *change) == (*last_pool, *last_change) && last.last.checked_add(1) == Some(run.first);
-        last.last = if joins { run.last } else { last.last };
-        joins
-    });
-    let (mut bytes, mut last) = (Vec::with_capacity(6 * effects.len()), 0);
-    for (pool, change, run) in effects {
-        Var(u64::from(pool - std::mem::replace(&mut last, pool)) * 8 + u64::from(change)).push(&mut bytes);
-        run.push(&mut bytes);
-    }
-    bytes
-}
-
-pub fn unpack(mut bytes: &[u8]) -> Option<Vec<(u32, Change, Run)>> {
-    let (mut effects, mut pool) = (Vec::with_capacity(bytes.len() / 3), 0u32);
-    while !bytes.is_empty() {
-        let (Var(code), run) = BorshDeserialize::deserialize(&mut bytes).ok()?;
-        pool = pool.checked_add(u32::try_from(code / 8).ok()?)?;
-        effects.push((pool, *CHANGES.get(code as usize % 8)?, run));
-    }
-    Some(effects)
 }

@@ -3,7 +3,6 @@
 //! Only recent blocks keep their outcomes. A committed one keeps only its public part, and its other parts are made again
 //! from the book's own records. A ledger's legs are never kept, but cut from the accounts' records when they are sent.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,14 +14,16 @@ use chimera_types::merkle::Tree;
 use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, LedgerId, ValidatorSet, encode};
 
 use super::deadlines::Changes;
+use super::effects::Packer;
 use super::extract::{self, BookNews, Extract, Holder, Keys, Part, Party, Public, SideNews};
 use super::recent::{Recent, Retired};
-use super::shares::{self, Sparse};
+use super::shares::{self, Owners, Sparse};
 use super::standings::{self, Listed};
 use super::{legs, speaks_for};
 use crate::Inventory;
 use crate::overdue::STEP_MS;
 use crate::place::Place;
+use crate::pools::PoolsMark;
 use crate::receipts::{Placed, Receipts};
 use crate::records::{Ordinal, Records, RecordsMark};
 use crate::side::{Authority, Side, SideMark};
@@ -32,6 +33,9 @@ use crate::sweep::Pruned;
 /// Recent blocks keep at most this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
 /// seconds at 25,000 bundles a second.
 const RECENT_BYTES_PER_HOT_CHUNK: usize = 300_000;
+
+/// A buffer that has grown larger isn't kept for the next block.
+pub const BUFFER_BYTES_MAX: usize = 1 << 20;
 
 /// What it takes to make a block's extracts.
 struct Source {
@@ -91,6 +95,9 @@ pub struct History {
     /// Chunks as they were before they were pruned, while some block here has records in them.
     unpruned: BTreeMap<u64, Chunk>,
     forgotten: Height,
+    /// Buffers that one block leaves to the next.
+    lists: Vec<Sparse>,
+    packer: Packer,
 }
 
 impl Making {
@@ -160,7 +167,7 @@ impl History {
 }
 
 impl Side {
-    fn news(&self, before: &SideMark, journal: u64, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
+    fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
         let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
         let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
         let statuses =
@@ -168,7 +175,7 @@ impl Side {
         let channels = (0..).zip(statuses).filter(|(_, (new, old))| *new != old.status(self.ledger));
         SideNews {
             new_pools: (before.pools.count..pools.count).map(|pool| self.pools.name_text(pool)).collect(),
-            effects: extract::pack(self.pools.effects(journal..pools.journal)),
+            effects,
             next_set,
             keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
             channels: channels.map(|(position, (status, _))| (position, status)).collect(),
@@ -206,20 +213,22 @@ impl Inventory {
             let side = &mut self.sides[part.slot];
             side.state.summary.v2.secret = secret;
             let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
-            news.push(side.state.news(side.start(), part.journal, next_set));
+            let PoolsMark { count, journal } = side.state.pools.mark();
+            let effects = self.history.packer.pack(side.state.pools.effects(part.journal..journal), count);
+            news.push(side.state.news(side.start(), effects, next_set));
             sides.push(side.state.source(side.start()));
         }
         let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
-        let public = encode(&Public {
-            rules: self.sides[place.parts[0].slot].state.summary.rules,
-            sides: news,
-            book: book_news,
-            is_snapshot: false,
-        })
-        .into();
+        let rules = self.sides[place.parts[0].slot].state.summary.rules;
+        // It is kept until the next snapshot, so it gets no room to spare.
+        let public =
+            Bytes::copy_from_slice(&encode(&Public { rules, sides: news, book: book_news, is_snapshot: false }));
         let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
         // The book has all of this block's records, and a chunk that was set aside may be another branch's.
-        Making { made: self.make_parts(&source, &BTreeMap::new()), source }
+        let mut lists = std::mem::take(&mut self.history.lists);
+        let made = self.make_parts(&source, &BTreeMap::new(), &mut lists);
+        self.history.lists = lists.into_iter().filter(|list| list.capacity() <= BUFFER_BYTES_MAX).collect();
+        Making { made, source }
     }
 
     fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
@@ -241,19 +250,23 @@ impl Inventory {
         (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
     }
 
-    /// Records come from the `unpruned` chunks, or else from the book.
-    fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>) -> Made {
-        let record = |ordinal: Ordinal| match unpruned.get(&(ordinal / CHUNK_ITEMS)) {
-            Some(chunk) => shares::owned(ordinal, Cow::Borrowed(chunk.get((ordinal % CHUNK_ITEMS) as usize))),
-            None => shares::owned(ordinal, self.book.state.records.raw(ordinal)),
-        };
-        let mut own = source.book.as_ref().map_or_else(BTreeMap::new, |book| {
-            let pruned = book.pruned.iter().map(|&(ordinal, account)| (ordinal, account, Cow::default()));
-            shares::by_account(pruned.chain(book.appended.clone().filter_map(record)))
+    /// Each account's records in a block. They come from the `unpruned` chunks, or else from the book.
+    fn own_records(&self, book: &BookSource, unpruned: &BTreeMap<u64, Chunk>) -> BTreeMap<u64, Sparse> {
+        let mut owners = Owners::expecting(book.appended.end - book.appended.start);
+        book.pruned.iter().for_each(|&(ordinal, account)| owners.add_pruned(ordinal, account));
+        self.book.state.records.for_each_raw(book.appended.clone(), |ordinal, record| {
+            let before =
+                unpruned.get(&(ordinal / CHUNK_ITEMS)).map(|chunk| chunk.get((ordinal % CHUNK_ITEMS) as usize));
+            owners.add(ordinal, before.unwrap_or(record));
         });
+        owners.into_lists()
+    }
+
+    /// `lists` are empty buffers.
+    fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>, lists: &mut Vec<Sparse>) -> Made {
+        let mut own = source.book.as_ref().map_or_else(BTreeMap::new, |book| self.own_records(book, unpruned));
         let ledgers = self.network.ledgers_of(self.partition);
-        let size = own.values().map(Vec::len).max().unwrap_or(0);
-        let mut lists: Vec<_> = ledgers.iter().map(|_| Sparse::with_capacity(size)).collect();
+        lists.resize_with(ledgers.len(), Sparse::new);
         let part = |author: Author, records: extract::Records, party: Party| {
             let batches = source.batches.iter().filter(|(of, _)| *of == author).map(|(_, placed)| placed.clone());
             let salt = Hash::of("chimera/2/salt", &(source.secret, &author));
@@ -266,8 +279,8 @@ impl Inventory {
         {
             let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
             let own = holder.number.and_then(|number| own.remove(&number.into())).unwrap_or_default();
-            legs::cut(&own, ledgers, &mut lists);
-            for (all, list) in legs.iter_mut().zip(&mut lists).filter(|(_, list)| !list.is_empty()) {
+            legs::cut(&own, ledgers, lists);
+            for (all, list) in legs.iter_mut().zip(&mut *lists).filter(|(_, list)| !list.is_empty()) {
                 all.push((holder.clone(), extract::Records { digest: Hash::of_bulk(list), bytes: None }));
                 legs_bytes += list.len();
                 list.clear();
@@ -296,7 +309,7 @@ impl Inventory {
     pub(super) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
         let Kept { source, made, receipts } = self.history.blocks.get(block)?;
         self.history.recent.on_extract(source.time_ms);
-        let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned));
+        let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned, &mut Vec::new()));
         let Made { parts, tree, .. } = made.as_ref().or(remade.as_ref())?;
         let is_shown = |(position, part): &(u32, &Part)| {
             let author = match part.account() {

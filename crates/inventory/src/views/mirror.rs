@@ -11,9 +11,9 @@ use chimera_ops::{Author, Units};
 use chimera_types::{Applied, Execution, Footprint, Hash, Header, Height, Identity, LedgerId, encode};
 
 use super::deadlines::Deadlines;
-use super::extract::{self, BookNews, Extract, Holder, Part, Party, Public, SideNews};
+use super::extract::{BookNews, Extract, Holder, Part, Party, Public, SideNews};
 use super::standings::{Listed, Standings};
-use super::{shares, speaks_for};
+use super::{effects, shares, speaks_for};
 use crate::channel::Commitment;
 use crate::receipts::Receipts;
 use crate::records::Ordinal;
@@ -102,7 +102,7 @@ impl Side {
         if !news.new_pools.iter().all(|name| self.pools.create(name)) {
             return Err("the extract has a pool that is too long or not new".into());
         }
-        let effects = extract::unpack(&news.effects).ok_or(MALFORMED)?;
+        let effects = effects::unpack(&news.effects).ok_or(MALFORMED)?;
         if !self.pools.try_changes(&effects) {
             return Err("the extract has a change that is impossible".into());
         }

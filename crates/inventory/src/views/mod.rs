@@ -6,6 +6,7 @@
 //! share of the state. See docs/privacy.md.
 
 mod deadlines;
+mod effects;
 mod export;
 mod extract;
 mod history;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use chimera_ops::codec::Var;
+use chimera_ops::codec::{Var, push_pair};
 use chimera_types::{Hash, LedgerId, Piece};
 
 use super::legs;
@@ -13,17 +13,16 @@ use crate::storage::{Blob, Chunk, Digests};
 /// Some records: for each its ordinal, its length and its bytes. One with no bytes has been pruned.
 pub type Sparse = Vec<u8>;
 
-#[inline]
+#[inline(always)]
 pub fn push(sparse: &mut Sparse, ordinal: Ordinal, record: &[u8]) {
-    Var(ordinal).push(sparse);
-    Var(record.len() as u64).push(sparse);
+    push_pair(sparse, ordinal, record.len() as u64);
     sparse.extend_from_slice(record);
 }
 
-#[inline]
+#[inline(always)]
 fn take<'a>(sparse: &mut &'a [u8]) -> Option<(Ordinal, &'a [u8])> {
-    let (ordinal, length) = (Var::read(sparse).ok()?, Var::read::<usize>(sparse).ok()?);
-    Some((ordinal, sparse.split_off(..length)?))
+    let (ordinal, length) = (Var::take(sparse)?, Var::take(sparse)?);
+    Some((ordinal, sparse.split_off(..usize::try_from(length).ok()?)?))
 }
 
 /// The records of a list that was made here.
@@ -39,24 +38,53 @@ fn read(mut sparse: &[u8]) -> Option<Vec<(Ordinal, &[u8])>> {
     Some(records)
 }
 
-/// Each account's own records, by its number. `all` gives every record with its ordinal and its account, twice, so that
-/// each list is allocated once.
-pub fn by_account<R: AsRef<[u8]>>(all: impl Iterator<Item = (Ordinal, Var, R)> + Clone) -> BTreeMap<u64, Sparse> {
-    const PREFIX_BYTES_USUAL: usize = 7;
-    let mut sizes = BTreeMap::new();
-    for (_, account, record) in all.clone() {
-        *sizes.entry(account.0).or_default() += PREFIX_BYTES_USUAL + record.as_ref().len();
-    }
-    let mut lists: BTreeMap<_, _> = sizes.into_iter().map(|(of, size)| (of, Sparse::with_capacity(size))).collect();
-    all.for_each(|(ordinal, account, record)| push(lists.entry(account.0).or_default(), ordinal, record.as_ref()));
-    lists
+/// Divides records among their accounts.
+#[derive(Default)]
+pub struct Owners {
+    /// By the number of the account.
+    lists: BTreeMap<u64, Sparse>,
+    /// That of the last record, which is nearly always the next one's too.
+    current: Option<(u64, Sparse)>,
+    capacity: usize,
 }
 
-/// A record as [`by_account`] takes it, unless it was pruned.
-#[inline]
-pub fn owned<R: AsRef<[u8]>>(ordinal: Ordinal, record: R) -> Option<(Ordinal, Var, R)> {
-    let mut head = Some(record.as_ref()).filter(|record| !record.is_empty())?;
-    Some((ordinal, Var::deserialize(&mut head).ok()?, record))
+impl Owners {
+    /// For about this many records.
+    pub fn expecting(records: u64) -> Owners {
+        const USUAL_BYTES: usize = 136;
+        Owners { capacity: records as usize * USUAL_BYTES, ..Owners::default() }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, ordinal: Ordinal, record: &[u8]) {
+        if let Some(account) = Var::take(&mut { record }) {
+            push(self.list_of(account), ordinal, record);
+        }
+    }
+
+    pub fn add_pruned(&mut self, ordinal: Ordinal, account: Var) {
+        push(self.list_of(account.0), ordinal, &[]);
+    }
+
+    #[inline(always)]
+    fn list_of(&mut self, account: u64) -> &mut Sparse {
+        if self.current.as_ref().is_none_or(|(current, _)| *current != account) {
+            self.turn_to(account);
+        }
+        &mut self.current.get_or_insert_default().1
+    }
+
+    fn turn_to(&mut self, account: u64) {
+        // Each further account is likely to have fewer.
+        let capacity = self.capacity / (1 + self.lists.len() + self.current.iter().len()).pow(2);
+        let list = self.lists.remove(&account).unwrap_or_else(|| Sparse::with_capacity(capacity));
+        self.lists.extend(self.current.replace((account, list)));
+    }
+
+    pub fn into_lists(mut self) -> BTreeMap<u64, Sparse> {
+        self.lists.extend(self.current);
+        self.lists
+    }
 }
 
 /// Puts together what several parties were shown, in order of ordinal. An account's own record has all of its legs.
@@ -88,7 +116,8 @@ fn with_all_legs<'a>(versions: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>
     }
     let (head, mut all) = whole?;
     all.holds.sort_by_key(|held| held.leg);
-    let mut record = borsh::to_vec(&head).ok()?;
+    let mut record = Vec::new();
+    head.write(&mut record);
     all.write(&mut record);
     Some(record)
 }
@@ -111,7 +140,9 @@ impl Reader {
 
 /// The blob that each reader is sent for a chunk, if it has anything there.
 pub fn blobs_of(chunk: &Chunk, first: Ordinal, ledgers: &[LedgerId]) -> Vec<(u64, Blob)> {
-    let accounts = by_account((0..chunk.count()).zip(first..).filter_map(|(slot, at)| owned(at, chunk.get(slot))));
+    let mut owners = Owners::expecting(chunk.count() as u64);
+    (0..chunk.count()).zip(first..).for_each(|(slot, ordinal)| owners.add(ordinal, chunk.get(slot)));
+    let accounts = owners.into_lists();
     let size = accounts.values().map(Vec::len).sum();
     let mut lists: Vec<_> = ledgers.iter().map(|_| Sparse::with_capacity(size)).collect();
     accounts.values().for_each(|own| legs::cut(own, ledgers, &mut lists));
