@@ -103,6 +103,7 @@ const BLOCK_PREFIX_BYTES: usize = 1_024;
 /// One copy of each logged block for all the logs of a run.
 pub type Blocks = Rc<RefCell<HashMap<Vec<u8>, Bytes>>>;
 
+#[derive(Default)]
 pub struct Log {
     records: Vec<Bytes>,
     blocks: Blocks,

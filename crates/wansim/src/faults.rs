@@ -1,7 +1,7 @@
 //! What goes wrong. Each fault stays to the end of the run, unless it says otherwise.
 
 use crate::world::{Event, Health, World};
-use crate::{MS, SECOND};
+use crate::{MS, Micros, SECOND};
 
 /// Machines that hold 32.9% of some ledger of `tessera`, and nearly as much of the others.
 const THIRD_OF_THE_WEIGHT: [usize; 8] = [2, 3, 7, 9, 10, 15, 16, 18];
@@ -34,12 +34,18 @@ pub enum Fault {
     LeaderSlowCores,
     /// Its host takes the core away in one turn of five, for up to 40 ms.
     LeaderCrowded,
+    /// Three quarters of its CPU time are gone.
+    LeaderQuarterSpeed,
+    /// All that it sends is 10 ms late.
+    LeaderSlowLink,
     /// It loses 5% of the packets that it sends.
     LeaderLossy,
     /// It can send, but not receive.
     LeaderDeaf,
-    /// The same three for the machine of the farthest region's aggregator.
+    /// The same for the machine of the farthest region's aggregator.
     AggregatorSlowDisk,
+    AggregatorQuarterSpeed,
+    AggregatorSlowLink,
     AggregatorLossy,
     AggregatorDeaf,
     /// That aggregator is paused or cut off.
@@ -54,8 +60,14 @@ pub enum Fault {
     FloodOfWork,
     /// Each gateway is handed 7 MB of entries of 500 KB at once, as when stock is imported.
     Bulk,
-    /// Every machine loses half of its cores for 3 s.
+    /// Every machine loses half of its cores for 10 s.
     HalfTheCores,
+    /// The leader is killed, and starts again 2 s later.
+    RestartLeader,
+    /// The same for the leader and others, just over a third of some ledger in all.
+    RestartThird,
+    /// Every validator is killed, and starts again at once.
+    RestartAll,
 }
 
 impl World {
@@ -111,6 +123,10 @@ impl World {
             Fault::AggregatorSlowDisk => self.machines[aggregators].sync_time = 45 * MS,
             Fault::LeaderSlowCores => self.machines[leaders].slowness = 8,
             Fault::LeaderCrowded => self.machines[leaders].steal = Some((5, 40 * MS)),
+            Fault::LeaderQuarterSpeed => self.machines[leaders].slowness = 4,
+            Fault::AggregatorQuarterSpeed => self.machines[aggregators].slowness = 4,
+            Fault::LeaderSlowLink => self.machines[leaders].sending_delay = 10 * MS,
+            Fault::AggregatorSlowLink => self.machines[aggregators].sending_delay = 10 * MS,
             Fault::LeaderLossy => self.machines[leaders].sending_loss_per_mille = 50,
             Fault::AggregatorLossy => self.machines[aggregators].sending_loss_per_mille = 50,
             Fault::LeaderDeaf => afflicted = (Health::Deaf, on(leaders)),
@@ -123,8 +139,18 @@ impl World {
             Fault::HalfTheCores => {
                 let cores = self.machines[0].cores.len();
                 self.schedule(self.now, Event::Cores(cores / 2));
-                self.schedule(self.now + 3 * SECOND, Event::Cores(cores));
+                self.schedule(self.now + 10 * SECOND, Event::Cores(cores));
             }
+            Fault::RestartLeader => self.kill_for(&[leader], 2 * SECOND),
+            Fault::RestartThird => {
+                let others = validators.iter().copied().filter(|&process| process != leader);
+                let mut victims = vec![leader];
+                for process in others {
+                    victims.extend((self.layout.share_of(&victims) <= 1.0 / 3.0).then_some(process));
+                }
+                self.kill_for(&victims, 2 * SECOND);
+            }
+            Fault::RestartAll => self.kill_for(&validators, 200 * MS),
         }
         if fault == Fault::CutRegionBriefly {
             self.schedule(self.now + 2 * SECOND, Event::Heal);
@@ -132,6 +158,14 @@ impl World {
         let (health, victims) = afflicted;
         self.trace(0, || format!("{fault:?} hits {:.1}% of the weight", 100.0 * self.layout.share_of(&victims)));
         victims.into_iter().for_each(|process| self.health[process] = health);
+    }
+
+    fn kill_for(&mut self, processes: &[usize], time: Micros) {
+        for &process in processes {
+            self.kill(process);
+            let at = self.now + time + self.draw(100 * MS);
+            self.schedule(at, Event::Restart(process));
+        }
     }
 
     /// Adds each group of validators that leaves every ledger more than two thirds of its weight.

@@ -17,6 +17,8 @@ const LEDGERS: [&str; 3] = ["air", "hotel", "rail"];
 pub enum Validators {
     Tessera,
     TesseraFlat,
+    /// Seven validators, of which four are in every ledger.
+    Small,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -70,6 +72,7 @@ impl Layout {
         let table = match validators {
             Validators::Tessera => include_str!("../../../reference/tessera.csv"),
             Validators::TesseraFlat => include_str!("../../../reference/tessera-flat.csv"),
+            Validators::Small => include_str!("../../../reference/small.csv"),
         };
         let mut processes = Vec::new();
         let mut add = |name: String, region, machine, weights| {

@@ -11,6 +11,7 @@ mod load;
 mod network;
 mod report;
 mod seat;
+mod stalls;
 mod world;
 
 pub use faults::Fault;
@@ -48,12 +49,21 @@ pub struct Scenario {
     /// regions are 2% longer than the genesis says.
     #[arg(long)]
     pub noisy: bool,
+    /// From the fault on, each thread stands still about once a second, for 1/64 of this time up to all of it.
+    #[arg(long, default_value_t = 0)]
+    pub stall_ms: u64,
+    /// Those stalls hit all threads at once, as when a host is paused or its disk hangs.
+    #[arg(long)]
+    pub together: bool,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
     /// How long the load goes on after the fault.
     #[arg(long, default_value_t = 6)]
     pub seconds: u64,
+    /// How long after the fault waits count as settled.
+    #[arg(long, default_value_t = 3)]
+    pub settle_seconds: u64,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Prints changes of view and their reasons, and the waits of each half second.
@@ -72,8 +82,11 @@ impl Default for Scenario {
             loss_per_mille: 0,
             mbit: 1_000,
             noisy: false,
+            stall_ms: 0,
+            together: false,
             block_interval_ms: None,
             seconds: 6,
+            settle_seconds: 3,
             seed: 0,
             trace: false,
         }
@@ -96,6 +109,7 @@ pub fn run(scenario: &Scenario, fault: Fault) -> Report {
     world.start_measuring();
     world.run_until(fault_at);
     world.inflict(fault);
+    world.plan_stalls(end);
     world.run_until(end);
     while world.has_bookings_waiting() && world.now < end + DRAINING_MAX {
         world.run_until(world.now + 50 * MS);

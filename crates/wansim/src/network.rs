@@ -45,6 +45,12 @@ pub struct Links {
     pub severed: Vec<[usize; 2]>,
 }
 
+impl Links {
+    pub fn close(&mut self, seat: SeatId) {
+        self.links.retain(|&(from, to), _| from != seat && to != seat);
+    }
+}
+
 /// When something that takes this long is done, in a queue that is next free at `free_at`.
 fn queue(free_at: &mut Micros, at: Micros, takes: Micros) -> Micros {
     *free_at = at.max(*free_at) + takes;
@@ -90,6 +96,7 @@ impl World {
             let taken_at =
                 queue(&mut self.machines[self.layout.processes[ends[1]].machine].intake_free_at, at, sending);
             leaves_at = sent_at.max(taken_at).min(if packets == 1 { at + CARD_QUEUE_MAX } else { Micros::MAX });
+            leaves_at += self.machines[machine].sending_delay;
         }
         let own_loss = self.machines[machine].sending_loss_per_mille * u64::from(!local);
         let real_wan = far && self.scenario.hardware == Hardware::Reference;

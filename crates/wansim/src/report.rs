@@ -15,7 +15,7 @@ pub struct Report {
     pub p99: u64,
     pub p999: u64,
     pub longest: u64,
-    /// Of the bookings that arrived 3 s or more after the fault.
+    /// Of the bookings that arrived [`crate::Scenario::settle_seconds`] or more after the fault.
     pub p99_settled: u64,
     /// The longest time without a commit at a gateway.
     pub gap: u64,
@@ -23,6 +23,8 @@ pub struct Report {
     /// The terms, and the solo rounds, that were entered.
     pub terms: usize,
     pub solo_rounds: usize,
+    /// How often a validator began to vote for another view.
+    pub timeouts: u64,
     /// Of the first partition.
     pub blocks_per_s: u64,
     pub messages_per_s: u64,
@@ -33,21 +35,22 @@ pub struct Report {
 
 impl Report {
     pub const HEADINGS: &str =
-        "   p50    p99  p99.9 longest settled   gap unfinished terms solo blocks/s messages/s Mbit/s cores";
+        "   p50    p99  p99.9 longest settled   gap unfinished terms solo timeouts blocks/s messages/s Mbit/s cores";
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Report { p50, p99, p999, longest, p99_settled, gap, unfinished, terms, solo_rounds, .. } = self;
         write!(f, "{p50:>6} {p99:>6} {p999:>6} {longest:>7} {p99_settled:>7} {gap:>5} {unfinished:>10} {terms:>5} ")?;
-        let Report { blocks_per_s, messages_per_s, mbit_per_s, cores, .. } = self;
-        write!(f, "{solo_rounds:>4} {blocks_per_s:>8} {messages_per_s:>10} {mbit_per_s:>6} {cores:>5.1}")
+        let Report { timeouts, blocks_per_s, messages_per_s, mbit_per_s, cores, .. } = self;
+        write!(f, "{solo_rounds:>4} {timeouts:>8} {blocks_per_s:>8} {messages_per_s:>10} {mbit_per_s:>6} {cores:>5.1}")
     }
 }
 
 #[derive(Default)]
 pub struct Tally {
     pub cpu: Micros,
+    pub timeouts: u64,
     messages: u64,
     sent_bytes: BTreeMap<usize, u64>,
     /// The lowest and highest commit.
@@ -122,11 +125,12 @@ impl World {
             p99: quantile(&waits, 990),
             p999: quantile(&waits, 999),
             longest: quantile(&waits, 1_000),
-            p99_settled: quantile(&arrived(fault_at + 3 * SECOND..self.now), 990),
+            p99_settled: quantile(&arrived(fault_at + self.scenario.settle_seconds * SECOND..self.now), 990),
             gap: self.load.longest_gap / MS,
             unfinished: unfinished.len(),
             terms: tally.views.len() - tally.views_before.len() - solo_rounds,
             solo_rounds,
+            timeouts: tally.timeouts,
             blocks_per_s: blocks * SECOND / elapsed,
             messages_per_s: tally.messages * SECOND / elapsed,
             mbit_per_s: tally.sent_bytes.values().max().map_or(0, |bytes| bytes * 8 / elapsed),

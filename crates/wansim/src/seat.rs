@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use chimera_consensus::{Message, Now, Output, Replica};
+use chimera_consensus::{Message, Note, Now, Output, Replica};
 use chimera_types::{Identity, PartitionId, Scheme};
 
 use crate::fakes::{Counter, Log};
+use crate::stalls::Stalls;
 use crate::world::{Event, Health, Input, SeatId, World};
 use crate::{MS, Micros};
 
@@ -30,6 +31,7 @@ pub struct Seat {
     pub process: usize,
     pub partition: PartitionId,
     pub replica: Replica<Counter, Log>,
+    pub stalls: Stalls,
     inbox: VecDeque<Input>,
     busy_until: Micros,
     turn_at: Option<Micros>,
@@ -46,6 +48,7 @@ impl Seat {
             process,
             partition,
             replica,
+            stalls: Stalls::default(),
             inbox,
             busy_until: 0,
             turn_at: None,
@@ -102,6 +105,11 @@ impl World {
         if self.seats[seat].turn_at.take_if(|at| *at == now).is_none() || stopped {
             return;
         }
+        let runs_at = self.seats[seat].stalls.end(now);
+        if runs_at > now {
+            self.seats[seat].busy_until = runs_at;
+            return self.wake(seat, runs_at);
+        }
         // The thread takes the core that is free first. What arrives while it waits for that is left to its next turn.
         let machine = self.layout.processes[process].machine;
         let cores = self.machines[machine].cores.iter().copied().enumerate();
@@ -150,7 +158,10 @@ impl World {
                 Output::Send { to, message, durable: false } => self.send_all(seat, &to, message, watch),
                 Output::Committed { block, .. } => self.on_committed(seat, &block, watch.now()),
                 Output::Changed => self.on_changed(seat),
-                Output::Noted(note) => self.trace(seat, || format!("{note:?}")),
+                Output::Noted(note) => {
+                    self.tally.timeouts += u64::from(matches!(note, Note::TimedOut(_)));
+                    self.trace(seat, || format!("{note:?}"));
+                }
                 _ => {}
             }
         }

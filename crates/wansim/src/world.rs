@@ -37,6 +37,7 @@ pub enum Event {
     Flood(usize, u8),
     Cores(usize),
     Kill(usize),
+    Restart(usize),
     Heal,
 }
 
@@ -47,6 +48,7 @@ pub struct Machine {
     pub intake_free_at: Micros,
     pub sync_time: Micros,
     pub sending_loss_per_mille: u64,
+    pub sending_delay: Micros,
     /// How many times longer than usual its work takes.
     pub slowness: u64,
     /// In one of how many turns its host takes the core away, and for how long at most.
@@ -81,6 +83,22 @@ pub struct World {
     pub tally: Tally,
 }
 
+/// `life` makes the nonce.
+fn config(scenario: &Scenario, layout: &Layout, process: usize, partition: PartitionId, life: u64) -> Config {
+    let (network, process) = (&layout.network, &layout.processes[process]);
+    Config {
+        network: network.clone(),
+        partition,
+        secret: process.secret.clone(),
+        accounts: Vec::from_iter(process.is_gateway().then(|| ACCOUNT.clone())),
+        region: layout.regions[process.region].clone(),
+        nonce: Hash::of("nonce", &(scenario.seed, life)),
+        seeds: Vec::new(),
+        history: Default::default(),
+        timing: Timing::of(network, partition, scenario.block_interval_ms.map(Duration::from_millis)),
+    }
+}
+
 impl World {
     pub fn new(scenario: &Scenario) -> World {
         let layout = Layout::new(scenario.validators, scenario.hardware);
@@ -91,20 +109,9 @@ impl World {
         let (blocks, mut seats, mut seat_of) = (Blocks::default(), Vec::new(), HashMap::new());
         for &(partition, _) in &partitions {
             let votes = |weights: &[u32; 3]| network.ledgers_of(partition).iter().any(|&l| weights[usize::from(l)] > 0);
-            let timing = Timing::of(network, partition, scenario.block_interval_ms.map(Duration::from_millis));
             let members = layout.processes.iter().enumerate().filter(|(_, p)| p.is_gateway() || votes(&p.weights));
             for (id, process) in members {
-                let config = Config {
-                    network: network.clone(),
-                    partition,
-                    secret: process.secret.clone(),
-                    accounts: Vec::from_iter(process.is_gateway().then(|| ACCOUNT.clone())),
-                    region: layout.regions[process.region].clone(),
-                    nonce: Hash::of("nonce", &(scenario.seed, seats.len() as u64)),
-                    seeds: Vec::new(),
-                    history: Default::default(),
-                    timing,
-                };
+                let config = config(scenario, &layout, id, partition, seats.len() as u64);
                 let mut log = Log::new(blocks.clone());
                 Record::Born.append_to(&mut log);
                 seat_of.insert((process.secret.identity(), partition), seats.len());
@@ -123,6 +130,7 @@ impl World {
             intake_free_at: 0,
             sync_time: if scenario.noisy { 3 * MS } else { MS },
             sending_loss_per_mille: 0,
+            sending_delay: 0,
             slowness: 1,
             steal: scenario.noisy.then_some((5, 4 * MS)),
         };
@@ -149,6 +157,23 @@ impl World {
         world
     }
 
+    /// Starts a process that was killed, on what its logs have. Replaying them takes no time.
+    fn restart(&mut self, process: usize) {
+        self.health[process] = Health::Well;
+        for seat in (0..self.seats.len()).filter(|&seat| self.seats[seat].process == process).collect::<Vec<_>>() {
+            let (old, now) = (&mut self.seats[seat], self.now);
+            let config = config(&self.scenario, &self.layout, process, old.partition, now << 16 | seat as u64);
+            let log = std::mem::take(old.replica.disk_mut());
+            let mut replica = Replica::open(config, Counter::default(), log, clock(now)).expect("the log is its own");
+            *replica.app_mut() = Counter::default();
+            let stalls = std::mem::take(&mut old.stalls);
+            *old = Seat::new(process, old.partition, replica);
+            old.stalls = stalls;
+            self.links.close(seat);
+            self.wake(seat, now);
+        }
+    }
+
     pub fn draw(&mut self, bound: u64) -> u64 {
         self.random.next_u64() % bound
     }
@@ -173,6 +198,7 @@ impl World {
                     (0..self.seats.len()).for_each(|seat| self.wake(seat, at));
                 }
                 Event::Kill(process) => self.kill(process),
+                Event::Restart(process) => self.restart(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
             }
         }
