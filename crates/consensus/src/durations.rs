@@ -30,6 +30,8 @@ pub const BUSY_FOR: Duration = ms(1_000);
 /// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.
 pub const MARGIN_MIN: Duration = ms(100);
 pub const MARGIN_MAX: Duration = ms(2_000);
+/// Peers can make it that long at most. A replica's own stalls count up to this length, for twice as long a margin.
+pub const OWN_STALL_MAX: Duration = ms(4_000);
 /// The most that a leader can make its members' margin, and for how long after its heartbeat.
 pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
 pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);

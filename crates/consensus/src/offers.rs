@@ -1,8 +1,9 @@
 //! The proposals of the current ballots, and those among them that await this validator's vote.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use chimera_types::{Hash, LedgerId, Statement};
+use chimera_types::{Ballot, Hash, LedgerId, Statement};
 
 use crate::acceptor::Mark;
 use crate::context::Context;
@@ -22,8 +23,8 @@ struct Side {
 
 pub(crate) struct Offers {
     sides: BTreeMap<LedgerId, Side>,
-    /// The offers whose refusal has been noted, each with its latest reason.
-    refused: BTreeMap<Hash, VoteRefusal>,
+    /// The offers whose refusal has been noted, each with its latest reason, and when it was first refused.
+    refused: BTreeMap<Hash, (VoteRefusal, Duration)>,
 }
 
 impl Offers {
@@ -90,10 +91,18 @@ impl Offers {
     }
 
     /// Notes why an offer gets no vote, unless that is no news.
-    pub fn on_refusal(&mut self, outbox: &mut Outbox, offer: &Statement, refusal: VoteRefusal) {
-        if self.refused.insert(offer.block, refusal) != Some(refusal) {
+    pub fn on_refusal(&mut self, cx: &Context, outbox: &mut Outbox, offer: &Statement, refusal: VoteRefusal) {
+        let old = self.refused.get(&offer.block).copied();
+        if old.is_none_or(|(reason, _)| reason != refusal) {
+            self.refused.insert(offer.block, (refusal, old.map_or(cx.now.monotonic, |(_, since)| since)));
             outbox.note(Note::RefusedVote(offer.height, refusal));
         }
+    }
+
+    /// Since when a ballot's blocks have been refused because they, or an undecided ancestor, came too late.
+    pub fn too_old_since(&self, ballot: &Ballot) -> Option<Duration> {
+        let refusals = self.sides[&ballot.sets[0].ledger].waiting.iter().filter_map(|o| self.refused.get(&o.block));
+        refusals.filter(|(reason, _)| *reason == VoteRefusal::TimeBehind).map(|&(_, since)| since).min()
     }
 
     pub fn sweep_refusals(&mut self) {
@@ -147,7 +156,7 @@ mod tests {
         let (mut offers, mut outbox) = (Offers::new(&context(0)), Outbox::default());
         for height in 1..=3 {
             offers.accept(one_b(height, Hash([height as u8; 32])), true);
-            offers.on_refusal(&mut outbox, &one_b(1, Hash::ZERO), VoteRefusal::TimeAhead);
+            offers.on_refusal(&context(0), &mut outbox, &one_b(1, Hash::ZERO), VoteRefusal::TimeAhead);
         }
         assert!(!offers.are_piling_up() && offers.contains(A, &Hash([3; 32])));
         assert_eq!(outbox.take().len(), 1);

@@ -149,6 +149,8 @@ pub enum TimeoutReason {
     NoProgress,
     #[error("an entry is ignored")]
     EntryOmitted,
+    #[error("the leader's blocks are too old to vote for")]
+    BlocksTooOld,
     #[error("a partner has left the ballot")]
     PartnerLeft,
     #[error("a ledger is beyond its fault bound")]

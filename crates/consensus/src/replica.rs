@@ -98,7 +98,7 @@ pub struct Replica<A, D> {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Handles a message from an authenticated peer. Anything wrong with it is ignored.
     pub fn receive(&mut self, from: Identity, message: Message, now: Now) {
-        self.cx.now = now;
+        self.set_clock(now);
         self.finish_proposal();
         self.cx.members.begin_message();
         let is_known = self.knows(&from);
@@ -175,7 +175,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The connection to `peer` broke, or could not be made.
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
-        self.cx.now = now;
+        self.set_clock(now);
         if !self.knows(&peer) {
             return;
         }
@@ -190,7 +190,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
     pub fn tick(&mut self, now: Now) {
-        self.cx.now = now;
+        self.set_clock(now);
         self.finish_proposal();
         self.prune();
         self.review_quota();
@@ -222,8 +222,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.look_at = self.cx.served().iter().filter_map(look_at).min();
     }
 
+    fn set_clock(&mut self, now: Now) {
+        self.cx.now = now;
+        self.detector.on_clock(&self.cx);
+    }
+
     /// Looks at the timeouts.
     fn step(&mut self) {
+        let disk = self.storage.disk_mut();
+        self.detector.watch_disk(&self.cx, |position| disk.is_durable(position));
         self.advance_start();
         let heir = |&ledger| self.pacemaker.heir(&self.cx, &self.detector, ledger);
         self.mempool.on_heirs(&self.cx, self.cx.ledgers().iter().filter_map(heir).collect());
@@ -272,7 +279,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let relaxed =
             self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching() && self.next_step > now;
         let step = if relaxed { self.next_step.max(now + RELAXED_STEP) } else { self.next_step };
-        sooner.into_iter().flatten().fold(step, Duration::min)
+        let deadline = sooner.into_iter().flatten().fold(step, Duration::min);
+        self.detector.expect_turn(&self.cx, deadline);
+        deadline
     }
 
     pub fn outputs(&mut self) -> Vec<Output> {
@@ -1089,7 +1098,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes the result of a [`crate::SnapshotJob`], whose pieces are all durable.
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
-        self.cx.now = now;
+        self.set_clock(now);
         if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
             voting!(self).send(statement);
         }

@@ -152,7 +152,7 @@ impl Traffic<'_> {
         };
         let (margin, route_changed) = (self.detector.margin(cx), *self.overlay.route(first) != heartbeat.route);
         let repairs =
-            self.overlay.on_heartbeat(cx, self.outbox, heartbeat, holdings, announced.clamp(margin, MARGIN_MAX));
+            self.overlay.on_heartbeat(cx, self.outbox, heartbeat, holdings, announced.min(MARGIN_MAX).max(margin));
         if repairs.awaits_proposals && executed + 1 >= heartbeat.first {
             self.fetcher.on_fed(executed, cx.now.monotonic + margin - MARGIN_MIN);
         }

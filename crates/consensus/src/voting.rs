@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Quorum, SetId, Statement, Vote};
+use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Position, Quorum, SetId, Statement, Vote};
 
 use crate::acceptor::{Mark, require};
 use crate::context::Context;
@@ -11,6 +11,7 @@ use crate::offers::Offers;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
+use crate::peers::FailureDetector;
 use crate::penalties::Penalties;
 use crate::quota::Quota;
 use crate::rejoin::Rejoin;
@@ -30,6 +31,7 @@ pub(crate) struct Voting<'a, D> {
     pub executor: &'a Executor,
     pub outbox: &'a mut Outbox,
     pub voter: &'a mut Voter,
+    pub detector: &'a mut FailureDetector,
     pub offers: &'a mut Offers,
     pub penalties: &'a mut Penalties,
     pub storage: &'a mut Storage<D>,
@@ -48,6 +50,7 @@ macro_rules! voting {
             executor: &$owner.executor,
             outbox: &mut $owner.outbox,
             voter: &mut $owner.voter,
+            detector: &mut $owner.detector,
             offers: &mut $owner.offers,
             penalties: &mut $owner.penalties,
             storage: &mut $owner.storage,
@@ -121,7 +124,7 @@ impl<D: Disk> Voting<'_, D> {
             Ok(vote) => self.cast(vote),
             // Its standing says so already.
             Err(VoteRefusal::Rejoining) => {}
-            Err(refusal) => self.offers.on_refusal(self.outbox, offer, refusal),
+            Err(refusal) => self.offers.on_refusal(self.cx, self.outbox, offer, refusal),
         }
         has_voted
     }
@@ -190,12 +193,13 @@ impl<D: Disk> Voting<'_, D> {
     }
 
     fn cast(&mut self, vote: Cast) {
-        self.log_votes();
+        let position = self.log_votes();
+        self.detector.on_vote_logged(self.cx, position);
         self.send(vote.into_statement());
     }
 
-    pub fn log_votes(&mut self) {
-        self.storage.log_votes(self.cx, self.chain, self.voter, self.rejoin);
+    pub fn log_votes(&mut self) -> Position {
+        self.storage.log_votes(self.cx, self.chain, self.voter, self.rejoin)
     }
 
     /// Sends the highest votes of a ballot again.

@@ -33,9 +33,9 @@ pub trait Disk {
 
     fn append(&mut self, record: Bytes) -> Position;
 
-    /// Whether a record that was appended in this life is synced. A disk that can't tell makes every vote wait for a sync.
+    /// Whether a record that was appended in this life is synced. A replica only times its disk by this.
     fn is_durable(&self, _position: Position) -> bool {
-        false
+        true
     }
 
     /// A record, synced or not. `None` if it was dropped or fails its checksum.

@@ -52,9 +52,12 @@ pub struct Scenario {
     /// From the fault on, each thread stands still about once a second, for 1/64 of this time up to all of it.
     #[arg(long, default_value_t = 0)]
     pub stall_ms: u64,
-    /// Those stalls hit all threads at once, as when a host is paused or its disk hangs.
+    /// Those stalls hit all threads at once, as when a host is paused.
     #[arg(long)]
     pub together: bool,
+    /// They hit the syncs of the logs instead.
+    #[arg(long)]
+    pub disks: bool,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
@@ -84,6 +87,7 @@ impl Default for Scenario {
             noisy: false,
             stall_ms: 0,
             together: false,
+            disks: false,
             block_interval_ms: None,
             seconds: 6,
             settle_seconds: 3,

@@ -105,7 +105,7 @@ impl World {
         if self.seats[seat].turn_at.take_if(|at| *at == now).is_none() || stopped {
             return;
         }
-        let runs_at = self.seats[seat].stalls.end(now);
+        let runs_at = if self.scenario.disks { now } else { self.seats[seat].stalls.end(now) };
         if runs_at > now {
             self.seats[seat].busy_until = runs_at;
             return self.wake(seat, runs_at);
@@ -176,6 +176,7 @@ impl World {
             let writing = (appended - state.synced_bytes) / DISK_BYTES_PER_US;
             let usual = self.machines[self.layout.processes[state.process].machine].sync_time;
             let done_at = watch.now() + writing + usual / 2 + self.draw(usual);
+            let done_at = if self.scenario.disks { self.seats[seat].stalls.end(done_at) } else { done_at };
             self.schedule(done_at, Event::Synced(seat));
         }
     }

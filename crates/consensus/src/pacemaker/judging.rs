@@ -7,7 +7,7 @@ use chimera_types::{Ballot, Identity, LedgerId};
 use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
-use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE};
+use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, progress_deadline};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 use crate::{Note, TimeoutReason};
@@ -62,7 +62,7 @@ impl Pacemaker {
     ) -> Option<TimeoutReason> {
         let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
         let (leader, deadline) = (self.leader(cx, ledger), self.deadline(cx, detector, ledger));
-        let expired = |since: Duration| now >= since + deadline + situation.lag;
+        let expired = |since: Duration| now >= detector.end_of(since, deadline + situation.lag);
         let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
         let missed = pace.busy_since.or(situation.omitted_since).is_some();
@@ -82,6 +82,13 @@ impl Pacemaker {
                     expired(since.max(pace.entered_at + deadline).max(pace.history.rejoining_at.unwrap_or_default()))
                 }),
                 TimeoutReason::EntryOmitted,
+            ),
+            // Unless others have made a polka of them, only a new leader's blocks will do, however slow everyone is.
+            (
+                situation.too_old_since.is_some_and(|since| {
+                    now >= since.max(pace.history.progressed_at) + progress_deadline(cx.config.timing.timeout)
+                }),
+                TimeoutReason::BlocksTooOld,
             ),
             (apart, TimeoutReason::PartnerLeft),
             (situation.restarted, TimeoutReason::Restarted),
@@ -191,7 +198,8 @@ impl Pacemaker {
         let alone = shared && (pace.view.1 > 0 || strikes >= STRIKES_MAX || situation.needs_solo || situation.shunned);
         let wait =
             if pace.history.solo_spells > 0 { detector.patience(cx) } else { self.deadline(cx, detector, ledger) };
-        let has_waited = |time: Duration| pace.failed_at.is_some_and(|at| cx.now.monotonic >= at + time);
+        let has_waited =
+            |time: Duration| pace.failed_at.is_some_and(|at| cx.now.monotonic >= detector.end_of(at, time));
         let for_round = shared && has_waited(if alone { Duration::ZERO } else { wait });
         // A round that gets no certificate may lack only validators who are waiting in the next term.
         let for_term = !situation.shunned && (failure.is_none() || !alone || has_waited(SHORT_VIEW_DEADLINES * wait));

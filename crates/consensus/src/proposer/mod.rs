@@ -158,9 +158,9 @@ impl Lead {
 
     /// How late a vote may be.
     pub fn margin(&self, cx: &Context, detector: &FailureDetector) -> Duration {
-        (detector.measured_margin(cx)
-            + (LAGS_PER_MARGIN * self.planner.usual_lag()).max(self.window.delay(cx.now.monotonic)))
-        .min(MARGIN_MAX)
+        let lag = (LAGS_PER_MARGIN * self.planner.usual_lag()).max(self.window.delay(cx.now.monotonic));
+        let measured = detector.measured_margin(cx);
+        (measured + lag).min(MARGIN_MAX).max(measured)
     }
 
     /// The route for the proposals from `height` on.

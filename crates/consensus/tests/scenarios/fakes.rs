@@ -61,9 +61,6 @@ impl Disk for MemoryDisk {
         self.0.borrow_mut().records.push(record);
         self.0.borrow().records.len() as Position - 1
     }
-    fn is_durable(&self, _: Position) -> bool {
-        true
-    }
     fn read(&mut self, position: Position) -> Option<Bytes> {
         let Stored { records, first, unreadable, .. } = &*self.0.borrow();
         records.get(position as usize).filter(|_| position >= *first && !unreadable.contains(&position)).cloned()

@@ -4,16 +4,19 @@
 //! When validators are short of CPU or bandwidth a new leader doesn't help, and the change costs more of both. So the
 //! margin grows with the *ambient delay*, which is how late several peers answer, and with the stalls of recent leaders.
 
+mod stalls;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId};
+use chimera_types::{Identity, LedgerId, Position};
 
+use self::stalls::{GROWTH_MAX, Longest, OwnStalls};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
     ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, MISJUDGMENT_LIFETIME,
-    SAMPLE_LIFETIME, SLOW_BY, STALL_HALF_LIFE, SUSPICION_LIFETIME,
+    SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME,
 };
 use crate::outbox::Outbox;
 
@@ -49,8 +52,9 @@ pub(crate) struct FailureDetector {
     samples: VecDeque<(Identity, Duration, Duration)>,
     /// Their lower median, which one slow or lying peer doesn't move.
     ambient_delay: Duration,
-    /// The longest that a leader's heartbeat has been overdue lately, and when that was.
-    stall: (Duration, Duration),
+    /// The longest that a leader's heartbeat has been overdue lately.
+    stall: Longest,
+    own_stalls: OwnStalls,
     /// The last leader that came back after counting as silent, and when.
     misjudged: Option<(Identity, Duration)>,
     /// The margin that a leader has asked for, since it has large blocks on their way, and until when.
@@ -98,18 +102,36 @@ impl FailureDetector {
         let counted = if earlier.is_some_and(|(other, at)| other != leader && now < at + MISJUDGMENT_LIFETIME) {
             overdue.min(MARGIN_MAX / STALLS_PER_MARGIN)
         } else {
-            overdue.min(margin * 3 / STALLS_PER_MARGIN) * u32::from(overdue * STALLS_PER_MARGIN < MARGIN_MAX)
+            overdue.min(margin * GROWTH_MAX / STALLS_PER_MARGIN) * u32::from(overdue * STALLS_PER_MARGIN < MARGIN_MAX)
         };
-        if counted > self.recent_stall(cx) {
-            self.stall = (counted, now);
-        }
+        self.stall.raise(counted, now);
     }
 
-    fn recent_stall(&self, cx: &Context) -> Duration {
-        let (length, at) = self.stall;
-        let (age, half_life) = (cx.now.monotonic.saturating_sub(at).as_millis(), STALL_HALF_LIFE.as_millis());
-        let halved = length / (1 << (age / half_life).min(31));
-        halved - halved / 2 * (age % half_life) as u32 / half_life as u32
+    /// The driver should begin the next turn then. If it is late, this replica has stalled.
+    pub fn expect_turn(&self, cx: &Context, at: Duration) {
+        self.own_stalls.expect_turn(at.max(cx.now.monotonic));
+    }
+
+    pub fn on_clock(&mut self, cx: &Context) {
+        self.own_stalls.on_clock(cx.now.monotonic);
+    }
+
+    pub fn on_vote_logged(&mut self, cx: &Context, position: Position) {
+        self.own_stalls.on_vote_logged(position, cx.now.monotonic);
+    }
+
+    /// A vote that waits for the disk is a stall too.
+    pub fn watch_disk(&mut self, cx: &Context, is_durable: impl Fn(Position) -> bool) {
+        self.own_stalls.watch_disk(is_durable, cx.now.monotonic);
+    }
+
+    fn own_margin(&self, cx: &Context) -> Duration {
+        STALLS_PER_MARGIN * self.own_stalls.longest(cx.now.monotonic)
+    }
+
+    /// When a wait that began `since` has lasted for this `length`, not counting this replica's last stall.
+    pub fn end_of(&self, since: Duration, length: Duration) -> Duration {
+        since + length + self.own_stalls.lost_since(since)
     }
 
     /// Returns whether that is news.
@@ -171,13 +193,14 @@ impl FailureDetector {
 
     pub fn on_pong(&mut self, cx: &Context, from: Identity, sent_us: u64) {
         let (sent, now) = (Duration::from_micros(sent_us), cx.now.monotonic);
+        let own_margin = self.own_margin(cx);
         let is_member = cx.members.everyone().committee.index_of(&from).is_some();
         let Some(peer) = self.peers.get_mut(&from).filter(|_| is_member) else { return };
         if peer.connected_at.is_none_or(|at| at > sent) {
             return;
         }
         let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
-        let slow = lateness > SLOW_BY + 2 * DELAYS_PER_MARGIN * self.ambient_delay;
+        let slow = lateness > SLOW_BY + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(own_margin);
         peer.slow_answers = if slow { peer.slow_answers + 1 } else { 0 };
         self.samples.retain(|&(other, ..)| other != from);
         self.samples.truncate(SAMPLES_MAX - 1);
@@ -216,8 +239,9 @@ impl FailureDetector {
     /// The margin by what this replica has seen for itself.
     pub fn measured_margin(&self, cx: &Context) -> Duration {
         (DELAYS_PER_MARGIN * self.ambient_delay)
-            .max(STALLS_PER_MARGIN * self.recent_stall(cx))
+            .max(STALLS_PER_MARGIN * self.stall.get(cx.now.monotonic))
             .clamp(MARGIN_MIN, MARGIN_MAX)
+            .max(self.own_margin(cx))
     }
 
     /// How long to wait for what takes a few round trips and some work.
@@ -270,6 +294,7 @@ impl FailureDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::durations::STALL_HALF_LIFE;
     use crate::testing::{context, peer};
 
     fn ms(count: u64) -> Duration {
