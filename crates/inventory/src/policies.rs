@@ -251,7 +251,7 @@ impl Market<'_> {
         self.take_under_policies(bundle, numbers, answer)
     }
 
-    /// Chooses the units on trial, with the closed ones taken and the barred options' pools made unknown.
+    /// Chooses the units on trial, with the closed and claimed ones taken and the barred options' pools made unknown.
     fn take_under_policies(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
         let (before, mut allowed, mut broken) = (self.journals(), Vec::with_capacity(numbers.len()), Vec::new());
         for offer @ Offer { choice, numbers } in offers(bundle, numbers) {
@@ -268,6 +268,9 @@ impl Market<'_> {
                 let pools = self.pools_mut(choice.ledger);
                 pools.work += 1 + (looked_at + hidden.runs().len()) as u64;
                 pools.change(pool, Change::Take, &hidden);
+                let claimed = self.claimed_by_others(bundle, choice.ledger, pool);
+                let pools = self.pools_mut(choice.ledger);
+                pools.change(pool, Change::Take, &pools.free(pool).intersection(&claimed));
             }
         }
         let fitted = self.fit_snugly(bundle, &allowed);

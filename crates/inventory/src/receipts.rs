@@ -125,6 +125,10 @@ impl Receipts {
         self.had_effect(entry) && !self.leaf_ends.is_empty()
     }
 
+    pub fn puts_some_off(&self, entry: usize) -> bool {
+        self.entries.get(entry).is_some_and(|(placed, _)| !placed.put_off.is_empty())
+    }
+
     /// Why the command changed nothing and must be sent again, if so.
     pub fn put_off(&self, entry: usize, command: usize) -> Option<Reason> {
         let put_off = &self.entries.get(entry)?.0.put_off;

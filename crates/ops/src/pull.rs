@@ -12,6 +12,8 @@ use crate::{Reason, Units};
 pub struct Advice {
     /// In place of a refusal that a pull could avert, the booking is put off and its key stays unused.
     pub may_pull: bool,
+    /// That of its pulls. While it may pull, it leaves alone the units that more senior bookings have just pulled.
+    pub seniority: Option<Seniority>,
     pub neighbours: Vec<Neighbours>,
 }
 

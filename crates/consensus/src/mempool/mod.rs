@@ -38,6 +38,8 @@ const WORK_PER_ENTRY: u64 = 16;
 /// A narrow link may take this long to order a replica's own entries, and to carry a complaint to one more validator.
 const ORDERING_TIME_PER_BYTE: Duration = Duration::from_nanos(500);
 const COMPLAINING_TIME_PER_BYTE: Duration = Duration::from_nanos(40);
+/// How many validators carry a ledger's entries at once when the leader isn't one of that ledger's.
+const STAND_INS: usize = 2;
 /// For how many timeouts a complaint needn't be repeated, at most.
 const RAISED_TIMEOUTS: u32 = 4;
 
@@ -142,6 +144,20 @@ impl Surroundings<'_> {
         self.routes.values().any(|route| route.is_current && self.cx.members.leader(&route.ballot) == self.cx.me)
     }
 
+    /// A leader carries entries only for its own ledgers. For any other, the validators nearest to it don't wait their turn.
+    fn carries_first(&self) -> bool {
+        let (cx, routes) = (self.cx, self.routes.iter());
+        let stands_in = |(&ledger, route): (&LedgerId, &Route)| {
+            let (set, leader) = (cx.sets().latest(ledger), cx.members.leader(&route.ballot));
+            let placement = cx.members.placement(&route.ballot);
+            let own = placement.region_of(&leader).map(|region| &placement.regions[region]);
+            let nearest = own.into_iter().chain(&placement.regions).flat_map(|region| &region.members);
+            let mut carriers = nearest.filter(|member| set.weight_of(member) > 0).take(STAND_INS);
+            set.weight_of(&leader) == 0 && carriers.any(|member| *member == cx.me)
+        };
+        self.leads() || routes.filter(|(_, route)| route.is_current).any(stands_in)
+    }
+
     fn is_joint(&self) -> bool {
         self.routes.values().all(|route| route.is_current && route.ballot.is_joint())
     }
@@ -193,7 +209,7 @@ impl Mempool {
             return Err(Refusal::Overloaded);
         } else {
             // What waits for its turn is usually stale by then, and is never verified.
-            let waits = role == Role::Carried && !around.leads() && entry.size() <= BLOCK_BYTES_MAX;
+            let waits = role == Role::Carried && !around.carries_first() && entry.size() <= BLOCK_BYTES_MAX;
             let admission = match if waits { Err(Rejection::Early) } else { around.screen(&entry) } {
                 Err(Rejection::Early) => None,
                 verdict => Some(verdict.map_err(Refusal::Rejected)?),
@@ -202,7 +218,7 @@ impl Mempool {
             item.offer_at += if waits { item.turn_delay(around.cx) } else { Duration::ZERO };
             self.track(item);
         }
-        if role == Role::Own || around.leads() {
+        if role == Role::Own || around.carries_first() {
             self.offer(around, &hash);
         }
         Ok(hash)
@@ -392,9 +408,10 @@ impl Mempool {
     /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
     /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
     pub fn on_new_leaders(&mut self, around: &mut Surroundings, ledgers: &[LedgerId]) {
-        let (now, leads) = (around.cx.now.monotonic, around.leads());
+        let (now, is_first) = (around.cx.now.monotonic, around.carries_first());
         for item in self.tracked.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
-            let delay = if item.role == Role::Carried && !leads { item.turn_delay(around.cx) } else { Duration::ZERO };
+            let delay =
+                if item.role == Role::Carried && !is_first { item.turn_delay(around.cx) } else { Duration::ZERO };
             (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
         }
         self.arrears.clear();

@@ -196,7 +196,8 @@ impl Batcher {
             let alike = rest.iter().take_while(|write| era_of(write) == era);
             let (entry, count) = self.signer.seal(era, alike.map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
-            let writes: Writes = rest.drain(..count).collect();
+            let mut writes: Writes = rest.drain(..count).collect();
+            writes.iter_mut().enumerate().for_each(|(position, write)| write.position = position);
             context.replica.app_mut().note_own_batch(&bytes);
             match context.replica.submit(entry) {
                 Ok(hash) => {
@@ -243,7 +244,7 @@ impl Batcher {
             return self.placements.clear();
         }
         match (output, self.operator()) {
-            (Output::Executed { hash, .. }, _) => self.place(hash, context),
+            (Output::Executed { hash, block }, _) => self.place(hash, block.header.draft.height, context),
             (Output::Decided { ledger, hash, .. }, Some(own)) if *ledger == own => self.finish(hash, context),
             (Output::Decided { ledger, hash, block }, None) => self.follow(*ledger, hash, &block.header.draft, context),
             (Output::Committed { hash, .. }, None) => self.finish(hash, context),
@@ -256,9 +257,21 @@ impl Batcher {
         }
     }
 
-    fn place(&mut self, hash: &Hash, context: &Context) {
+    fn place(&mut self, hash: &Hash, height: Height, context: &Context) {
         let Some(receipts) = context.replica.app().receipts(hash) else { return self.lose_track(context) };
         let entries: Vec<_> = receipts.entries().enumerate().filter(|(_, id)| self.batches.contains_key(id)).collect();
+        // Such a booking needn't wait for the block's fate. If another block takes it after all, its next attempt is a repeat.
+        for (entry, id) in entries.iter().filter(|(entry, _)| receipts.puts_some_off(*entry)) {
+            let reason =
+                |write: &Write| receipts.put_off(*entry, write.position).filter(|reason| reason.can_be_pulled_for());
+            let writes =
+                self.batches.get_mut(id).map(|batch| batch.writes.extract_if(.., |write| reason(write).is_some()));
+            for mut write in writes.into_iter().flatten() {
+                write.put_off_at.get_or_insert(height);
+                write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
+                self.lacking.extend(reason(&write).map(|reason| (write, reason)));
+            }
+        }
         if !entries.is_empty() {
             self.placements.insert(*hash, Placement { receipts, entries });
         }
@@ -319,17 +332,12 @@ impl Batcher {
                 continue;
             };
             let writes = self.batches.remove(&id).map(|batch| batch.writes).unwrap_or_default();
-            for (command, mut write) in writes.into_iter().enumerate() {
+            for (command, mut write) in writes.into_iter().map(|write| (write.position, write)) {
                 if let Some(reason) = receipts.put_off(entry, command)
-                    && (reason.can_be_pulled_for() || write.is_worth_resending(reason, context))
+                    && write.is_worth_resending(reason, context)
                 {
                     write.put_off_at.get_or_insert(proof.height());
-                    if reason.can_be_pulled_for() {
-                        write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
-                        self.lacking.push((write, reason));
-                    } else {
-                        self.queued.push(write);
-                    }
+                    self.queued.push(write);
                     continue;
                 }
                 self.throttle.finish(write.permit.work());
@@ -352,7 +360,8 @@ impl Batcher {
         let mut proof = None;
         for (entry, id) in entries.iter().filter(|(entry, _)| receipts.has_outcomes(*entry)) {
             let writes = self.batches.get_mut(id).into_iter().flat_map(|batch| &mut batch.writes);
-            for (command, write) in writes.enumerate().filter(|(_, write)| write.assurance == Assurance::Overlap) {
+            for write in writes.filter(|write| write.assurance == Assurance::Overlap) {
+                let command = write.position;
                 let proof = proof.get_or_insert_with(|| context.replica.proof(hash).map(SharedProof::new));
                 if let Some(proof) = proof
                     && receipts.put_off(*entry, command).is_none()

@@ -22,6 +22,8 @@ pub struct Write {
     pub wait_ms: u64,
     /// When its batch left for the leader.
     pub sealed: Option<Instant>,
+    /// Its place in that batch.
+    pub position: usize,
     /// The height of the block that first put it off. Anybody who has that batch can send it again.
     pub put_off_at: Option<Height>,
     pub pulling: Option<Box<Pulling>>,

@@ -129,9 +129,21 @@ impl<'a> Intake<'a> {
 
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(errors::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
-        let (put_off_at, pulling) = (None, None);
-        let write =
-            Write { command, names, salt, operator, assurance, wait_ms, sealed, put_off_at, pulling, reply, permit };
+        let (position, put_off_at, pulling) = Default::default();
+        let write = Write {
+            command,
+            names,
+            salt,
+            operator,
+            assurance,
+            wait_ms,
+            sealed,
+            position,
+            put_off_at,
+            pulling,
+            reply,
+            permit,
+        };
         self.bucket(partition).jobs.push(Job::Write(Box::new(write)));
         Ok(())
     }

@@ -186,7 +186,9 @@ impl Errand {
     }
 
     fn book(&mut self, may_pull: bool) -> Progress {
-        bundle_of(&mut self.write).advice.get_or_insert_default().may_pull = may_pull;
+        let seniority = Some(self.pulling().seniority);
+        let advice = bundle_of(&mut self.write).advice.get_or_insert_default();
+        (advice.may_pull, advice.seniority) = (may_pull, seniority);
         Progress::Book
     }
 

@@ -2,11 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
+use chimera_ops::wire::Bundle;
 use chimera_ops::{Author, Held, Seniority, Units};
-use chimera_types::Hash;
+use chimera_types::{Hash, LedgerId};
 
 use crate::market::Market;
 use crate::storage::Tree;
+use crate::work::RUNS_PER_WORK;
 
 /// A pull counts only in a block whose time is this close to its booking's.
 pub const PULL_LIFE_MS: u64 = 30_000;
@@ -90,12 +92,13 @@ impl Pulls {
         spent.insert_mut(puller, total);
     }
 
-    /// The units of a pool that this booking can't pull now, and how many claims it looked at.
-    pub fn barred(&self, pool: u32, (puller, seniority): (Puller, Seniority), now_ms: u64) -> (Units, usize) {
+    /// The units of a pool that await a booking senior to this one, or that `puller` has pulled in vain too often. Also how
+    /// many claims it looked at.
+    pub fn barred(&self, pool: u32, puller: Option<Puller>, own: Option<Seniority>, now_ms: u64) -> (Units, usize) {
         let claims = || self.generations.iter().flat_map(|own| own.claims.range((pool, 0)..=(pool, u16::MAX)));
         let bars = |(claim, arrived_ms): &(Claim, u64)| {
-            (claim.seniority < seniority && now_ms < arrived_ms.saturating_add(CLAIM_MS))
-                || claim.pullers.iter().filter(|&&other| other == puller).count() >= PULLS_IN_VAIN_MAX
+            (own.is_none_or(|own| claim.seniority < own) && now_ms < arrived_ms.saturating_add(CLAIM_MS))
+                || claim.pullers.iter().filter(|&&other| Some(other) == puller).count() >= PULLS_IN_VAIN_MAX
         };
         (claims().filter(|(_, claim)| bars(claim)).map(|(&(_, unit), _)| unit).collect(), claims().count())
     }
@@ -124,6 +127,15 @@ impl Pulls {
 }
 
 impl Market<'_> {
+    /// The units of a pool that a booking leaves to those that have pulled them. One that can't pull leaves none.
+    pub fn claimed_by_others(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) -> Units {
+        let Some(advice) = bundle.advice.as_ref().filter(|advice| advice.may_pull) else { return Units::default() };
+        let side = &mut self.sides[self.slot(ledger)].state;
+        let (claimed, seen) = side.summary.v2.pulls.barred(pool, None, advice.seniority, side.pools.time_ms);
+        side.pools.work += (seen / RUNS_PER_WORK) as u64;
+        claimed
+    }
+
     /// A booking has taken these units. Whatever their claims, they have not been pulled in vain.
     #[inline]
     pub fn end_claims(&mut self, holds: &[Held<Var>]) {

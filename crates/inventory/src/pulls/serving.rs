@@ -141,7 +141,8 @@ impl Side {
     fn pullable(&mut self, pool: u32, claimant: (Puller, Seniority), unsettled: u64) -> Units {
         let Some(free) = self.shared_units(pool) else { return Units::default() };
         let (releases, effects) = self.pools.releases(pool, unsettled);
-        let (barred, claims) = self.summary.v2.pulls.barred(pool, claimant, self.pools.time_ms);
+        let (barred, claims) =
+            self.summary.v2.pulls.barred(pool, Some(claimant.0), Some(claimant.1), self.pools.time_ms);
         let runs = free.runs().len();
         self.pools.work += lookup_work(runs) + ((runs + effects + claims) / RUNS_PER_WORK) as u64;
         free.without(&releases.into_iter().map(|(_, run)| run).collect()).without(&barred)

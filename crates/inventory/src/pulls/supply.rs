@@ -90,7 +90,7 @@ impl Inventory {
         let neighbours = same.filter_map(|((option, references), choice)| {
             Some(Neighbours { choice, pools: self.neighbours(self.slot(option.ledger)?, references)? })
         });
-        Some(Advice { may_pull: true, neighbours: neighbours.collect() })
+        Some(Advice { may_pull: true, seniority: None, neighbours: neighbours.collect() })
     }
 
     /// The pools before and after these in order of name, if these are shared.

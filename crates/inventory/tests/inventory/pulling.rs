@@ -214,7 +214,11 @@ fn a_claim_yields_only_to_an_older_booking_and_no_account_keeps_a_unit_moving() 
     assert_eq!(hop(&mut world, "after the claim", out, since_ms), None);
     assert_eq!(hop(&mut world, "a fourth time", back, since_ms - 9), Some(Reason::SoldOut));
 
-    // A booking in the unit's own partition ignores all that, and wipes the slate.
+    // A booking that could pull another unit leaves this one alone. One that can't takes it, and wipes the slate.
+    let ((key, mut bundle), chain) = (compile(&rooms_by_air("local", 1)), world.chain("air+hotel"));
+    bundle.advice = chain.app.advice_for(&bundle).map(Box::new);
+    let block = chain.commit(vec![batch(chain, &[Command { key, body: Body::Book(bundle) }])]);
+    assert_eq!(refusal(chain, block), Some(Reason::SoldOut));
     assert_eq!(world.send(rooms_by_air("local", 1)).reason, None);
     world.send(with(amend("cancel", "n", "local"), "partition", "air+hotel"));
     assert_eq!(hop(&mut world, "afresh", back, since_ms + 9), None);
