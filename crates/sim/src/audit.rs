@@ -132,7 +132,7 @@ impl World {
         bookings.filter(has_ended).flat_map(|leaf| units_of(leaf, ledger)).collect()
     }
 
-    /// P6: after the moves home, a unit is still away only if it is retired, or some block, decided or not, has booked it there.
+    /// P6: after the moves home, a unit is still away only if it is retired, was pulled meanwhile, or some block, decided or not, has booked it there.
     pub fn check_all_came_home(&self, ledger: LedgerId) -> Verdict {
         let mut booked = BTreeSet::new();
         for known in self.chains.blocks.values() {
@@ -143,7 +143,9 @@ impl World {
         let home = self.network.base_chain(ledger);
         let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
         let open = |pool| self.rules.retired_ms(ledger, pool).is_none();
-        let left = away.find(|&(&unit, &place)| open(unit.1) && !booked.contains(&(unit, place)));
+        let left = away.find(|&(&unit, &place)| {
+            open(unit.1) && !self.pulls.units.contains(&unit) && !booked.contains(&(unit, place))
+        });
         left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
     }
 
@@ -165,6 +167,7 @@ impl World {
             });
             let is_kept = |unit: &Unit| {
                 self.rules.retired_ms(ledger, unit.1).is_some()
+                    || self.pulls.units.contains(unit)
                     || self.books.bookings.values().any(|other| other.units.contains(unit) && !has_run_out(other))
             };
             let home = self.network.base_chain(ledger);

@@ -103,7 +103,7 @@ impl Books {
     }
 
     /// An operator takes units out of a partition. Returns whether some were those of a hold that had lapsed.
-    fn take_out(&mut self, key: &str, units: &[Unit], partition: PartitionId) -> Result<bool, String> {
+    pub fn take_out(&mut self, key: &str, units: &[Unit], partition: PartitionId) -> Result<bool, String> {
         let mut resold = false;
         for booking in self.bookings.values_mut().filter(|booking| booking.partition == partition) {
             for unit in units.iter().filter(|unit| booking.units.contains(unit) && booking.lapsed.contains(&unit.0)) {
@@ -183,6 +183,9 @@ impl World {
                     self.enter_outcome(draft, ledger, leaf)?;
                 }
             }
+        }
+        for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
+            self.enter_pull(pull, ledger, draft)?;
         }
         let is_due = |order: &mut (_, _, _)| {
             committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height
@@ -359,6 +362,7 @@ impl World {
             key.clone(),
             Booking { partition, author, units, expires_ms, original, lapsed: BTreeSet::new(), resold: Vec::new() },
         );
+        self.check_caps(book, &leaf.author, draft)?;
         Ok(Some(path))
     }
 

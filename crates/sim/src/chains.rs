@@ -12,6 +12,7 @@ use chimera_types::*;
 
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
 use crate::clients::receipts_of;
+use crate::pulling::is_pull;
 use crate::wire::{Group, group};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -19,6 +20,8 @@ use crate::{Path, Verdict, ensure};
 pub struct Known {
     pub block: Arc<Block>,
     pub leaves: Vec<Leaf>,
+    /// Those of pulls, each with its ledger, also if it was put off.
+    pub pulls: Vec<(LedgerId, Leaf)>,
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
@@ -141,15 +144,19 @@ impl World {
         }
         self.note_block_seen(hash);
         let Some(receipts) = self.host(seat).replica.app().receipts(&hash) else { return };
-        let (mut leaves, mut signers) = (Vec::new(), Vec::new());
+        let (mut leaves, mut pulls, mut signers) = (Vec::new(), Vec::new(), Vec::new());
         for (index, entry) in block.entries.iter().enumerate() {
             let Entry::Application(bytes) = entry else { continue };
             let Some(batch) = Batch::open(&self.network, seat.partition, bytes) else { continue };
             leaves.extend(receipts_of(&receipts, index).map(|receipt| receipt.leaf));
+            let all = (0..).map_while(|command| receipts.receipt(index, command)).map(|receipt| receipt.leaf);
+            pulls.extend(batch.owner.into_iter().cycle().zip(all.take_while(is_pull)));
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, signers, deciders: BTreeSet::new() });
+        self.chains
+            .blocks
+            .insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders: BTreeSet::new() });
     }
 
     /// A correct validator sends a vote.

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use chimera_inventory::Receipts;
-use chimera_ops::wire::Command;
-use chimera_ops::{Assurance, Author, BatchSigner, Move, Operation, Place, Reason, Receipt, Withdraw};
+use chimera_ops::wire::{Body, Command};
+use chimera_ops::{Advice, Assurance, Author, BatchSigner, Move, Operation, Place, Reason, Receipt, Withdraw};
 use chimera_types::{Entry, Hash, LedgerId, PartitionId};
 
 use crate::ageing::BALLAST;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
+use crate::pulling::is_pull;
 use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Verdict, ensure};
@@ -36,11 +37,11 @@ pub struct Clients {
     pub refused: BTreeMap<PartitionId, Entry>,
 }
 
-/// The receipts of one entry, unless it is ballast. An operation that was put off has none, and is sent again.
+/// The receipts of one entry, unless it is ballast or pulls. An operation that was put off has none, and is sent again.
 pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Receipt> {
     let all = (0..).map_while(move |command| receipts.receipt(entry, command));
     all.take_while(|receipt| !receipt.leaf.key.to_string().starts_with(BALLAST))
-        .filter(|receipt| !receipt.leaf.is_put_off())
+        .filter(|receipt| !receipt.leaf.is_put_off() && !is_pull(&receipt.leaf))
 }
 
 impl Clients {
@@ -118,7 +119,11 @@ impl World {
                 || self.processes[seat.process].hosts[&seat.partition].replica.is_joint()
             {
                 order.send_at = (self.now + self.dice.within(500 * MS..2 * SECOND)).next_multiple_of(SECOND);
-                let command = order.operation.compile(&self.network, None).expect("the workload is valid");
+                let mut command = order.operation.compile(&self.network, None).expect("the workload is valid");
+                if let Body::Book(bundle) = &mut command.body {
+                    let advice = self.processes[seat.process].hosts[&seat.partition].replica.app().advice_for(bundle);
+                    bundle.advice = advice.map(|advice| Advice { may_pull: self.dice.percent(50), ..advice }.into());
+                }
                 match batches.iter_mut().find(|(at, author, _)| *at == seat && *author == order.author) {
                     Some((.., commands)) => commands.push(command),
                     None => batches.push((seat, order.author.clone(), vec![command])),
@@ -176,7 +181,10 @@ impl World {
         let (draft, ledgers) = (&self.chains.blocks[&hash].block.header.draft, self.network.ledgers_of(seat.partition));
         let every = |entry| (0..).map_while(|command| receipts.receipt(entry, command)).collect::<Vec<_>>();
         let leaves = (0..receipts.entries().len()).filter(|_| draft.links.len() < ledgers.len()).flat_map(every);
-        for leaf in leaves.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled)) {
+        for leaf in leaves
+            .map(|receipt| receipt.leaf)
+            .filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled) && !is_pull(leaf))
+        {
             // Revoking one booking waits for a joint block, whether or not any is unsettled. It must still be answered.
             let sent = self.clients.orders.get(&leaf.key.to_string()).map(|order| &order.operation);
             if matches!(sent, Some(Operation::Revoke(revoke)) if revoke.booking.is_some()) && leaf.is_put_off() {

@@ -37,6 +37,11 @@ paths! {
     Closed,
     PoolRulesSet,
     RefusedByRule,
+    Pulled,
+    PulledWhileSolo,
+    /// A partition gave up some of an account's share of a cap.
+    QuotaPulled,
+    RefusedByCap,
     Revoked,
     /// A key got a second outcome, a week after its pools were retired.
     KeyPruned,

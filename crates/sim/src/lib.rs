@@ -20,6 +20,7 @@ mod gluttony;
 mod meddling;
 mod privacy;
 mod process;
+mod pulling;
 mod reads;
 mod restarts;
 mod retired;

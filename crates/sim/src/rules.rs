@@ -10,6 +10,7 @@ use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, Set
 
 use crate::books::{Unit, units_of};
 use crate::cast::KEYS;
+use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -31,6 +32,8 @@ struct Version {
     /// Of the one pool that has any.
     closed: Units,
     sale: PoolRules,
+    /// Whether the pool that can only be shared is.
+    shares: bool,
     /// The transfers that brought this version to the other partitions.
     sent: Vec<Sent>,
 }
@@ -94,6 +97,7 @@ impl Rules {
             retired_ms: BTreeMap::new(),
             closed: Units::default(),
             sale: PoolRules::default(),
+            shares: false,
             sent: Vec::new(),
         };
         Rules {
@@ -156,6 +160,10 @@ impl Rules {
                 };
                 Path::Closed
             }
+            Operation::SetRules(set) if set.pools == [SHARED] => {
+                next.shares = set.rules.shared;
+                Path::PoolRulesSet
+            }
             Operation::SetRules(set) => {
                 next.sale = set.rules;
                 Path::PoolRulesSet
@@ -171,6 +179,28 @@ impl Rules {
         };
         self.versions[usize::from(ledger)].push(next);
         Some(path)
+    }
+
+    /// The versions from the oldest that a side may have had in the block at `height` to the newest.
+    fn since(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> &[Version] {
+        let versions = &self.versions[usize::from(ledger)];
+        let oldest = &self.candidates(partition, ledger, height)[0];
+        &versions[versions.iter().position(|version| std::ptr::eq(version, oldest)).unwrap_or(0)..]
+    }
+
+    pub fn may_be_shared(&self, partition: PartitionId, height: Height, (ledger, pool, unit): Unit) -> bool {
+        let is_open = |rules: &Version| rules.closed.iter().all(|closed| closed != unit);
+        self.since(partition, ledger, height).iter().any(|rules| match POOLS[pool] {
+            SHARED => rules.shares,
+            other => other == RULED && rules.sale.shared && is_open(rules),
+        })
+    }
+
+    /// The highest cap that any partition may have had since a side's block at `height`, unless one may have had none.
+    pub fn loosest_cap(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> Option<u32> {
+        self.since(partition, ledger, height)
+            .iter()
+            .try_fold(0, |most, rules| Some(rules.sale.max_per_account?.max(most)))
     }
 
     /// The versions that a side may have had at some point in the block at `height`. Mostly that is one.
@@ -261,6 +291,9 @@ impl World {
         let (justified, path) = match verdict.reason {
             Some(Reason::MinPools | Reason::MaxHoldMs) if !deed.repeat => (may_any(&breaks), Path::RefusedByRule),
             _ if deed.repeat => return Ok(None),
+            Some(Reason::MaxPerAccount) => {
+                (may_any(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)
+            }
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),

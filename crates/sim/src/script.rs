@@ -230,6 +230,7 @@ impl World {
             |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
         let concerned = |order: &Order| (is_own(order) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
+        self.pulls.units.clear();
         self.await_transfers("P6: transfers arrive", ledger)?;
         partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
         self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
@@ -242,7 +243,7 @@ impl World {
         self.await_witnesses(home, ledger)?;
         let free = |name: &&str| {
             let pool = self.gateway(home).read_pool(View::Decided, ledger, name);
-            !pool.free.is_empty() && pool.rules.min_pools.is_none()
+            !pool.free.is_empty() && pool.rules.min_pools.is_none() && pool.rules.max_per_account.is_none()
         };
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let name = self.network.ledger(ledger).name.clone();
@@ -251,7 +252,11 @@ impl World {
         self.order(Operation::Book(Book { key: key.clone(), legs: vec![leg], ..Book::default() }));
         self.demand("P6: a unit is sold at home", |world| world.all_answered(|order| order.partition == home))?;
         let verdict = self.books.outcomes(&key).first().map(|leaf| &leaf.verdict);
-        ensure!(verdict.is_some_and(|verdict| verdict.reason.is_none()), "P6: {key} for a free unit got {verdict:?}");
+        let was_pulled = self.pulls.units.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, pool));
+        ensure!(
+            verdict.is_some_and(|verdict| verdict.reason.is_none()) || was_pulled,
+            "P6: {key} for a free unit got {verdict:?}"
+        );
         self.coverage.reach(Path::SoldAlone);
         Ok(())
     }
@@ -265,6 +270,7 @@ impl World {
             own.map_or(sound.contains(&order.partition), |ledger| rogue != Some(ledger))
         };
         self.demand("every operation is answered", |world| world.all_answered(promised))?;
+        self.demand("pulls are over", World::pulls_are_over)?;
         for &partition in &sound {
             let bundle = self.bundle(partition);
             self.order(Operation::Book(bundle));

@@ -43,6 +43,7 @@ impl World {
     }
 
     pub fn order_stock(&mut self) {
+        self.order_first_rules();
         for ledger in self.cast.ledgers() {
             for partition in self.partitions_of(ledger) {
                 let units = format!("{}-{}", stock_of(partition).start(), stock_of(partition).end());
@@ -62,7 +63,8 @@ impl World {
         let partition = self.any_partition();
         let ledger = self.dice.pick(self.network.ledgers_of(partition));
         match self.dice.below(100) {
-            0..62 => self.order_for_an_account(partition),
+            56..62 => return self.order_a_pull(ledger, partition),
+            0..56 => self.order_for_an_account(partition),
             62..65 => self.order_a_revocation(ledger, partition),
             65..72 => self.order_units_out(ledger, partition),
             72..80 => self.order_new_rules(ledger),
@@ -153,7 +155,9 @@ impl World {
                     min_pools: min_pools.then_some(2),
                     max_hold_ms: max_hold_ms.then_some(1_000),
                     cancel_until_ms: cancel_until_ms.then_some(1),
-                    ..PoolRules::default()
+                    shared: self.dice.percent(70),
+                    max_per_account: self.dice.pick(&[None, Some(1), Some(3), Some(6)]),
+                    sell_until_ms: None,
                 };
                 Operation::SetRules(SetRules { key, ledger, pools, rules, create: false })
             }

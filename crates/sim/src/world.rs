@@ -17,6 +17,7 @@ use crate::faults::Storm;
 use crate::gluttony::Feast;
 use crate::meddling::Meddling;
 use crate::process::{Process, ProcessId};
+use crate::pulling::Pulls;
 use crate::restarts::Restarts;
 use crate::rules::Rules;
 use crate::sabotage::Plot;
@@ -77,6 +78,7 @@ pub struct World {
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
+    pub pulls: Pulls,
     pub restarts: Restarts,
     pub rules: Rules,
     /// Some replica has read records back from its snapshot.
@@ -112,6 +114,7 @@ impl World {
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),
+            pulls: Pulls::default(),
             restarts: Restarts::default(),
             rules: Rules::new(&cast.network),
             read_cold: Arc::default(),

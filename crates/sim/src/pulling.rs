@@ -1,0 +1,131 @@
+//! Pulls of shared units and of quotas, which are sent once and never followed up, as by gateways that die.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_inventory::plan;
+use chimera_ops::wire::{Body, Command, Key, PoolDigest};
+use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Seniority, SetRules, Units};
+use chimera_types::{Draft, LedgerId, PartitionId};
+
+use crate::books::{Unit, units_of};
+use crate::cast::ACCOUNTS;
+use crate::workload::{POOLS, RULED, pool_named};
+use crate::world::{Micros, SECOND, World};
+use crate::{Path, Verdict, ensure};
+
+/// The pool that is shared from the start, in some runs.
+pub const SHARED: &str = POOLS[0];
+/// Pulls are dated this far back, so that they run out soon, and at the latest after that long.
+const AGE_MS: u64 = 22_000;
+const LIFE: Micros = 18 * SECOND;
+
+#[derive(Default)]
+pub struct Pulls {
+    /// Where each was to send its units, and until when it may take effect.
+    sent: BTreeMap<String, (PartitionId, Micros)>,
+    decided: BTreeSet<String>,
+    served: BTreeSet<String>,
+    /// The units that were pulled since this was last cleared.
+    pub units: BTreeSet<Unit>,
+}
+
+pub fn is_pull(leaf: &Leaf) -> bool {
+    leaf.notes.is_some_and(|notes| notes.op == OpKind::Pull)
+}
+
+impl World {
+    pub fn order_first_rules(&mut self) {
+        let ledgers = self.cast.ledgers().filter(|_| self.dice.percent(50)).collect::<Vec<_>>();
+        for ledger in ledgers {
+            let max_per_account = self.dice.pick(&[None, Some(2), Some(4)]);
+            for (pool, max_per_account) in [(SHARED, None), (RULED, max_per_account)] {
+                let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
+                let rules = PoolRules { shared: true, max_per_account, ..PoolRules::default() };
+                self.order(Operation::SetRules(SetRules {
+                    key,
+                    ledger,
+                    pools: vec![pool.into()],
+                    rules,
+                    create: true,
+                }));
+            }
+        }
+    }
+
+    /// Pulls what a new bundle would need if `home` had nothing on `ledger`, or else its account's quota.
+    pub fn order_a_pull(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
+        let (author, mut book) = (Author::Account(self.dice.pick(&ACCOUNTS[..2]).into()), self.bundle(home));
+        book.legs.iter_mut().for_each(|leg| leg.same_units = self.dice.percent(50));
+        let compiled = Operation::Book(book.clone()).compile(&self.network, None).expect("the workload is valid");
+        let Body::Book(bundle) = compiled.body else { unreachable!("a booking has a bundle") };
+        let now_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms;
+        let running = |at: &PartitionId| self.replica(self.gateway_seat(*at)).is_some();
+        let sources: Vec<_> = self.partitions_of(ledger).into_iter().filter(running).collect();
+        let asks: Vec<_> = if self.dice.percent(40) {
+            sources.into_iter().map(|at| (at, Ask::Quota(vec![(PoolDigest::of(RULED), 2)]))).collect()
+        } else {
+            let supply = |at| Some((at, self.replica(self.gateway_seat(at))?.app().shared_supply(&bundle, now_ms).0));
+            let others: Vec<_> = sources.into_iter().filter(|&at| at != home).filter_map(supply).collect();
+            let own = bundle
+                .choices
+                .iter()
+                .map(|leg| Some(if leg.ledger == ledger { Units::default() } else { Units::every() }));
+            let plan = plan(&bundle, &Vec::from_iter(own), &others, self.dice.below(3)).unwrap_or_default();
+            plan.into_iter().map(|((at, _), needs)| (at, Ask::Units(needs))).collect()
+        };
+        for (source, ask) in asks {
+            let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
+            let seniority = Seniority { since_ms: now_ms.saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
+            let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
+            let command = [Command { key: Key::new(&key).expect("it is short"), body }];
+            let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, &author)).flatten() else {
+                continue;
+            };
+            self.pulls.sent.insert(key, (home, self.now + LIFE));
+            (0..self.dice.pick(&[1, 1, 2])).try_for_each(|_| self.submit(seat, &author, place, &command))?;
+        }
+        self.order(Operation::Book(book)).author = author;
+        Ok(())
+    }
+
+    /// P3: a pull runs once, and takes only units of a shared pool that are there and that no booking holds.
+    pub fn enter_pull(&mut self, leaf: &Leaf, ledger: LedgerId, draft: &Draft) -> Verdict {
+        let (key, units) = (leaf.key.to_string(), units_of(leaf, ledger));
+        let &(to, _) = self.pulls.sent.get(&key).ok_or_else(|| format!("nobody sent {key}"))?;
+        self.pulls.decided.insert(key.clone());
+        if leaf.is_put_off() {
+            return Ok(());
+        }
+        ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
+        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft.partition, draft.height, *unit);
+        ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
+        self.books.take_out(&key, &units, draft.partition)?;
+        self.books.places.extend(units.iter().map(|&unit| (unit, to)));
+        self.coverage.reach(if units.is_empty() { Path::QuotaPulled } else { Path::Pulled });
+        if !units.is_empty() && draft.links.len() < self.network.ledgers_of(draft.partition).len() {
+            self.coverage.reach(Path::PulledWhileSolo);
+        }
+        self.pulls.units.extend(units);
+        Ok(())
+    }
+
+    pub fn pulls_are_over(&self) -> Verdict {
+        let is_open =
+            |(key, (_, until)): &(&String, &(_, Micros))| !self.pulls.decided.contains(*key) && self.now < *until;
+        self.pulls.sent.iter().find(is_open).map_or(Ok(()), |(key, _)| Err(format!("{key} may yet be served")))
+    }
+
+    /// A booking that has just been entered hasn't taken its account beyond a cap, counting every partition.
+    pub fn check_caps(&self, book: &Book, author: &Author, draft: &Draft) -> Verdict {
+        let ruled =
+            draft.links.iter().zip(&book.legs).filter(|(_, leg)| leg.pools == [RULED] && book.replaces.is_none());
+        for ledger in ruled.map(|(link, _)| link.set.ledger).filter(|_| self.cast.rogue.is_none()) {
+            let Some(cap) = self.rules.loosest_cap(draft.partition, ledger, draft.height) else { continue };
+            let own = self.books.bookings.values().filter(|own| own.author == *author && !own.lapsed.contains(&ledger));
+            let units = own.flat_map(|own| &own.units).filter(|unit| (unit.0, unit.1) == (ledger, pool_named(RULED)));
+            let units = BTreeSet::from_iter(units);
+            ensure!(units.len() <= cap as usize, "{} took {author:?} to {units:?}, and the cap is {cap}", book.key);
+        }
+        Ok(())
+    }
+}
