@@ -159,6 +159,7 @@ impl World {
         if expired {
             self.coverage.reach(Path::HoldExpired);
         }
+        let versions = self.rules.version_count(ledger);
         for (leaf, signer) in leaves.iter().zip(signers) {
             if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
@@ -185,7 +186,7 @@ impl World {
             }
         }
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
-            self.enter_pull(pull, ledger, draft)?;
+            self.enter_pull(pull, ledger, draft, versions)?;
         }
         let is_due = |order: &mut (_, _, _)| {
             committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height

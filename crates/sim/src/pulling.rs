@@ -89,7 +89,8 @@ impl World {
     }
 
     /// P3: a pull runs once, and takes only units of a shared pool that are there and that no booking holds.
-    pub fn enter_pull(&mut self, leaf: &Leaf, ledger: LedgerId, draft: &Draft) -> Verdict {
+    /// The ledger's rules had this many `versions` before the block.
+    pub fn enter_pull(&mut self, leaf: &Leaf, ledger: LedgerId, draft: &Draft, versions: usize) -> Verdict {
         let (key, units) = (leaf.key.to_string(), units_of(leaf, ledger));
         let &(to, _) = self.pulls.sent.get(&key).ok_or_else(|| format!("nobody sent {key}"))?;
         self.pulls.decided.insert(key.clone());
@@ -97,7 +98,7 @@ impl World {
             return Ok(());
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
-        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft.partition, draft.height, *unit);
+        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
         ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
         self.books.take_out(&key, &units, draft.partition)?;
         self.books.places.extend(units.iter().map(|&unit| (unit, to)));

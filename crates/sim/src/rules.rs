@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::{Author, Effect, Leaf, Operation, PoolRules, Reason, Sent, Units};
-use chimera_types::{Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
+use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::books::{Unit, units_of};
 use crate::cast::KEYS;
@@ -188,9 +188,16 @@ impl Rules {
         &versions[versions.iter().position(|version| std::ptr::eq(version, oldest)).unwrap_or(0)..]
     }
 
-    pub fn may_be_shared(&self, partition: PartitionId, height: Height, (ledger, pool, unit): Unit) -> bool {
+    pub fn version_count(&self, ledger: LedgerId) -> usize {
+        self.versions[usize::from(ledger)].len()
+    }
+
+    /// The ledger had `known` versions before the block, which on a base chain may itself make more.
+    pub fn may_be_shared(&self, draft: &Draft, known: usize, (ledger, pool, unit): Unit) -> bool {
+        let versions = &self.versions[usize::from(ledger)];
+        let oldest = (known - 1).min(versions.len() - self.since(draft.partition, ledger, draft.height).len());
         let is_open = |rules: &Version| rules.closed.iter().all(|closed| closed != unit);
-        self.since(partition, ledger, height).iter().any(|rules| match POOLS[pool] {
+        versions[oldest..].iter().any(|rules| match POOLS[pool] {
             SHARED => rules.shares,
             other => other == RULED && rules.sale.shared && is_open(rules),
         })
