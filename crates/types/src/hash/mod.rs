@@ -1,3 +1,7 @@
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod padded;
+
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
@@ -57,7 +61,7 @@ byte_string!(
 );
 
 /// The most messages that [`Hash::of_each`] hashes at once.
-pub const SIDE_BY_SIDE: usize = 32;
+pub const SIDE_BY_SIDE: usize = 64;
 
 impl Default for Hash {
     fn default() -> Hash {
@@ -91,13 +95,16 @@ impl Hash {
 
     /// Appends the SHA-256 of `prefix` and each message. They are hashed side by side, with the vector or hash
     /// instructions that the processor has. See journal/booking-cost.md.
-    pub fn of_each<'a>(prefix: &[u8], messages: impl IntoIterator<Item = &'a [u8]>, hashes: &mut impl Extend<Hash>) {
-        let (mut messages, mut group, mut digests) =
-            (messages.into_iter(), [&[][..]; SIDE_BY_SIDE], [[0; 32]; SIDE_BY_SIDE]);
+    #[inline]
+    pub fn of_each<'a, const PREFIX: usize>(
+        prefix: &[u8; PREFIX],
+        messages: impl IntoIterator<Item = &'a [u8]>,
+        hashes: &mut impl Extend<Hash>,
+    ) {
+        let (mut messages, mut digests) = (messages.into_iter(), [Hash::ZERO; SIDE_BY_SIDE]);
         loop {
-            let count = group.iter_mut().zip(&mut messages).map(|(slot, message)| *slot = message).count();
-            tape_sha256::hash_many_prefixed(prefix, &group[..count], &mut digests[..count]);
-            hashes.extend(digests[..count].iter().copied().map(Hash));
+            let count = padded::hash(prefix, &mut messages, &mut digests);
+            hashes.extend(digests[..count].iter().copied());
             if count < SIDE_BY_SIDE {
                 return;
             }
@@ -121,15 +128,12 @@ mod tests {
 
     #[test]
     fn hashing_side_by_side_agrees_with_hashing_one_by_one() {
-        let bytes: Vec<u8> = (0..700u32).map(|at| (at * at % 251) as u8).collect();
-        for (prefix, count, step) in
-            (0..70).flat_map(|count| [(0, count, 0), (1, count, 1), (12, count, 7), (1, count, 0)])
-        {
-            let messages = (0..count).map(|at| &bytes[at..][..count + at * step]);
-            let one =
-                |message| Hash(Sha256::new().chain_update(&bytes[..prefix]).chain_update(message).finalize().into());
+        let bytes: Vec<u8> = (0..2_000u32).map(|at| (at * at % 251) as u8).collect();
+        for (count, step) in (0..150).flat_map(|count| [0, 1, 7, 113].map(|step| (count, step))) {
+            let messages = (0..count).map(|at| &bytes[at..][..(count + at * step) % 1_300]);
+            let one = |message| Hash(Sha256::new().chain_update(b"pre").chain_update(message).finalize().into());
             let mut hashes = Vec::new();
-            Hash::of_each(&bytes[..prefix], messages.clone(), &mut hashes);
+            Hash::of_each(b"pre", messages.clone(), &mut hashes);
             assert_eq!(hashes, messages.map(one).collect::<Vec<_>>());
         }
     }
