@@ -220,9 +220,7 @@ impl Inventory {
         }
         let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
         let rules = self.sides[place.parts[0].slot].state.summary.rules;
-        // It is kept until the next snapshot, so it gets no room to spare.
-        let public =
-            Bytes::copy_from_slice(&encode(&Public { rules, sides: news, book: book_news, is_snapshot: false }));
+        let public = encode(&Public { rules, sides: news, book: book_news, is_snapshot: false }).into();
         let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
         // The book has all of this block's records, and a chunk that was set aside may be another branch's.
         let mut lists = std::mem::take(&mut self.history.lists);

@@ -119,7 +119,10 @@ impl Hash {
 
 /// The borsh encoding of `value`.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
+    // Growing the buffer would copy a block several times, and leave up to half of it unused.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
 }
 
 #[cfg(test)]
