@@ -121,7 +121,7 @@ No limit on time or events in an existing test was raised. The simulator's seeds
 | Simulator, the rest | It has one more clock skew, checks of block times, merges and disclosure, and more faults. Forged imports start from one in 32 of validators' decisions, for one in 8 of the fewer gateways'. |
 
 Peers on one machine use datagrams only when loss is injected. So the fault tests in `chimera/tests/faults.rs`, which inject
-none, run over TCP alone. The runs above with `--loss 1` cover datagrams.
+none, ran over TCP alone. The runs above with `--loss 1` cover datagrams, and so does a test that was added afterwards.
 
 ## Not checked
 

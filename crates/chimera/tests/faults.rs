@@ -5,8 +5,8 @@ use std::sync::{Mutex, PoisonError};
 
 use serde_json::Value;
 
-/// Passes `flags` to a run, which must have that many rounds and judge each of `promises`.
-fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) {
+/// Passes `flags` to a run, which must have that many rounds and judge each of `promises`. Returns its summary.
+fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) -> Value {
     static ONE_NETWORK: Mutex<()> = Mutex::new(());
     let _alone = ONE_NETWORK.lock().unwrap_or_else(PoisonError::into_inner);
     let scratch = tempfile::tempdir().unwrap();
@@ -30,12 +30,21 @@ fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) {
         assert!(summary["check"]["promises"][promise]["checks"].as_u64().unwrap() > 0, "{promise}: {stdout}");
     }
     assert!(!stdout.contains("never got a final answer"), "{stdout}");
+    summary
 }
 
 #[test]
 fn promises_hold_through_each_kind_of_fault() {
     let promises = ["held_once", "idempotent_keys", "justified_refusals", "moves", "fresh_reads", "token_reads"];
     run_faults(&["--rate", "40", "--fault-ms", "1500"], 13, &promises);
+}
+
+#[test]
+fn promises_hold_when_peers_talk_in_datagrams_and_some_are_lost() {
+    let faults = "kill-leader,pause,cut-region,wipe,kill-all";
+    let promises = ["held_once", "idempotent_keys", "moves", "fresh_reads"];
+    let summary = run_faults(&["--rate", "40", "--fault-ms", "1500", "--loss", "2", "--faults", faults], 5, &promises);
+    assert!(summary["datagram_bytes"].as_f64().unwrap() > 100_000.0, "{summary}");
 }
 
 #[test]

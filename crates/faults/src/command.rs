@@ -20,7 +20,7 @@ use crate::rounds::Scene;
 use crate::session::Session;
 use crate::summary::{Round, Summary};
 use crate::target::{Endpoint, Target};
-use crate::{audit, load};
+use crate::{audit, damage, load};
 
 const HISTORY_FILE: &str = "history.jsonl";
 
@@ -209,6 +209,10 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     match errands {
         Some(errands) => errands.audit(&mut summary, &mut rng).await?,
         None => summary.failures.extend(audit::run(&session, &mut rng).await),
+    }
+    for gateway in &session.target().gateways {
+        let sent = damage::metric(&session, gateway, "chimera_peer_datagram_sent_bytes_total").await;
+        summary.datagram_bytes += sent.unwrap_or(0.0);
     }
     session.close_history()?;
     Ok(summary)

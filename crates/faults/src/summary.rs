@@ -104,5 +104,7 @@ pub struct Summary {
     pub failures: Vec<String>,
     /// Stories that were not started because too many were unfinished.
     pub skipped_stories: u64,
+    /// What the gateways have sent in datagrams since their last start. Without loss, peers on one machine use none.
+    pub datagram_bytes: f64,
     pub check: chimera_check::Report,
 }
