@@ -33,6 +33,8 @@ impl World {
         *bytes = bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 1)).collect();
         let hashes: Vec<Hash> = block.entries.iter().map(Entry::hash).collect();
         block.header.draft.body = Rules::LATEST.body_digest(&hashes);
+        // The results depend on every byte of the entries. An inventory that takes the forgery gives the right ones.
+        block.header = self.rehearse(seat, block.header.draft.clone(), &block.entries).unwrap_or(block.header);
         self.chains.wrong_blocks.insert(block.header.hash());
         self.coverage.reach(Path::SignatureOverwritten);
         let proposal = self.signed(seat, original, block);
