@@ -35,3 +35,10 @@ processes with one key.
 Refusing every change that needs a newcomer would make `--force` a habit, since a ledger of one validator needs it for any
 change. So the command dials the newcomer itself. That also finds a wrong address, a config without the ledger and a missing
 `init`. One of the project's own tests turned out to end its ledger in the second way.
+
+## False refusals
+
+On a starved machine the last `validators set --require-overlap=false` of `lose-overlap` twice ended with a code other than 0 (seeds 771002 and 779002). The runner had dropped its
+output, and some twenty more runs didn't repeat it, so the cause is inferred. The command trusted one roll call, which waits a second, and it counts a member as absent if that
+is so in any partition. It asked again only for members that were catching up. Pausing two validators of four for two seconds gave such a refusal every time.
+A change that leaves the validators as they are needs the very quorum that decides it, and is no longer checked. For others the roll is called again, and a member counts if any call found it able.

@@ -1,5 +1,9 @@
 //! An operator's commands that could lock it out, end its ledger or lose a booking.
 
+use std::time::Duration;
+
+use rustix::process::Signal;
+
 use crate::common::*;
 use crate::site::*;
 
@@ -65,6 +69,22 @@ fn a_change_that_leaves_no_running_quorum_is_refused() {
     site.run("hotel", "validators rotate --ledger hotel --card next/c.card.json").exits(3);
     assert!(set(&site, "sound", 9).ok().out.contains("now has validator set 1"));
     site.book("b");
+}
+
+#[test]
+fn members_that_miss_one_roll_call_are_no_reason_to_refuse_a_change() {
+    let site = Site::up(&FOUR);
+    for change in ["--require-overlap", "d=2"] {
+        ["c", "d"].iter().for_each(|name| site.signal(name, Signal::STOP));
+        site.await_command("status", 0, "hotel has no quorum");
+        let words =
+            format!("validators set --ledger hotel {change} --genesis genesis.json --token-file ../hotel.token");
+        let (folder, words) = (site.path(""), format!("{words} --url http://{}", site.api(GATEWAY)));
+        let command = std::thread::spawn(move || run(&folder, words.split(' ')));
+        std::thread::sleep(Duration::from_secs(2));
+        ["c", "d"].iter().for_each(|name| site.signal(name, Signal::CONT));
+        command.join().unwrap().ok();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use chimera_gateway::status::{Absence, LedgerStatus, Status};
+use chimera_gateway::status::{Absence, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::limits::CARDS_MAX;
 use chimera_ops::{Operation, SetValidators, ValidatorChange};
@@ -20,6 +20,8 @@ use crate::commands::target::{Connection, Operator, Target};
 use crate::margins::{self, Pair};
 
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(15);
+/// Time for three roll calls.
+const SILENCE_WAIT_MAX: Duration = Duration::from_secs(7);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Draft {
@@ -27,6 +29,8 @@ pub struct Draft {
     ledger: String,
     key: String,
     status: Status,
+    /// The members whom an earlier status of this run showed able to vote.
+    able: Prospects,
     /// Each ledger's newest set, in the order of their ids. That of a ledger which the gateway doesn't see is empty.
     pub sets: Vec<Arc<ValidatorSet>>,
     own: usize,
@@ -36,26 +40,10 @@ pub fn member<'a>(set: &'a ValidatorSet, name: &str) -> Option<&'a Validator> {
     set.validators.iter().find(|validator| validator.card.name == name)
 }
 
-/// Gives the validators that the ledger's last change brought in a moment to catch up, if it needs them.
-async fn settled_status(connection: &Connection, ledger: &str) -> Result<Status> {
-    let deadline = Instant::now() + HANDOVER_WAIT_MAX;
-    loop {
-        let status = connection.status().await?;
-        let is_unsettled = |seen: &LedgerStatus| {
-            let catches_up = seen.validators.iter().any(|validator| validator.absence == Some(Absence::CatchingUp));
-            seen.name == ledger && catches_up && seen.validators.iter().any(|validator| !validator.safe_to_stop)
-        };
-        if !status.ledgers.iter().any(is_unsettled) || Instant::now() >= deadline {
-            return Ok(status);
-        }
-        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
-    }
-}
-
 impl Draft {
     pub async fn begin(by: &Operator) -> Result<Draft> {
         let (connection, ledger, key) = by.connect()?;
-        let (status, mut sets) = (settled_status(&connection, &ledger).await?, Vec::new());
+        let (status, mut sets) = (connection.status().await?, Vec::new());
         for first in connection.network.genesis().ledgers.iter().map(|ledger| &*ledger.set) {
             sets.push(match connection.sets_with(first.id.ledger, &status).await? {
                 Some(known) => known.latest(first.id.ledger).clone(),
@@ -64,7 +52,7 @@ impl Draft {
         }
         let own = usize::from(connection.ledger(&ledger)?.0);
         ensure!(!sets[own].validators.is_empty(), "the gateway doesn't follow {ledger}");
-        Ok(Draft { connection, ledger, key, status, sets, own })
+        Ok(Draft { connection, ledger, key, status, able: Prospects::new(), sets, own })
     }
 
     pub fn set(&self) -> &ValidatorSet {
@@ -78,6 +66,34 @@ impl Draft {
     /// An operation that changes nothing yet.
     pub fn change(&self) -> SetValidators {
         SetValidators { key: self.key.clone(), ledger: self.ledger.clone(), ..SetValidators::default() }
+    }
+
+    /// One roll call may miss members who are busy, or who are still taking up the last handover of any ledger. So while
+    /// the change needs members that seem absent, this calls the roll again for a while.
+    pub async fn await_members(&mut self, change: &SetValidators) -> Result<()> {
+        let (next, start) = (apply(self.set(), change)?, Instant::now());
+        while !change.validators.is_empty() && (self.unseen_partition().is_some() || self.misses_members(&next)) {
+            let mut seen =
+                self.status.ledgers.iter().filter(|seen| seen.name == self.ledger).flat_map(|l| &l.validators);
+            let catches_up = seen.any(|validator| validator.absence == Some(Absence::CatchingUp));
+            if start.elapsed() >= if catches_up { HANDOVER_WAIT_MAX } else { SILENCE_WAIT_MAX } {
+                break;
+            }
+            self.able.extend(self.members().into_iter().filter(|(_, why)| why.is_none()));
+            tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+            self.status = self.connection.status().await?;
+        }
+        Ok(())
+    }
+
+    fn misses_members(&self, next: &ValidatorSet) -> bool {
+        let mut prospects: Prospects = next.validators.iter().map(|v| (v.card.identity, None)).collect();
+        prospects.extend(self.members());
+        quorum::shortfall(next, &prospects).is_some()
+    }
+
+    fn unseen_partition(&self) -> Option<&str> {
+        unseen_partitions(&self.connection.network, self.set().id.ledger, &self.status).next()
     }
 
     /// Shows people the margins and warnings now, and returns them for the JSON at the end.
@@ -97,7 +113,8 @@ impl Draft {
     }
 
     fn members(&self) -> Prospects {
-        self.status.ledgers.iter().filter(|seen| seen.name == self.ledger).flat_map(quorum::of_members).collect()
+        let seen = self.status.ledgers.iter().filter(|seen| seen.name == self.ledger);
+        seen.flat_map(quorum::of_members).chain(self.able.clone()).collect()
     }
 
     /// A key that isn't in the ledger yet has to catch up before it votes.
@@ -113,7 +130,11 @@ impl Draft {
     /// Why the change, or one of its steps, could end the ledger. Those named in `unmade` are taken to be running.
     pub fn objection(&self, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
         let (network, ledger) = (&self.connection.network, self.set().id.ledger);
-        if let Some(unseen) = unseen_partitions(network, ledger, &self.status).next() {
+        // It takes a quorum of the same validators to decide such a change.
+        if change.validators.is_empty() {
+            return Ok(None);
+        }
+        if let Some(unseen) = self.unseen_partition() {
             return Ok(Some(format!("the gateway has no word of {unseen}, and so of who could vote there")));
         }
         let (mut set, mut prospects) = (self.set().clone(), self.members());

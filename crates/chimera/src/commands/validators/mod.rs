@@ -79,10 +79,11 @@ fn parse_weight(text: &str) -> Result<(String, u32)> {
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Set(args) => {
-            let draft = Draft::begin(&args.how.by).await?;
+            let mut draft = Draft::begin(&args.how.by).await?;
             let (validators, newcomers) = args.changes(&draft)?;
             let Args { min_margin, require_overlap, .. } = args;
             let change = SetValidators { validators, min_margin, require_overlap, ..draft.change() };
+            args.how.await_members(&mut draft, &change).await?;
             let preview = draft.preview(&change, args.how.by.target.json)?;
             if args.how.dry_run || newcomers.is_empty() {
                 return args.how.finish(&draft, change, &newcomers, preview).await;
@@ -93,10 +94,11 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             args.how.finish(&draft, args.start_newcomers(change, &newcomers)?, &[], preview).await
         }
         Command::Rotate { card, how } => {
-            let (card, draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
+            let (card, mut draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
             let weight = member(draft.set(), &card.name).with_context(|| draft.no_member(&card.name))?.weight;
             let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
             let change = SetValidators { validators, ..draft.change() };
+            how.await_members(&mut draft, &change).await?;
             let preview = draft.preview(&change, how.by.target.json)?;
             how.finish(&draft, change, &[], preview).await
         }
@@ -118,6 +120,10 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 }
 
 impl How {
+    async fn await_members(&self, draft: &mut Draft, change: &SetValidators) -> Result<()> {
+        if self.force { Ok(()) } else { draft.await_members(change).await }
+    }
+
     fn objection(&self, draft: &Draft, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
         if self.force { Ok(None) } else { draft.objection(change, unmade) }
     }
