@@ -54,8 +54,26 @@ A receiver keeps only a count of transfers, and not their hash chain, so raising
 A command to restore was the first idea. Marking the copy when it is made is safer, because then any way of putting it back is
 right.
 
+## Amid a change of validators
+
+The first version refused this case. Partitions can then be at three stages: on the old set, at an undecided handover, or on the new set.
+
+| Option | Why not, or why |
+|---|---|
+| One plan, with a chain of blocks up to one final epoch in every partition | A partition that hasn't handed over sends the newcomers no blocks, so they would sign what they can't execute. |
+| Always finish the change first, and then recover as usual | If the new set is healthy it starts selling at once, from a state that may have lost its last sales. |
+| Drop an undecided handover, and build on its parent | It may have been decided, and a second handover for one epoch ends the partition's bundles. |
+| **One block in each partition, signed by the set that it has reached** | Chosen. The entry names the next set, so a partition that is behind takes the base chain's with its repairs. It catches up with later epochs in the ordinary way. |
+
+An undecided handover can carry no repairs, so it gets a plan of its own. Signing it must not restore a lost validator's standing as other plans do: the next
+epoch may have begun, with votes that it has forgotten.
+
+The scenario `recovery-amid-handover` then found two forks, both older than this work. Signing overwrote the record of a 1b in the next epoch, which the acceptor now
+refuses. And a wiped validator got its standing back by signing *any* plan, even a stale one that its witnesses would never sign, while a real handover had long begun the next
+epoch. It now loses that standing again when it learns of another handover than the one it signed. Restoring it only on learning of the right one would have been simpler,
+but a backup that was made between the signature and the finish would then pass for intact.
+
 ## Not done
 
-Disks that are lost in the middle of a change of validators need a chain of handovers signed by different sets. The plan refuses
-that case. It also refuses a base chain that is older than a handover which others have verified: they would take any new line of
+The plan refuses a base chain that is older than a handover which others have verified: they would take any new line of
 handovers for a rival.

@@ -977,6 +977,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             return false;
         }
+        if salvage::has_signed_in_vain(&self.voter, &handover) {
+            self.rejoin.on_epoch_ended(ledger, true);
+            self.start_over();
+            voting!(self).log_votes();
+        }
         self.storage.log(Record::Handover(handover));
         if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
             let everyone = self.cx.members.everyone().clone();
@@ -1366,22 +1371,28 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.
+    ///
+    /// An anchor that is itself a handover takes no such block, and its own header is returned.
     pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
         self.on_quorums(self.cx.me, &anchor.quorums);
+        if anchor.next_set.is_some() {
+            return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
+        }
         let built = salvage::build(facts!(self), &mut self.app, ledger, anchor, entry)?;
         Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
     }
 
     /// Signs the decision of a block from [`Replica::build_recovery`]. The vote may leave only once the log is synced.
     ///
-    /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun.
+    /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun. But a handover that
+    /// was proposed before the loss may have been decided then, so a log that was lost stays so.
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
         let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
         let ledger = anchor.ballot.sets[0].ledger;
         if !self.voter.end_epoch(ledger, &ending) {
             return Err(salvage::LOCKED.into());
         }
-        self.rejoin.on_epoch_ended(ledger);
+        self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());
         voting!(self).log_votes();
         Ok(sign(&self.cx, statement))
     }

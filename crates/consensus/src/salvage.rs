@@ -1,19 +1,22 @@
 //! A replica's part in the recovery of a ledger that has lost too many disks to decide anything.
 //!
 //! The ledger's validators sign, by hand and outside any ballot, the decision of one handover block on top of the highest
-//! polka. Nothing here runs unless an operator's command calls it.
+//! polka, or of that polka's own block if it is a handover. Nothing here runs unless an operator's command calls it.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{
-    Application, Ballot, Block, Draft, Entry, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, Statement,
+    Application, Ballot, Block, Draft, Entry, Handover, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, Statement,
+    ValidatorSet,
 };
 
 use crate::Standing;
 use crate::acceptor::{Chains, Ending};
 use crate::executor::Built;
 use crate::facts::Facts;
+use crate::safety::tree::Node;
+use crate::safety::voter::Voter;
 
 pub(crate) const LOCKED: &str = "this validator is locked on a later block, or has signed another plan";
 
@@ -25,6 +28,8 @@ pub struct Anchor {
     pub time_ms: u64,
     /// The last block that is known to be decided.
     pub decided: Height,
+    /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
+    pub next_set: Option<Arc<ValidatorSet>>,
     /// The ballot in whose name the handover is signed.
     pub ballot: Ballot,
     /// The highest polka and decision, for a signer that hasn't seen them.
@@ -43,17 +48,29 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     if !chain.tree().extends(ledger, &block, &decided.1) || facts.is_on_dropped_fork(ledger) {
         return Err("the highest polka and the last decided block are on different forks".into());
     }
-    if node.child_link(ledger).is_none_or(|link| link.set != set) {
-        return Err("a change of validators was being decided".into());
+    let next_set = node.next_sets.iter().find(|next| next.id.ledger == ledger && next.id > set).cloned();
+    let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
+    if own_set.is_none_or(|link| link.set != set) {
+        return Err("the highest polka is not of the latest validators".into());
     }
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
     let quorums = chain.highest_quorums(ledger).cloned().collect();
-    Ok(Anchor { height, block, time_ms, decided: decided.0, ballot, quorums })
+    Ok(Anchor { height, block, time_ms, decided: decided.0, next_set, ballot, quorums })
 }
 
-/// Executes the block of `entry` on top of the plan's anchor, if that is this replica's too. Every signer gets the same.
+/// The block of the plan's anchor, if that is this replica's too.
+pub(crate) fn confirm<'a>(facts: Facts<'a>, ledger: LedgerId, planned: &Anchor) -> Result<&'a Node, String> {
+    let own = anchor(facts, ledger)?;
+    if (own.block, &own.ballot.sets, &own.next_set) != (planned.block, &planned.ballot.sets, &planned.next_set) {
+        let (planned, own) = (planned.height, own.height);
+        return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
+    }
+    facts.chain.tree().get(&own.block).ok_or("the block is gone".into())
+}
+
+/// Executes the block of `entry` on top of the plan's anchor. Every signer gets the same.
 pub(crate) fn build(
     facts: Facts,
     app: &mut dyn Application,
@@ -61,15 +78,10 @@ pub(crate) fn build(
     planned: &Anchor,
     entry: Entry,
 ) -> Result<Built, String> {
-    let own = anchor(facts, ledger)?;
-    if (own.block, &own.ballot.sets) != (planned.block, &planned.ballot.sets) {
-        let (planned, own) = (planned.height, own.height);
-        return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
-    }
-    let parent = facts.chain.tree().get(&own.block).ok_or("the block is gone")?;
+    let parent = confirm(facts, ledger, planned)?;
     let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
-    let (partition, height, settled) = (facts.cx.config.partition, own.height + 1, parent.draft().settled);
-    let mut draft = Draft { partition, height, links, time_ms: own.time_ms, settled, body: Hash::ZERO };
+    let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
+    let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
     let rules = Rules::for_new_block(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
     draft.body = rules.body_digest(&entry_hashes);
     let entries = vec![entry];
@@ -78,7 +90,7 @@ pub(crate) fn build(
     Ok(Built { block: Arc::new(Block { header, entries }), entry_hashes, execution })
 }
 
-/// The decision of a block from [`build`], and what the voter must allow before it is signed.
+/// The decision of a block from [`build`] or of the anchor itself, and what the voter must allow before it is signed.
 pub(crate) fn decision(
     facts: Facts,
     planned: &Anchor,
@@ -90,6 +102,14 @@ pub(crate) fn decision(
     let (highest, is_lost) = (facts.chain.polka(set.ledger), is_lost(facts, set.ledger));
     let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
     Ok((Statement { kind: Kind::TwoA, ballot: planned.ballot.clone(), height, block }, ending))
+}
+
+/// Whether a lost log got its standing back by signing another handover than this one. That rested on the next epoch not
+/// having begun, and this one may have begun it before the loss.
+pub(crate) fn has_signed_in_vain(voter: &Voter, handover: &Handover) -> bool {
+    let (old, record) = (handover.set.id.previous(), voter.record());
+    record.ended_blindly(old.ledger, old.epoch)
+        && record.votes(old.ledger).lock.is_some_and(|signed| signed.block != handover.header.hash())
 }
 
 /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.

@@ -173,7 +173,7 @@ impl Inventory {
             }
             Opened::Recovery(approved) => {
                 side.recover(&self.network, run.draft, &approved)?;
-                *next_set = Some(validators::successor(&side.summary.set, next_set));
+                *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
             Opened::Marker => {}
         }

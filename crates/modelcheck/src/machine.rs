@@ -182,19 +182,25 @@ impl<'a> Role<'a> {
         moves
     }
 
-    /// Signs a recovery, on the strength of any polka of its parent.
+    /// Signs a recovery, on the strength of any polka of its parent. A handover that a leader proposed needs its own polka.
     fn recover(&self, local: &Local, proposal: usize, ledger: LedgerId, is_lost: bool) -> Vec<Move> {
         let (world, Statement { ballot, height, block, .. }) = (self.world, &self.world.proposals[proposal]);
         let parent = world.chain(ledger, block).nth(1).map(|parent| parent.hash);
-        let polkas = world.proposals_of(ledger).filter(|(_, one_b)| Some(one_b.block) == parent);
+        let ordinary = || world.proposals_of(ledger).filter(|(p, _)| !world.scenario.recoveries.contains(p));
+        let was_proposed = ordinary().any(|(_, one_b)| one_b.block == *block);
+        let anchor = if was_proposed { Some(*block) } else { parent };
+        let polkas = ordinary().filter(|(_, one_b)| Some(one_b.block) == anchor);
         let polkas = polkas.map(|(p, one_b)| (Mark::of(one_b, ledger), world.full_polka(p)));
         let sign = |(highest, needs)| {
             let (mut next, epoch) = (local.clone(), ballot.sets[0].epoch);
             let ending = Ending { epoch, height: *height, block: *block, highest, decided: 0, is_lost, abandon: false };
-            next.rejoined.entry(ledger).or_insert(world.origin());
+            // It regains its standing only for an epoch that this very block begins.
+            if !was_proposed && is_lost {
+                next.rejoined.insert(ledger, *block);
+            }
             next.acceptor.end_epoch(ledger, &ending).then_some((Step::Vote(Kind::TwoA, proposal), needs, next))
         };
-        polkas.chain(parent.is_none().then_some((None, 0))).filter_map(sign).collect()
+        polkas.chain(anchor.is_none().then_some((None, 0))).filter_map(sign).collect()
     }
 
     fn has_marker(&self, ledger: LedgerId, block: &Hash) -> bool {

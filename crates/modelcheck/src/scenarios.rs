@@ -23,6 +23,7 @@ pub const QUICK: &[Entry] = &[
     ("recovery-with-one-witness", recovery_with_one_witness),
     ("recovery-with-a-liar", recovery_with_a_liar),
     ("joint-recovery", joint_recovery),
+    ("recovery-amid-handover", recovery_amid_handover),
 ];
 
 pub const LARGE: &[Entry] = &[
@@ -276,6 +277,24 @@ fn recovery_with_one_witness() -> Scenario {
 
 fn recovery_with_a_liar() -> Scenario {
     recovering("r s", "p q").byzantine("q").breaks(&[NoFork])
+}
+
+/// H hands over, and may have been decided and built on before the loss. Z is its rival.
+fn recovery_amid_handover() -> Scenario {
+    let sets = Scenario::default().set("A0", "p q r s").set("A1", "p q r s").wiping("r s");
+    let with_handover = |scenario: Scenario, (name, parent)| scenario.block(name, parent).handing_over_to("A1");
+    [("H", "A:origin"), ("R", "A:origin"), ("RZ", "A:Z")]
+        .into_iter()
+        .fold(sets.block("Z", "A:origin"), with_handover)
+        .block("N", "A:H")
+        .block("M", "A:H")
+        .ballot(0, 0, "A0", "H")
+        .ballot(1, 0, "A0", "Z")
+        .recovering("A0", "H R RZ", "p q")
+        .ballot(0, 0, "A1", "N M")
+        .keeps(&[NoFork])
+        .reaches("A:N")
+        .reaches("A:RZ")
 }
 
 /// A recovers alone, beside or on top of a bundle's block, while B goes on.

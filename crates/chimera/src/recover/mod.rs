@@ -1,7 +1,8 @@
 //! `chimera recover`: the way back for a ledger that has lost too many disks to decide anything.
 //!
 //! One validator makes a plan, the operator approves it, a quorum of validators sign it, and anyone finishes it. The
-//! signatures are the decision of one handover block in each of the ledger's partitions.
+//! signatures are the decision of one handover block in each of the ledger's partitions. Amid a change of validators a
+//! first plan may only finish that change, in the partitions that are behind.
 
 mod plan;
 mod runner;

@@ -10,7 +10,7 @@ use chimera_consensus::Anchor;
 use chimera_inventory::{Approved, Recovery, Repair};
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
-use chimera_types::{Entry, Hash, Identity, Network, PartitionId, Signature, ValidatorSet, encode};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
 
 use crate::commands::output::{pool_and_units, printable};
 
@@ -18,8 +18,11 @@ const HEADING: &[u8] = b"chimera recovery plan 1\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
+    /// The set whose epoch ends, and which signs.
+    pub set: Arc<ValidatorSet>,
+    pub next_set: Arc<ValidatorSet>,
     pub anchor: Anchor,
-    /// The ledger's validators whose logs are intact. Each must sign.
+    /// Its members whose logs are intact. Each must sign.
     pub witnesses: BTreeSet<Identity>,
     pub repair: Repair,
 }
@@ -28,8 +31,9 @@ pub struct Part {
 pub struct Plan {
     pub network: Hash,
     pub nonce: Hash,
-    /// The set whose epoch ends. The next has the same members.
-    pub set: Arc<ValidatorSet>,
+    pub ledger: LedgerId,
+    /// It only finishes a change of validators, and repairs nothing.
+    pub is_preliminary: bool,
     pub operators: Vec<Identity>,
     pub parts: BTreeMap<PartitionId, Part>,
     pub unheard: BTreeSet<Identity>,
@@ -49,12 +53,19 @@ impl PlanFile {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let file = bytes.strip_prefix(HEADING).and_then(|rest| borsh::from_slice::<PlanFile>(rest).ok());
         let file = file.with_context(|| format!("{} is not a recovery plan", path.display()))?;
-        let (plan, set) = (&file.plan, file.plan.set.id);
+        let plan = &file.plan;
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
-        let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&set.ledger));
-        let is_sound = !plan.parts.is_empty() && plan.parts.values().all(|part| part.anchor.ballot.sets == [set]);
+        let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&plan.ledger));
+        let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
+        let is_sound = |part: &Part| {
+            part.set.id.ledger == plan.ledger
+                && part.anchor.ballot.sets == [part.set.id]
+                && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
+                && (!plan.is_preliminary || part.repair == Repair::default())
+        };
+        let covers = if plan.is_preliminary { !named.is_empty() && named.is_subset(&own) } else { named == own };
         ensure!(
-            is_sound && own.eq(plan.parts.keys().copied()),
+            covers && !own.is_empty() && plan.parts.values().all(is_sound),
             "{} doesn't cover its ledger's partitions",
             path.display()
         );
@@ -65,10 +76,10 @@ impl PlanFile {
         write_file(path, &[HEADING, &encode(self)].concat(), PUBLIC, existing)
     }
 
-    pub fn entry(&self, partition: PartitionId) -> Result<Entry> {
+    pub fn approved(&self, partition: PartitionId) -> Result<Approved> {
         let approval = self.approval.as_ref().and_then(|(operator, each)| Some((*operator, *each.get(&partition)?)));
         let (operator, signature) = approval.context("the operator has not approved this plan")?;
-        Ok(Approved { recovery: self.plan.recovery(partition), operator, signature }.entry())
+        Ok(Approved { recovery: self.plan.recovery(partition), operator, signature })
     }
 }
 
@@ -84,39 +95,62 @@ pub fn is_quorum(set: &ValidatorSet, is_one: impl Fn(&Identity) -> bool) -> bool
     weights.filter(|(counts, _)| *counts).map(|(_, weight)| weight).sum::<u64>() >= chimera_trust::quorum(total)
 }
 
+/// The same validators in the next epoch.
+pub fn renewed(set: &ValidatorSet) -> Arc<ValidatorSet> {
+    Arc::new(ValidatorSet { id: set.id.next(), ..set.clone() })
+}
+
+/// The set that a recovery hands over to: the base chain's for that epoch, or if it has none yet, the same validators.
+pub fn due_after(set: &ValidatorSet, base_sets: &Sets) -> Result<Arc<ValidatorSet>, String> {
+    match base_sets.has_reached(set.id.next()) {
+        true => base_sets.get(set.id.next()).ok_or_else(|| format!("this validator lacks set {}", set.id.next().epoch)),
+        false => Ok(renewed(set)),
+    }
+}
+
+pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: impl Fn(&Identity) -> bool) -> String {
+    let cards = sets.into_iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
+    let names: BTreeSet<_> = cards.filter(|card| is_one(&card.identity)).map(|card| printable(&card.name)).collect();
+    if names.is_empty() { "none".into() } else { Vec::from_iter(names).join(", ") }
+}
+
+impl Part {
+    /// Whether no decided block can be missing.
+    pub fn is_witnessed(&self) -> bool {
+        is_in_every_quorum(&self.set, |validator| self.witnesses.contains(validator))
+    }
+}
+
 impl Plan {
     pub fn digest(&self) -> Hash {
         Hash::of("chimera/1/recovery-plan", self)
     }
 
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
-        let Part { anchor, repair, .. } = &self.parts[&partition];
-        Recovery { ledger: self.set.id.ledger, parent: anchor.block, plan: self.digest(), repair: repair.clone() }
-    }
-
-    pub fn names(&self, is_one: impl Fn(&Identity) -> bool) -> String {
-        let cards = self.set.validators.iter().map(|validator| &validator.card).filter(|card| is_one(&card.identity));
-        let names: Vec<_> = cards.map(|card| printable(&card.name)).collect();
-        if names.is_empty() { "none".into() } else { names.join(", ") }
+        let Part { anchor, repair, next_set, .. } = self.parts[&partition].clone();
+        Recovery { ledger: self.ledger, parent: anchor.block, plan: self.digest(), repair, next_set }
     }
 
     pub fn print(&self, network: &Network) {
-        let (ledger, epoch) = (&network.ledger(self.set.id.ledger).name, self.set.id.epoch);
-        println!("Plan {} ends epoch {epoch} of {ledger}. Compare that id with the other signers.", self.digest());
-        println!("Validators that didn't answer: {}.", self.names(|validator| self.unheard.contains(validator)));
+        let (ledger, sets) = (&network.ledger(self.ledger).name, self.parts.values().map(|part| &part.set));
+        let purpose = if self.is_preliminary { "finishes a change of the validators of" } else { "recovers" };
+        println!("Plan {} {purpose} {ledger}. Compare that id with the other signers.", self.digest());
+        println!("Validators that didn't answer: {}.", names(sets, |validator| self.unheard.contains(validator)));
         let mut doubts =
             vec!["A witness that lies, or whose disk is an old copy, may be hiding a decided block.".to_string()];
-        for (&partition, Part { anchor, witnesses, repair }) in &self.parts {
+        for (&partition, part @ Part { set, next_set, anchor, witnesses, repair }) in &self.parts {
             let (name, height) = (network.partition_name(partition), anchor.height);
             let time = jiff::Timestamp::from_millisecond(anchor.time_ms as i64).unwrap_or_default();
             println!(
                 "\n{name} keeps every block up to height {height}, of {time}. Those up to {} were decided.",
                 anchor.decided
             );
-            println!(
-                "  Witnesses, whose disks are intact and who must sign: {}.",
-                self.names(|v| witnesses.contains(v))
-            );
+            println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
+            if *next_set != renewed(set) {
+                println!("  The next has the validators of the unfinished change: {}.", names([next_set], |_| true));
+            }
+            let witnesses = names([set], |validator| witnesses.contains(validator));
+            println!("  Witnesses, whose disks are intact and who must sign: {witnesses}.");
             for (to, next) in &repair.sent {
                 let to =
                     network.partitions().find(|partition| partition == to).map_or("?", |to| network.partition_name(to));
@@ -128,8 +162,13 @@ impl Plan {
                     repair.strike.len()
                 );
             }
-            if is_in_every_quorum(&self.set, |validator| witnesses.contains(validator)) {
+            if part.is_witnessed() {
                 println!("  Every quorum had a witness, so no decided block is lost.");
+            } else if self.is_preliminary {
+                doubts.push(format!(
+                    "{name} may have dropped this handover after {time}, and decided other blocks. If the new validators \
+                     have a quorum of intact disks, the units that those blocks sold stay on sale."
+                ));
             } else if repair.withdraw_all {
                 doubts.push(format!(
                     "{name} may have decided blocks after {time}. Their bookings, cancellations and operator's changes are \

@@ -10,11 +10,11 @@ use chimera_consensus::Message;
 use chimera_node::roll::call_from_outside;
 use chimera_node::{Existing, Replica, read_key};
 use chimera_types::{
-    Committee, Handover, Hash, Header, Identity, Network, PartitionId, Quorum, SetId, Signers, ValidatorSet, Vote,
+    Committee, Handover, Hash, Header, Identity, Network, PartitionId, Quorum, Signers, ValidatorSet, Vote,
 };
 use serde::{Deserialize, Serialize};
 
-use super::plan::{Plan, PlanFile, is_quorum};
+use super::plan::{Part, PlanFile, due_after, is_quorum, names, renewed};
 use super::runner::{Canvasser, Runner};
 use crate::files::{self, PUBLIC};
 use crate::setup::genesis;
@@ -28,7 +28,8 @@ const FINISH_POLL: Duration = Duration::from_millis(250);
 struct SignatureFile {
     plan: Hash,
     validator: Identity,
-    parts: Vec<(Header, Vote)>,
+    /// For the partitions in whose present set it is.
+    parts: BTreeMap<PartitionId, (Header, Vote)>,
 }
 
 pub fn approve(path: &Path, genesis: &Path, key: Option<&Path>) -> Result<()> {
@@ -50,31 +51,39 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     let runner = Runner::start(config)?;
     let (network, me) = (runner.network.clone(), runner.identity);
     let file = PlanFile::read(path, &network)?;
-    let (plan, ledger) = (&file.plan, file.plan.set.id.ledger);
+    let (plan, ledger) = (&file.plan, file.plan.ledger);
     plan.print(&network);
-    let partitions = runner.partitions_of(ledger)?;
-    let entries = partitions.iter().map(|&partition| file.entry(partition)).collect::<Result<Vec<_>>>()?;
-    runner.canvass(&partitions)?;
+    runner.partitions_of(ledger)?;
+    let own: BTreeMap<_, _> = plan.parts.iter().filter(|(_, part)| part.set.weight_of(&me) > 0).collect();
+    ensure!(!own.is_empty(), "this key is in none of the validator sets that must sign");
+    let approvals = own.keys().map(|&&partition| file.approved(partition)).collect::<Result<Vec<_>>>()?;
+    runner.canvass(&Vec::from_iter(own.keys().copied().copied()))?;
     let mut headers = Vec::new();
-    for ((&partition, part), entry) in plan.parts.iter().zip(entries) {
-        let (anchor, set, is_witness) = (part.anchor.clone(), plan.set.clone(), part.witnesses.contains(&me));
+    for ((&&partition, &part), approved) in own.iter().zip(approvals) {
+        if part.anchor.next_set.is_none() {
+            ensure_next_set_is_due(&runner, part)?;
+        }
+        let Part { set, anchor, witnesses, .. } = part.clone();
         headers.push(runner.patiently(partition, move |replica: &mut Replica, _: &Canvasser| {
-            if *replica.sets().latest(ledger) != set || set.weight_of(&me) == 0 {
-                return Err("the plan's validator set is not the present one, or doesn't have this key".into());
+            if *replica.sets().latest(ledger) != set {
+                return Err("the plan's validator set is not the present one".into());
             }
-            if is_witness && replica.is_lost(ledger) {
+            if witnesses.contains(&me) && replica.is_lost(ledger) {
                 return Err("the plan counts on this validator as a witness, but its log is not intact".into());
             }
-            replica.build_recovery(ledger, &anchor, entry)
+            let header = replica.build_recovery(ledger, &anchor, approved.entry())?;
+            // A handover that was proposed before the loss has no entry whose execution would check this.
+            let is_approved = replica.app_mut().is_approved(&approved);
+            is_approved.then_some(header).ok_or("the ledger's operator has not signed this plan".into())
         })?);
     }
-    let mut parts = Vec::new();
-    for ((&partition, part), header) in plan.parts.iter().zip(headers) {
+    let mut parts = BTreeMap::new();
+    for ((&partition, part), header) in own.into_iter().zip(headers) {
         let (anchor, name) = (part.anchor.clone(), network.partition_name(partition));
         let signed = runner.on(partition, move |replica, _| {
             replica.sign_recovery(&anchor, &header, abandon).map(|vote| (header, vote))
         });
-        parts.push(signed?.map_err(|problem| anyhow!("{name}: {problem}"))?);
+        parts.insert(partition, signed?.map_err(|problem| anyhow!("{name}: {problem}"))?);
     }
     runner.stop()?;
     files::create(out, &files::json_text(&SignatureFile { plan: plan.digest(), validator: me, parts })?, PUBLIC)?;
@@ -82,37 +91,61 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     Ok(())
 }
 
-/// The handover that these validators have signed in the plan's `index`th partition.
+fn ensure_next_set_is_due(runner: &Runner, part: &Part) -> Result<()> {
+    let (set, planned) = (part.set.clone(), part.next_set.clone());
+    runner.patiently(runner.network.base_chain(set.id.ledger), move |replica: &mut Replica, _: &Canvasser| {
+        let is_due = planned == due_after(&set, replica.sets())?;
+        is_due.then_some(()).ok_or("the plan hands over to other validators than the base chain".into())
+    })
+}
+
+/// The handover that these validators have signed in one partition.
 fn add_up(
     network: &Network,
-    plan: &Plan,
-    index: usize,
     partition: PartitionId,
+    Part { set, next_set, witnesses, .. }: &Part,
     signed: &BTreeMap<Identity, SignatureFile>,
 ) -> Result<Handover> {
-    let committee = Committee::new(network.scheme(), vec![plan.set.clone()]);
-    let (mut signers, mut parts) = (Signers::none(committee.members().len()), Vec::<&(Header, Vote)>::new());
-    for (validator, file) in signed {
-        let seat = committee.index_of(validator).context("a signature is not by one of the ledger's validators")?;
-        let card = &committee.members()[seat].card;
-        let is_sound = |(header, vote): &&(Header, Vote)| {
-            parts.first().is_none_or(|(first, other)| first == header && other.statement == vote.statement)
-                && vote.signed_by(&card.vote_key, network, partition)
-        };
-        let part = file.parts.get(index).filter(is_sound);
-        parts
-            .push(part.with_context(|| format!("the signature of {} is wrong, or differs from the first", card.name))?);
+    let vote_of = |validator: &Identity| signed.get(validator)?.parts.get(&partition);
+    let has_signed = |validator: &Identity| vote_of(validator).is_some();
+    ensure!(is_quorum(set, has_signed), "these are no quorum: {}", names([set], has_signed));
+    let owing = names([set], |validator| witnesses.contains(validator) && !has_signed(validator));
+    ensure!(witnesses.iter().all(has_signed), "the plan rests on witnesses that have not signed: {owing}");
+
+    let committee = Committee::new(network.scheme(), vec![set.clone()]);
+    let (mut signers, mut votes) = (Signers::none(committee.members().len()), Vec::<&(Header, Vote)>::new());
+    for (seat, card) in committee.members().iter().map(|member| &member.card).enumerate() {
+        let Some(own @ (header, vote)) = vote_of(&card.identity) else { continue };
+        let is_sound = votes.first().is_none_or(|(first, other)| first == header && other.statement == vote.statement)
+            && vote.signed_by(&card.vote_key, network, partition);
+        ensure!(is_sound, "the signature of {} is wrong, or differs from the first", card.name);
+        votes.push(own);
         signers.insert(seat);
     }
     let signature =
-        network.scheme().aggregate(parts.iter().map(|(_, vote)| &vote.share)).context("a signature is wrong")?;
-    let set =
-        Arc::new(ValidatorSet { id: SetId { epoch: plan.set.id.epoch + 1, ..plan.set.id }, ..(*plan.set).clone() });
-    Ok(Handover {
-        set,
-        header: parts[0].0.clone(),
-        decision: Quorum::new(parts[0].1.statement.clone(), signers, signature),
-    })
+        network.scheme().aggregate(votes.iter().map(|(_, vote)| &vote.share)).context("a signature is wrong")?;
+    let (header, vote) = votes[0].clone();
+    Ok(Handover { set: next_set.clone(), header, decision: Quorum::new(vote.statement, signers, signature) })
+}
+
+/// Gives a handover to the set that signed it, until a quorum of that has it. They tell their successors.
+fn deliver(network: &Network, set: &Arc<ValidatorSet>, handover: Handover, start: Instant) -> Result<()> {
+    let (partition, cards) = (handover.header.draft.partition, Vec::from_iter(set.validators.iter().map(|v| &v.card)));
+    let (news, name) = (Message::Handovers(vec![Arc::new(handover)]), network.partition_name(partition));
+    loop {
+        let answers = call_from_outside(network, partition, &cards, Some(&news), CALL_WAIT_MAX)?;
+        let seat = |validator: &Identity| answers.get(validator).and_then(|(presence, _)| presence.seat(set.id.ledger));
+        let has_it = |validator: &Identity| seat(validator).is_some_and(|seat| seat.set > set.id);
+        if is_quorum(set, has_it) {
+            return Ok(());
+        } else if start.elapsed() > FINISH_WAIT_MAX {
+            bail!(
+                "in {name} only these have the new epoch: {}. Start the others, and repeat this",
+                names([set], has_it)
+            );
+        }
+        std::thread::sleep(FINISH_POLL);
+    }
 }
 
 pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
@@ -123,36 +156,16 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
         ensure!(file.plan == plan.digest(), "{} signs another plan", path.display());
         signed.insert(file.validator, file);
     }
-    let has_signed = |validator: &Identity| signed.contains_key(validator);
-    ensure!(is_quorum(&plan.set, has_signed), "these are no quorum: {}", plan.names(has_signed));
-    let is_owing = |validator: &Identity| {
-        !has_signed(validator) && plan.parts.values().any(|part| part.witnesses.contains(validator))
+    let add = |(&partition, part)| {
+        add_up(&network, partition, part, &signed).with_context(|| format!("in {}", network.partition_name(partition)))
     };
-    let owing = plan.set.validators.iter().any(|validator| is_owing(&validator.card.identity));
-    ensure!(!owing, "the plan rests on witnesses that have not signed: {}", plan.names(is_owing));
-    let add = |(index, &partition)| Ok((partition, add_up(&network, &plan, index, partition, &signed)?));
-    let handovers = plan.parts.keys().enumerate().map(add).collect::<Result<Vec<_>>>()?;
-
-    let cards: Vec<_> = plan.set.validators.iter().map(|validator| &validator.card).collect();
-    let (start, set) = (Instant::now(), plan.set.id);
-    for (partition, handover) in handovers {
-        let (news, name) = (Message::Handovers(vec![Arc::new(handover)]), network.partition_name(partition));
-        loop {
-            let answers = call_from_outside(&network, partition, &cards, Some(&news), CALL_WAIT_MAX)?;
-            let seat =
-                |validator: &Identity| answers.get(validator).and_then(|(presence, _)| presence.seat(set.ledger));
-            let has_it = |validator: &Identity| seat(validator).is_some_and(|seat| seat.set > set);
-            if is_quorum(&plan.set, has_it) {
-                break;
-            } else if start.elapsed() > FINISH_WAIT_MAX {
-                bail!(
-                    "in {name} only these have the new epoch: {}. Start the others, and repeat this",
-                    plan.names(has_it)
-                );
-            }
-            std::thread::sleep(FINISH_POLL);
-        }
+    let (handovers, start) = (plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?, Instant::now());
+    for (part, handover) in plan.parts.values().zip(handovers) {
+        deliver(&network, &part.set, handover, start)?;
     }
-    println!("A quorum has epoch {} in every partition. `chimera status` shows when they vote.", set.epoch + 1);
+    println!("A quorum has the new epoch in each of the plan's partitions. `chimera status` shows when they vote.");
+    if plan.parts.values().any(|part| part.next_set != renewed(&part.set)) {
+        println!("If the ledger still has no quorum then, make another plan.");
+    }
     Ok(())
 }

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chimera_consensus::Record;
+use chimera_store::{Durability, Store};
+use chimera_types::{Disk, Kind};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -55,6 +58,74 @@ impl Site {
 
     fn approve(&self, plan: &str, ledger: &str) -> Ran {
         self.local(&format!("recover approve {plan} --genesis genesis.json --key {ledger}.operator.key"))
+    }
+
+    /// Plans on the first of `signers`, and carries that through. Returns the plan in words.
+    fn recover(&mut self, plan: &str, signers: &[&str]) -> String {
+        let words = format!("recover plan --config {}.validator.toml --ledger hotel --out {plan}", signers[0]);
+        let shown = self.without(signers[0], &words).ok().out;
+        self.approve(plan, "hotel").ok();
+        signers.iter().for_each(|name| drop(self.sign(name, plan).ok()));
+        self.finish(plan, signers).ok();
+        shown
+    }
+
+    /// The validator loses only its folder of the shared partition.
+    fn lose_shared_partition(&mut self, name: &str) {
+        self.kill(name);
+        std::fs::remove_dir_all(self.path(&format!("data/{name}/hotel+rail.store"))).unwrap();
+        self.start(name);
+    }
+
+    /// Takes a stopped validator's base chain back to just before it learned that a handover was decided.
+    fn forget_handover(&self, name: &str) {
+        let path = self.path(&format!("data/{name}/hotel.store"));
+        let mut old = Store::open(&path, Durability::Lazy).unwrap();
+        let records = old.recovered().into_iter().map(|at| Record::read(&mut old, at).unwrap());
+        let mut handover = None;
+        let kept = records.take_while(|record| match record {
+            Record::Block(block) if !block.header.results.handovers.is_empty() => {
+                handover = Some(block.header.hash());
+                true
+            }
+            Record::Quorum(quorum) => quorum.statement.kind != Kind::TwoA || Some(quorum.statement.block) != handover,
+            _ => !matches!(record, Record::Handover(_)),
+        });
+        let kept: Vec<_> = kept.collect();
+        drop(old);
+        std::fs::remove_dir_all(self.path(&format!("data/{name}/hotel.handovers"))).unwrap();
+        let files = std::fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|file| !file.ends_with("owner.toml")).for_each(|file| std::fs::remove_file(file).unwrap());
+        let mut new = Store::open(&path, Durability::Synced).unwrap();
+        kept.iter().for_each(|record| _ = record.append_to(&mut new));
+        new.close().unwrap();
+    }
+
+    /// The hotel's validators lead one set further on its base chain than in the shared partition, which has stopped.
+    fn amid_a_change(change: &str) -> Site {
+        let mut site = Site::generate_with(&[("a", 1, 0), ("b", 1, 0), ("c", 1, 0), ("r", 0, 1)]);
+        site.first_start();
+        site.add_validator("new", "hotel", true);
+        site.book("bundle");
+        site.run("account", "book --key single hotel:home").ok();
+        site.lose_shared_partition("c");
+        // The command would wait for the shared partition.
+        let access = format!("--url http://{} --genesis genesis.json --token-file ../hotel.token", site.api(GATEWAY));
+        let words = format!("exec \"$0\" validators set --ledger hotel {change} --card new.card.json --force {access}");
+        site.spawn("change", site.shell("change", &words).stdout(Stdio::null()));
+        ["a", "b", "c", "new"].iter().for_each(|name| site.await_log(name, "a new validator set took over"));
+        site.kill("change");
+        site
+    }
+
+    /// Nothing is lost, both partitions sell and hand over again, and units cross between them.
+    fn check_is_whole(&self) {
+        assert_eq!(self.book("later")["holds"][0]["units"], json!([1]));
+        assert_eq!(self.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"], json!([1]));
+        assert_eq!([self.state("bundle", "hotel+rail"), self.state("single", "hotel")], ["booked", "booked"]);
+        self.run("hotel", "move --ledger hotel room --count 8 --from hotel+rail --to hotel").ok();
+        assert_eq!(self.free("room", "hotel"), units(2..10));
+        assert!(self.run("hotel", "validators set --ledger hotel new=2").ok().out.contains("Every partition"));
     }
 
     fn state(&self, key: &str, partition: &str) -> Value {
@@ -202,6 +273,44 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
     site.start("b");
     site.await_unready("b", "has blocks that a recovery has dropped");
     assert!(site.run("hotel", "status").ok().out.contains("hotel has no quorum"));
+}
+
+#[test]
+fn disks_are_lost_when_only_the_base_chain_has_changed_its_validators() {
+    let mut site = Site::amid_a_change("b=0 new=1");
+    site.await_log("new", "ready=true");
+    site.kill("c");
+    site.replace_disk("c", None);
+    let plan = "recover plan --config b.validator.toml --ledger hotel --out early";
+    assert!(site.without("b", plan).ok().out.contains("finishes a change"));
+    let plan = site.recover("hotel.plan", &["a", "b", "c", "new"]);
+    assert_eq!(plan.matches("no decided block is lost").count(), 2, "{plan}");
+    assert!(plan.contains("recovers hotel") && plan.contains("unfinished change: a, c, new."), "{plan}");
+    site.kill("b");
+    site.check_is_whole();
+}
+
+#[test]
+fn old_validators_finish_a_change_to_wholly_new_ones() {
+    let mut site = Site::amid_a_change("a=0 b=0 c=0 new=1");
+    site.without("new", "recover plan --config new.validator.toml --ledger hotel").fails_with("not in the present set");
+    assert!(site.recover("hotel.plan", &["a", "b", "c"]).contains("finishes a change"));
+    site.check_is_whole();
+}
+
+#[test]
+fn disks_are_lost_while_a_handover_is_undecided() {
+    let mut site = Site::amid_a_change("new=1 a=3 b=3 c=4");
+    [GATEWAY, "a", "b", "c", "new"].iter().for_each(|name| site.kill(name));
+    ["a", "b"].iter().for_each(|name| site.forget_handover(name));
+    ["a", "b"].iter().for_each(|name| site.start(name));
+    ["c", "new", GATEWAY].iter().for_each(|name| site.replace_disk(name, None));
+    let first = site.recover("first.plan", &["a", "b", "c"]);
+    assert!(first.contains("finishes a change") && !first.contains("hotel+rail keeps"), "{first}");
+    // It may have voted in the new epoch, and forgotten that.
+    let second = site.recover("second.plan", &["a", "b", "c"]);
+    assert!(second.contains("recovers hotel") && second.matches("must sign: a, b.").count() == 2, "{second}");
+    site.check_is_whole();
 }
 
 #[test]

@@ -107,8 +107,10 @@ impl Rejoin {
     }
 
     /// The log refuses every vote in the ledger's epoch from now on, so none that it lacks can matter.
-    pub fn on_epoch_ended(&mut self, ledger: LedgerId) {
-        if self.standing(ledger) == Standing::Lost {
+    pub fn on_epoch_ended(&mut self, ledger: LedgerId, may_have_voted_later: bool) {
+        if may_have_voted_later {
+            self.standings.insert(ledger, Standing::Lost);
+        } else if self.standing(ledger) == Standing::Lost {
             self.standings.insert(ledger, Standing::Starting);
         }
     }

@@ -100,13 +100,16 @@ impl Acceptor {
 
     /// Signs the handover `block` that ends a ledger's epoch after lost disks, and votes no more in that epoch.
     ///
-    /// The block's parent has the polka `highest`, and is or extends the block decided at height `decided`. A validator
+    /// The block's parent, or the block itself, has the polka `highest`, and is or extends the block decided at height `decided`. A validator
     /// whose log is intact is a *witness*: it refuses if it is locked on anything later. So if every quorum has a witness,
     /// no other block can have been decided, or ever be. It signs one such block, unless it is told to `abandon` that.
     pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending) -> bool {
         let &Ending { epoch, height, block, highest, decided, is_lost, abandon } = ending;
         let rank = (epoch, u32::MAX, u32::MAX - u32::from(is_lost));
-        let allowed = match self.votes(ledger).lock {
+        let Votes { voted, lock } = self.votes(ledger);
+        let allowed = match lock {
+            // The record of that vote would be lost.
+            _ if voted.is_some_and(|voted| voted.rank.0 > epoch) => false,
             Some(lock) if lock.rank >= (epoch, u32::MAX, 0) => lock.rank.0 == epoch && (abandon || lock.block == block),
             lock => is_lost || lock <= highest || lock.is_some_and(|lock| lock.height <= decided),
         };

@@ -3,7 +3,7 @@
 use chimera_consensus::{Message, Note, OpenError, Record, Repairs};
 use chimera_types::{Disk, Hash, Height, Kind};
 
-use crate::cluster::{A, Cluster, GATEWAY};
+use crate::cluster::{A, Cluster, GATEWAY, set};
 use crate::fakes::{Command, Flaw, MemoryDisk};
 use crate::is_ready;
 
@@ -47,6 +47,30 @@ fn with_only_an_uncertified_snapshot(certified: Height) -> Cluster {
     cluster.kill(0);
     cluster.disks[0].lose_records(|record| matches!(record, Record::Snapshot(own) if own.header.draft.height < next));
     cluster
+}
+
+#[test]
+fn signing_a_recovery_restores_no_standing_in_an_epoch_that_another_handover_began() {
+    let mut cluster = Cluster::base_chain(0..4);
+    cluster.load(100, |_, _| {});
+    let handover = || Command::NextSet(set(A, 1, 0..4));
+    cluster.submit(handover());
+    cluster.load(300, |_, _| {});
+    [2, 3].into_iter().for_each(|index| cluster.kill(index));
+    cluster.disks[3] = MemoryDisk::default();
+    cluster.start(3);
+    let anchor = cluster.replica(3).anchor(A).unwrap();
+    let header = cluster.replica(3).build_recovery(A, &anchor, handover().entry()).unwrap();
+    cluster.replica(3).sign_recovery(&anchor, &header, false).unwrap();
+    for _ in 0..2 {
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.run(10_000);
+        assert!(cluster.replica(3).is_lost(A) && !is_ready(&mut cluster, 3));
+    }
+    cluster.start(2);
+    cluster.run(10_000);
+    assert!(is_ready(&mut cluster, 3));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use chimera_ops::{Lot, Units};
-use chimera_types::{Hash, Identity, LedgerId, PartitionId, ValidatorSet};
+use chimera_types::{Hash, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 
 use super::Repair;
 use crate::Inventory;
@@ -41,9 +41,9 @@ pub struct Audit {
 }
 
 impl Census {
-    /// Whether another partition is known here to have gone on to a later set than this side's.
-    pub fn knows_of_later_set(&self) -> bool {
-        self.channels.values().any(|channel| channel.peer_sets.latest(self.set.id.ledger).id > self.set.id)
+    /// The set that each of the ledger's other partitions is known here to have reached.
+    pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
+        self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
     }
 }
 

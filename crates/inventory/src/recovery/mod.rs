@@ -7,9 +7,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, Units};
-use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, encode};
+use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode};
 
 pub use self::audit::{Audit, Census, reconcile};
+use crate::Inventory;
 use crate::channel::Item;
 use crate::pools::Change;
 use crate::side::Side;
@@ -43,10 +44,12 @@ pub struct Recovery {
     /// A digest of the whole plan.
     pub plan: Hash,
     pub repair: Repair,
+    /// The same validators again, or in a partition that has missed a change of them, the base chain's next set.
+    pub next_set: Arc<ValidatorSet>,
 }
 
 /// A recovery with its operator's signature. It takes a quorum's decision of its block to have any effect.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Approved {
     pub recovery: Recovery,
     pub operator: Identity,
@@ -66,7 +69,22 @@ impl Approved {
     }
 }
 
+impl Inventory {
+    /// Whether the ledger's operator, as of the recovery's parent, has signed it.
+    pub fn is_approved(&mut self, approved: &Approved) -> bool {
+        let Some(track) = self.slot(approved.recovery.ledger).map(|slot| &mut self.sides[slot]) else { return false };
+        let is_approved = track.seek(approved.recovery.parent) && track.state.accepts(&self.network, approved);
+        track.rest();
+        is_approved
+    }
+}
+
 impl Side {
+    fn accepts(&self, network: &Network, Approved { recovery, operator, signature }: &Approved) -> bool {
+        self.summary.authority.operators.contains(operator)
+            && network.scheme().signed(operator, &recovery.digest(network), signature)
+    }
+
     /// The free units that no unsettled block has freed, and so may leave.
     fn removable(&self, pool: u32) -> Units {
         let start = self.summary.unsettled_above(0).unwrap_or(u64::MAX);
@@ -75,13 +93,14 @@ impl Side {
     }
 
     pub(crate) fn recover(&mut self, network: &Network, draft: &Draft, approved: &Approved) -> Result<(), String> {
-        let Approved { recovery, operator, signature } = approved;
-        if !(matches!(draft.links[..], [link] if link.parent == recovery.parent)
-            && self.summary.authority.operators.contains(operator)
-            && network.scheme().signed(operator, &recovery.digest(network), signature))
-        {
+        let recovery = &approved.recovery;
+        if !(matches!(draft.links[..], [link] if link.parent == recovery.parent) && self.accepts(network, approved)) {
             return Err("the recovery is not for this block, or not signed by the ledger's operator".into());
         }
+        if recovery.next_set.id != self.summary.set.id.next() {
+            return Err("the recovery's set is not the next one".into());
+        }
+        recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         self.renumber_channels(repair);
         for Lot { pool, units } in &repair.strike {
