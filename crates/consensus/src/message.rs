@@ -128,6 +128,15 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it is dealt with as it comes and leaves nothing for a tick, unless it completes a quorum.
+    pub(crate) fn is_light(&self) -> bool {
+        match self {
+            Message::Vote(vote, _) => matches!(vote.statement.kind, Kind::OneB | Kind::TwoA),
+            Message::SealedPolka { .. } | Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Whether it is part of the ordinary work on blocks, under sets that are the latest. Others take a while to look up,
     /// and enclosed ones far longer.
     pub(crate) fn is_routine(&self, is_latest: impl Fn(&Ballot) -> bool) -> bool {

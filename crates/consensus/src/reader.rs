@@ -164,14 +164,16 @@ impl Reader {
         seats
     }
 
-    pub fn on_answer(&mut self, cx: &Context, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
+    /// Returns whether its round may now make reads fresh.
+    pub fn on_answer(&mut self, cx: &Context, from: Identity, id: u64, heights: &[(LedgerId, Height)]) -> bool {
         let committee = &cx.members.everyone().committee;
-        let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return };
+        let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return false };
         let is_answered = |(ledger, &weight)| weight == 0 || heights.iter().any(|(of, _)| of == ledger);
         if cx.ledgers().iter().zip(&member.weights).all(is_answered) {
             self.unanswered_since.remove(&from);
         }
         self.index.on_answer(cx, from, id, heights);
+        self.index.has_quorum_to_count(cx, id)
     }
 
     /// Answers a reader, and returns the no-op entries that this validator should offer.

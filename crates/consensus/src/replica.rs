@@ -66,6 +66,8 @@ pub struct Replica<A, D> {
     next_step: Duration,
     /// A step is due then too, unless a heartbeat comes first.
     look_at: Option<Duration>,
+    /// An input since the last tick has left work for one.
+    wants_tick: bool,
     /// A proposal whose execution waits until the driver has had a chance to send it on, and its sender.
     unfinished: Option<(Identity, Arc<Proposal>, Whole)>,
 
@@ -105,6 +107,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if is_known {
             self.detector.on_message(&self.cx, from);
         }
+        self.wants_tick |= !is_known || !message.is_light();
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
@@ -151,7 +154,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Ask { round } => self.on_ask(from, round),
-            Message::Answer { round, heights } => self.reader.on_answer(&self.cx, from, round, &heights),
+            Message::Answer { round, heights } => {
+                self.wants_tick |= self.reader.on_answer(&self.cx, from, round, &heights)
+            }
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
             Message::Timeouts(votes) => {
@@ -176,6 +181,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The connection to `peer` broke, or could not be made.
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
         self.set_clock(now);
+        self.wants_tick = true;
         if !self.knows(&peer) {
             return;
         }
@@ -188,7 +194,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Does whatever the inputs since the last tick, or the time, call for. Call it once in every turn.
+    /// Whether the inputs since the last tick call for another. If not, the deadline that it left still holds, and a
+    /// driver need only take the outputs.
+    pub fn wants_tick(&self) -> bool {
+        self.wants_tick
+    }
+
+    /// Does whatever the inputs since the last tick, or the time, call for.
     pub fn tick(&mut self, now: Now) {
         self.set_clock(now);
         self.finish_proposal();
@@ -220,6 +232,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
         self.look_at = self.cx.served().iter().filter_map(look_at).min();
+        self.wants_tick = false;
     }
 
     fn set_clock(&mut self, now: Now) {
@@ -714,7 +727,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.inform(from);
         }
         let is_repeated = *kind == Kind::Wish && self.aggregator.has_vote(&from, statement);
-        match self.gathering().count(from, &vote, macs) {
+        let (audit_at, sum) = (self.aggregator.deadline(), self.gathering().count(from, &vote, macs));
+        match sum {
             Sum::Unaudited(sum) => self.pass_on(&sum),
             Sum::Audited(cert) if *kind == Kind::Wish => self.on_timeout_quorum(cert),
             Sum::Audited(cert) => {
@@ -726,6 +740,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Sum::Short | Sum::Useless => {}
         }
+        self.wants_tick |= self.aggregator.deadline() != audit_at;
         if is_repeated {
             self.gathering().show_timeouts(statement);
         }
@@ -746,6 +761,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        // A leader's window may have opened.
+        self.wants_tick |= self.proposer.leads_any();
         self.proposer.on_quorum(&self.cx, &quorum.statement);
         if quorum.statement.kind == Kind::OneB {
             self.mempool.on_polka(&self.cx, &quorum.statement.block);
@@ -796,6 +813,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn learn(&mut self, cert: Verified) {
+        self.wants_tick = true;
         let (quorum, statement, signers) = (cert.quorum(), cert.statement(), cert.ledgers());
         if !self.storage.is_replaying() && rejoin::has_unlogged_vote(&self.cx, &self.voter, quorum) {
             self.on_unlogged_vote(statement);
@@ -1093,7 +1111,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn on_ask(&mut self, from: Identity, round: u64) {
         for no_op in self.reader.on_ask(facts!(self), &mut self.outbox, from, round) {
             if !self.mempool.contains(&no_op.hash()) {
-                _ = self.submit(no_op);
+                self.wants_tick |= self.submit(no_op).is_ok();
             }
         }
     }
@@ -1104,6 +1122,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes the result of a [`crate::SnapshotJob`], whose pieces are all durable.
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
         self.set_clock(now);
+        self.wants_tick = true;
         if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
             voting!(self).send(statement);
         }
@@ -1187,6 +1206,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             app,
             next_step: now.monotonic,
             look_at: None,
+            wants_tick: true,
             unfinished: None,
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),

@@ -7,7 +7,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
 
 use mio::event::Source;
@@ -34,19 +34,37 @@ const CALLED: u8 = 2;
 
 /// Makes an endpoint's current or next poll return. It costs a system call only if the endpoint is asleep.
 #[derive(Debug, Clone)]
-pub struct Waker(Arc<(AtomicU8, mio::Waker)>);
+pub struct Waker(Arc<Bell>);
+
+#[derive(Debug)]
+struct Bell {
+    state: AtomicU8,
+    has_work: AtomicBool,
+    sleeper: mio::Waker,
+}
 
 impl Waker {
+    /// Tells the endpoint's owner that there is work for it; see [`crate::Endpoint::take_call`].
     pub fn wake(&self) {
+        self.0.has_work.store(true, Ordering::Release);
+        self.interrupt();
+    }
+
+    /// Only ends the poll, for what the owner looks at after every one.
+    pub fn interrupt(&self) {
         if self.swap(CALLED) == ASLEEP
-            && let Err(error) = self.0.1.wake()
+            && let Err(error) = self.0.sleeper.wake()
         {
             tracing::error!(%error, "cannot wake a partition's thread");
         }
     }
 
     fn swap(&self, state: u8) -> u8 {
-        self.0.0.swap(state, Ordering::AcqRel)
+        self.0.state.swap(state, Ordering::AcqRel)
+    }
+
+    pub(crate) fn take_call(&self) -> bool {
+        self.0.has_work.swap(false, Ordering::AcqRel)
     }
 }
 
@@ -94,7 +112,8 @@ pub(crate) struct Poller {
 impl Poller {
     pub fn new() -> io::Result<Poller> {
         let (near, far) = (Poll::new()?, Poll::new()?);
-        let waker = Waker(Arc::new((AtomicU8::new(AWAKE), mio::Waker::new(near.registry(), WAKER)?)));
+        let sleeper = mio::Waker::new(near.registry(), WAKER)?;
+        let waker = Waker(Arc::new(Bell { state: AWAKE.into(), has_work: false.into(), sleeper }));
         let events = Events::with_capacity(EVENTS_PER_TURN_MAX);
         Ok(Poller { near, far, events, waker, far_delay: None, far_scanned: Time::ZERO, hurry_until: Time::ZERO })
     }

@@ -12,6 +12,7 @@ mod courier;
 mod data_dir;
 mod fate;
 mod files;
+mod frames;
 mod handle;
 mod hook;
 mod launcher;

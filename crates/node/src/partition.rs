@@ -10,10 +10,11 @@ use chimera_consensus::{History, Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, OsDirectory, Store};
-use chimera_types::{Hash, Identity, PartitionId, encode};
+use chimera_types::{Hash, Identity, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
+use crate::frames::Frames;
 use crate::launcher::Launcher;
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
@@ -36,6 +37,7 @@ pub(crate) struct Partition<H: Hook> {
     peers: Peers,
     keeper: Keeper,
     rations: Rations,
+    frames: Frames,
     storage: Storage,
     /// Only a validator has one.
     courier: Option<Courier>,
@@ -126,6 +128,7 @@ impl<H: Hook> Partition<H> {
             peers: Peers::new(launcher.config.seeds.clone()),
             keeper,
             rations: Rations::default(),
+            frames: Frames::default(),
             storage: Storage::start(shared.fate.clone(), endpoint.waker(), meters.clone())?,
             endpoint,
             courier: launcher.validates().then(|| Courier::new(shared.identity)),
@@ -151,7 +154,7 @@ impl<H: Hook> Partition<H> {
     fn repeat_turns(&mut self) -> Result<()> {
         let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
         while !self.launcher.shared.fate.has_ended() {
-            let unfinished = self.turn(&mut events)?;
+            let unfinished = self.turn()?;
             let now = self.started.elapsed();
             if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
                 tracing::info!("stopping: this validator is in none of the partition's ledgers");
@@ -161,32 +164,44 @@ impl<H: Hook> Partition<H> {
                 tracing::info!("starting afresh: a key is accepted again, or the snapshot on the disk is damaged");
                 return self.launcher.data.disown_mirror(self.id);
             }
-            let timeout = if unfinished { Duration::ZERO } else { self.deadline().saturating_sub(now) };
-            ArcMutexGuard::unlocked(&mut self.replica, || self.endpoint.poll(Some(timeout), &mut events))?;
+            let due = if unfinished { now } else { self.deadline() };
+            self.take_inputs_until(due, &mut events)?;
         }
         Ok(())
+    }
+
+    /// Returns as soon as an input calls for a turn. Most are votes, questions and finished syncs, which don't. The
+    /// thread wakes on cold caches, where a turn that finds nothing to do costs more than any of those.
+    fn take_inputs_until(&mut self, due: Duration, events: &mut Vec<Event>) -> Result<()> {
+        loop {
+            let until = self.storage.deadline(self.replica.disk_mut()).map_or(due, |write_at| write_at.min(due));
+            let timeout = until.saturating_sub(self.started.elapsed()) * u32::from(self.own_messages.is_empty());
+            ArcMutexGuard::unlocked(&mut self.replica, || self.endpoint.poll(Some(timeout), events))?;
+            let called = self.endpoint.take_call();
+            self.release_synced();
+            self.endpoint.flush();
+            self.take_inputs(events);
+            let news = self.handle_outputs()?;
+            if called || news || self.replica.wants_tick() || self.started.elapsed() >= due {
+                return Ok(());
+            }
+        }
     }
 
     fn now(&self) -> Now {
         read_clocks(self.started)
     }
 
-    fn deadline(&mut self) -> Duration {
+    fn deadline(&self) -> Duration {
         let courier = self.courier.as_ref().and_then(Courier::deadline);
-        let others = [self.hook.deadline(), courier, self.storage.deadline(self.replica.disk_mut())];
-        others.into_iter().flatten().fold(self.replica.deadline(), Duration::min)
+        [self.hook.deadline(), courier].into_iter().flatten().fold(self.replica.deadline(), Duration::min)
     }
 
     /// Returns whether work is left for another turn at once.
     ///
-    /// Outputs are handled after each of the three steps, so that a relayed block doesn't wait for its execution, nor
-    /// a vote for the clients' requests.
-    fn turn(&mut self, events: &mut Vec<Event>) -> Result<bool> {
-        self.release_synced();
-        self.endpoint.flush();
-        self.take_inputs(events);
-        self.handle_outputs()?;
-
+    /// Outputs are handled after the inputs and after each of the two steps here, so that a relayed block doesn't wait
+    /// for its execution, nor a vote for the clients' requests.
+    fn turn(&mut self) -> Result<bool> {
         let now = self.now();
         self.hook.collect(&mut self.replica, now);
         self.replica.tick(now);
@@ -204,7 +219,7 @@ impl<H: Hook> Partition<H> {
 
         self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);
-        Ok(news || served == REQUESTS_PER_TURN_MAX || !self.own_messages.is_empty())
+        Ok(news || served == REQUESTS_PER_TURN_MAX)
     }
 
     fn take_inputs(&mut self, events: &mut Vec<Event>) {
@@ -226,9 +241,12 @@ impl<H: Hook> Partition<H> {
         }
     }
 
-    fn receive(&mut self, from: Identity, frame: &[u8], now: Now) {
+    fn receive(&mut self, from: Identity, frame: &Bytes, now: Now) {
         match borsh::from_slice(frame) {
             Ok(message) => {
+                if matches!(message, Message::Proposal(_)) && self.replica.is_hub() {
+                    self.frames.keep(&message, frame);
+                }
                 if !self.rations.deliver(&mut self.replica, from, message, now) {
                     self.report.meters.peer_messages_dropped.inc();
                 }
@@ -282,7 +300,7 @@ impl<H: Hook> Partition<H> {
     fn send(&mut self, (to, message): Letter) {
         let (mut frame, lane) = (None, if matches!(message, Message::Piece(_)) { Lane::Bulk } else { Lane::Prompt });
         for &peer in to.iter().filter(|peer| **peer != self.identity) {
-            self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| Bytes::from(encode(&message))).clone());
+            self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| self.frames.encode(&message)).clone());
         }
         self.own_messages.extend(to.contains(&self.identity).then_some(message));
     }

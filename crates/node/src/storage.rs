@@ -69,7 +69,7 @@ impl Storage {
         let writer = fate.spawn("log".into(), move || {
             for job in queue {
                 own.run(job)?;
-                done.wake();
+                done.interrupt();
             }
             Ok(())
         })?;

@@ -92,6 +92,15 @@ impl ReadIndex {
         }
     }
 
+    /// Whether a ledger's quorum has answered a round that isn't fresh yet. Until then, counting it changes nothing.
+    pub fn has_quorum_to_count(&self, cx: &Context, id: u64) -> bool {
+        let mut counts = self.rounds.iter().filter(|round| round.id == id).flat_map(|round| &round.counts);
+        counts.any(|(&ledger, count)| {
+            let answered = count.covered + count.ahead.iter().map(|(_, weight)| weight).sum::<u64>();
+            answered >= cx.members.everyone().committee.quorum_of(ledger) && !self.is_fresh(id, ledger)
+        })
+    }
+
     /// Counts the answers that are decided here by now, and returns whether more reads are fresh.
     pub fn count(&mut self, cx: &Context, ledger: LedgerId, decided: Height) -> bool {
         // A new set answers only for the blocks after its handover, which its members may not even have heard of.

@@ -138,6 +138,11 @@ impl Endpoint {
         self.poller.waker().clone()
     }
 
+    /// Whether [`Waker::wake`] was called since the last time that this was asked.
+    pub fn take_call(&self) -> bool {
+        self.poller.waker().take_call()
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }
