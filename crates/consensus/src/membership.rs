@@ -117,7 +117,7 @@ impl Membership {
 
     /// Whether `peer` is in a ledger's latest set, or the one before.
     pub fn is_validator(&self, peer: &Identity) -> bool {
-        self.validators.contains(peer)
+        self.everyone.committee.index_of(peer).is_some() || self.validators.contains(peer)
     }
 
     /// Whether this replica was a validator of the partition, and is none now.

@@ -35,6 +35,8 @@ pub(crate) struct Placement {
     pub committee: Arc<Committee>,
     /// The best placed first.
     pub regions: Vec<Region>,
+    /// The rank of each seat's region.
+    ranks: Vec<usize>,
     pub on_one_host: bool,
     pub standbys: Standbys,
     /// This replica's keys with each member, made when it first votes.
@@ -85,7 +87,9 @@ impl Placement {
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
         let standbys = Standbys::new(network, &committee, &regions);
         let on_one_host = on_one_host(committee.members().iter().map(|member| &member.card));
-        Placement { on_one_host, standbys, committee, regions, seal_keys: OnceLock::new() }
+        let rank_of = |member: &Member| regions.iter().take_while(|region| region.name != member.card.region).count();
+        let ranks = committee.members().iter().map(rank_of).collect();
+        Placement { on_one_host, standbys, committee, regions, ranks, seal_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -106,11 +110,9 @@ impl Placement {
         };
         let turns = |steps: &[Option<usize>]| steps.iter().filter(|&&other| other == Some(rank)).count();
         let nth = cycle * turns(&CYCLE) + turns(&CYCLE[..step]);
-        // A region too small to fill its turns in a row shares them with the next ones.
-        let regions = self.regions.iter().cycle().skip(rank).take(self.regions.len());
-        let enough = self.regions[rank % self.regions.len()].members.len().max(2);
-        let candidates: Vec<_> = regions.flat_map(|region| &region.members).take(enough).collect();
-        *candidates[nth % candidates.len()]
+        // A region too small to fill its turns in a row shares them with the next one.
+        let [own, next] = [rank, rank + 1].map(|rank| &self.regions[rank % self.regions.len()].members);
+        *own.get(nth % own.len().max(2)).unwrap_or(&next[0])
     }
 
     pub fn is_standby(&self, member: &Identity) -> bool {
@@ -143,7 +145,6 @@ impl Placement {
 
     /// The rank of a member's region.
     pub fn region_of(&self, member: &Identity) -> Option<usize> {
-        let card = &self.committee.members()[self.committee.index_of(member)?].card;
-        self.regions.iter().position(|region| region.name == card.region)
+        self.committee.index_of(member).map(|seat| self.ranks[seat])
     }
 }

@@ -20,9 +20,18 @@ pub struct Committee {
     scheme: Scheme,
     sets: Vec<Arc<ValidatorSet>>,
     members: Vec<Member>,
+    /// The start of each member's identity, and all of their weights in a row. Every vote looks these up on cold caches,
+    /// where the members themselves would each be a miss.
+    prefixes: Vec<u64>,
+    weights: Vec<Weight>,
     totals: Vec<u64>,
     quorums: Vec<u64>,
     anchors: OnceLock<Vec<LedgerId>>,
+}
+
+/// It sorts as the identity does.
+fn prefix_of(identity: &Identity) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| identity.0[index]))
 }
 
 impl Committee {
@@ -39,7 +48,10 @@ impl Committee {
             totals.push(set.validators.iter().map(|v| u64::from(v.weight)).sum());
         }
         let quorums = totals.iter().copied().map(chimera_trust::quorum).collect();
-        Committee { scheme, sets, members: members.into_values().collect(), totals, quorums, anchors: OnceLock::new() }
+        let members: Vec<Member> = members.into_values().collect();
+        let prefixes = members.iter().map(|member| prefix_of(&member.card.identity)).collect();
+        let weights = members.iter().flat_map(|member| &member.weights).copied().collect();
+        Committee { scheme, sets, members, prefixes, weights, totals, quorums, anchors: OnceLock::new() }
     }
 
     pub fn sets(&self) -> &[Arc<ValidatorSet>] {
@@ -51,8 +63,10 @@ impl Committee {
     }
 
     pub fn index_of(&self, identity: &Identity) -> Option<usize> {
-        let index = self.members.partition_point(|member| member.card.identity < *identity);
-        self.members.get(index).filter(|member| member.card.identity == *identity).map(|_| index)
+        let prefix = prefix_of(identity);
+        let first = self.prefixes.partition_point(|&other| other < prefix);
+        let mut alike = (first..self.prefixes.len()).take_while(|&index| self.prefixes[index] == prefix);
+        alike.find(|&index| self.members[index].card.identity == *identity)
     }
 
     /// The weight that makes a quorum of one of the committee's ledgers.
@@ -72,8 +86,9 @@ impl Committee {
 
     fn ledgers_with(&self, members: impl Iterator<Item = usize>, enough: impl Fn(usize, u64) -> bool) -> Vec<LedgerId> {
         let mut sums = vec![0; self.sets.len()];
-        for member in members.filter_map(|index| self.members.get(index)) {
-            sums.iter_mut().zip(&member.weights).for_each(|(sum, &weight)| *sum += u64::from(weight));
+        for index in members.filter(|&index| index < self.members.len()) {
+            let weights = &self.weights[index * sums.len()..];
+            sums.iter_mut().zip(weights).for_each(|(sum, &weight)| *sum += u64::from(weight));
         }
         (0..sums.len()).filter(|&slot| enough(slot, sums[slot])).map(|slot| self.sets[slot].id.ledger).collect()
     }
