@@ -65,6 +65,7 @@ export type OperatorWrite = { ledger: string } & (
   | { op: "rotate_operator"; identities: string[] }
   | { op: "set_validators"; validators?: ValidatorChange[]; min_margin?: number; require_overlap?: boolean }
   | { op: "upgrade"; rules: number }
+  | { op: "approve"; approval: Record<string, unknown> }
 );
 
 export type Write = { key: string } & (MarketplaceWrite | OperatorWrite);

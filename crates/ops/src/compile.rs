@@ -133,6 +133,7 @@ impl Operation {
                 let units = units_or_every(op.units.as_ref())?;
                 Body::RevokePools { pools: digests(&op.pools), units, reason: op.reason.clone() }
             }
+            Operation::Approve(op) => Body::Approve(Box::new(op.approval.clone())),
             Operation::Upgrade(op) => Body::Upgrade { rules: op.rules },
             Operation::ReadPool(_)
             | Operation::ReadBooking(_)

@@ -11,6 +11,7 @@ mod compile;
 #[cfg(feature = "openapi")]
 mod constraints;
 mod cursor;
+mod directory;
 mod error;
 mod hash_text;
 mod leaf;
@@ -34,6 +35,7 @@ pub use compile::*;
 #[cfg(feature = "openapi")]
 pub use constraints::constrain;
 pub use cursor::*;
+pub use directory::*;
 pub use error::*;
 pub use leaf::*;
 pub use operation::*;

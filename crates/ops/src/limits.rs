@@ -83,6 +83,7 @@ table! {
     OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";
     VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";
     CARDS: 0..=CARDS_MAX, "cards";
+    PARTNERS: 0..=chimera_types::LEDGERS_PER_PARTITION_MAX - 1, "sets";
     MARGIN: 1..=MARGIN_MAX, "hundredths of a percent";
     PAGE: 1..=PAGE_MAX, "items";
     WAIT: 0..=WAIT_MS_MAX, "ms";

@@ -1,6 +1,8 @@
 //! The JSON shape of every operation.
 
-use chimera_types::{Card, Hash, Identity};
+use std::sync::Arc;
+
+use chimera_types::{Card, Hash, Identity, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
 /// Declares request bodies, which all reject unknown fields.
@@ -30,6 +32,7 @@ pub enum Operation {
     RotateOperator(RotateOperator),
     SetValidators(SetValidators),
     Upgrade(Upgrade),
+    Approve(Approve),
     Close(Close),
     Reopen(Close),
     SetRules(SetRules),
@@ -295,6 +298,35 @@ bodies! {
         pub rules: u32,
     }
 
+    /// Gives the ledger's approval to the network's next ledger or partition.
+    pub struct Approve {
+        pub key: String,
+        pub ledger: String,
+        pub approval: Approval,
+    }
+
+    /// What a base chain is told of an addition; see [`crate::Proposal`].
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+    pub struct Approval {
+        /// The addition's hash.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        pub addition: Hash,
+        /// That of the addition before, or of the genesis.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        pub previous: Hash,
+        /// The number of the new partition.
+        pub partition: u16,
+        /// The hash of this ledger's present validator set.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        pub set: Hash,
+        /// The sets of the ledgers that this one will share the partition with, if any.
+        #[cfg_attr(feature = "openapi", schema(value_type = Vec<Object>))]
+        pub partners: Vec<Arc<ValidatorSet>>,
+        /// Gives up the ledger's last approval, which was for an addition that others have not approved.
+        #[serde(default)]
+        pub replace: bool,
+    }
+
     #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
     pub struct ValidatorChange {
         pub name: String,
@@ -483,6 +515,7 @@ impl Operation {
             | Operation::SetRules(SetRules { key, ledger, .. })
             | Operation::Revoke(Revoke { key, ledger, .. })
             | Operation::Upgrade(Upgrade { key, ledger, .. })
+            | Operation::Approve(Approve { key, ledger, .. })
             | Operation::SetValidators(SetValidators { key, ledger, .. }) => Some((key, ledger)),
             _ => None,
         }

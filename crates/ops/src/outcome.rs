@@ -87,6 +87,10 @@ words! {
         SellUntilMs,
         CancelUntilMs,
         MaxPerAccount,
+        /// The addition names other validators than the ledger has now.
+        ValidatorsChanged,
+        /// The ledger has approved another addition in its place.
+        RivalAddition,
     }
 
     /// Whose decision makes an outcome final.
@@ -118,6 +122,7 @@ words! {
         Revoke,
         /// A gateway's own, on behalf of a booking. It has no certificate.
         Pull,
+        Approve,
     }
 
     /// What a cancellation or a confirmation did.

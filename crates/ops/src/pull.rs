@@ -95,12 +95,11 @@ impl Need {
 
 impl Pull {
     pub(crate) fn is_valid(&self, network: &Network, partition: PartitionId) -> bool {
-        let has_ledger = |at| network.partitions().contains(&at) && network.ledgers_of(at).contains(&self.ledger);
         let is_in_bounds = match &self.ask {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
         };
-        has_ledger(partition) && has_ledger(self.to) && is_in_bounds && self.work() <= BATCH_WORK_MAX as usize / 2
+        network.ledgers_of(partition).contains(&self.ledger) && is_in_bounds && self.work() <= BATCH_WORK_MAX as usize / 2
     }
 
     pub(crate) fn work(&self) -> usize {

@@ -31,6 +31,7 @@ pub(crate) fn operation<'de, D: Deserializer<'de>>(name: &str, body: D) -> Resul
         "rotate_operator" => Operation::RotateOperator(Deserialize::deserialize(body)?),
         "set_validators" => Operation::SetValidators(Deserialize::deserialize(body)?),
         "upgrade" => Operation::Upgrade(Deserialize::deserialize(body)?),
+        "approve" => Operation::Approve(Deserialize::deserialize(body)?),
         "close" => Operation::Close(Deserialize::deserialize(body)?),
         "reopen" => Operation::Reopen(Deserialize::deserialize(body)?),
         "set_rules" => Operation::SetRules(Deserialize::deserialize(body)?),

@@ -45,6 +45,7 @@ impl Operation {
                 strong_keys(&op.identities)
             }
             Operation::SetValidators(op) => check_validators(op),
+            Operation::Approve(op) => within("approval.partners", op.approval.partners.len(), PARTNERS),
             Operation::Upgrade(op) => match Rules::numbered(op.rules) {
                 Some(_) => Ok(()),
                 None => Err(OpError::invalid(

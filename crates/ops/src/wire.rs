@@ -289,6 +289,7 @@ pub enum Body {
         pools: Vec<String>,
         rules: PoolRules,
     },
+    Approve(Box<crate::Approval>),
 }
 
 /// The position of [`Body::Pull`].
@@ -418,6 +419,7 @@ impl Body {
             Body::SetRules { .. } | Body::CreateWithRules { .. } => OpKind::SetRules,
             Body::RevokeBooking { .. } | Body::RevokePools { .. } => OpKind::Revoke,
             Body::Pull(_) => OpKind::Pull,
+            Body::Approve(_) => OpKind::Approve,
         }
     }
 
@@ -501,12 +503,16 @@ impl Body {
                 PAIRING_WORK as usize * (1 + changes.iter().filter(|change| change.card.is_some()).count())
             }
             Body::Pull(pull) => pull.work(),
+            // Each partner's card takes a pairing, so a batch has room for only one of these.
+            Body::Approve(_) => BATCH_WORK_MAX as usize * 3 / 4,
             _ => 1_000,
         };
         (KEY + work) as u64
     }
 
     /// Whether it is within the limits, and something that an account (`None`) or an operator may ask here.
+    ///
+    /// Only the state can tell whether a partition that it sends to exists.
     pub fn is_valid(&self, network: &Network, partition: PartitionId, operator: Option<LedgerId>) -> bool {
         let ledgers = network.ledgers_of(partition);
         let Some(ledger) = operator else {
@@ -517,7 +523,6 @@ impl Body {
             };
         };
         let on_base = ledgers == [ledger];
-        let reaches = |to: &PartitionId| network.partitions().contains(to) && network.ledgers_of(*to).contains(&ledger);
         let picks = |pools: &[PoolDigest], amount: &Amount| {
             // A count beyond the size of a pool does no harm.
             POOLS.allows(pools.len())
@@ -526,8 +531,8 @@ impl Body {
         };
         match self {
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => false,
-            Body::Move { pools, amount, to } => picks(pools, amount) && reaches(to) && *to != partition,
-            Body::MoveAll { to, .. } => reaches(to) && *to != partition,
+            Body::Move { pools, amount, to } => picks(pools, amount) && *to != partition,
+            Body::MoveAll { to, .. } => *to != partition,
             Body::Withdraw { pools, amount } => picks(pools, amount),
             Body::RevokeBooking { account, reason, .. } => KEY.allows(account.len()) && REASON.allows(reason.len()),
             _ if !on_base => false,
@@ -543,7 +548,6 @@ impl Body {
                 POOLS.allows(pools.len())
                     && pools.iter().all(|name| POOL_NAME.allows(name.len()))
                     && RANGES.allows(units.runs().len())
-                    && reaches(to)
             }
             Body::Retire { pools } => POOLS.allows(pools.len()),
             Body::AdmitAccount { account, identities } => {
@@ -551,6 +555,7 @@ impl Body {
             }
             Body::LimitAccount { account, .. } | Body::SuspendAccount { account, .. } => KEY.allows(account.len()),
             Body::RotateOperator { identities } => OPERATOR_KEYS.allows(identities.len()),
+            Body::Approve(approval) => PARTNERS.allows(approval.partners.len()),
             Body::SetValidators { changes, .. } => VALIDATOR_CHANGES.allows(changes.len()),
             // So a ledger can consent only to rules that a quorum of its validators knows.
             Body::Upgrade { rules } => Rules::numbered(*rules).is_some(),

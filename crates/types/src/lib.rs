@@ -12,6 +12,7 @@ mod handover;
 mod hash;
 mod keys;
 pub mod merkle;
+mod network;
 mod proof;
 mod rules;
 mod seal;
@@ -30,6 +31,7 @@ pub use genesis::*;
 pub use handover::*;
 pub use hash::*;
 pub use keys::*;
+pub use network::*;
 pub use proof::*;
 pub use rules::*;
 pub use seal::*;
@@ -39,9 +41,9 @@ pub use views::*;
 pub use vote::*;
 pub use workers::*;
 
-/// A ledger's position in [`Genesis::ledgers`].
+/// A ledger's position in [`Network::ledgers`].
 pub type LedgerId = u8;
-/// A partition's position in [`Genesis::partitions`].
+/// A partition's position in [`Genesis::partitions`]. Added ones take the next numbers.
 pub type PartitionId = u16;
 /// The number of a ledger's validator set. The genesis holds set 0.
 pub type Epoch = u32;

@@ -1,0 +1,204 @@
+//! A network's ledgers and partitions: those of its genesis, and those that were added since.
+//!
+//! The list only grows, so an id keeps its meaning. Processes learn of an addition at different times, so executing a block
+//! may rest only on what was known when its own partition began.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::genesis::{check_cards, is_partition};
+use crate::{Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, Ledger, LedgerId, PartitionId, Scheme, ValidatorSet};
+
+/// One more partition: the base chain of a new ledger, or a partition that ledgers of the network share.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addition {
+    /// The hash of the addition before, or of the genesis.
+    pub previous: Hash,
+    pub partition: PartitionId,
+    /// Ascending.
+    pub ledgers: Vec<LedgerId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newcomer: Option<Ledger>,
+    /// The present validators of every ledger but the newcomer, by id. The partition starts with these.
+    pub sets: Vec<Arc<ValidatorSet>>,
+}
+
+impl Addition {
+    pub fn hash(&self) -> Hash {
+        Hash::of("chimera/2/addition", self)
+    }
+
+    /// Checks the newcomer's keys and cards, at a pairing each.
+    pub fn check_cards(&self, scheme: Scheme) -> Result<(), String> {
+        check_cards(self.newcomer.as_slice(), scheme)
+    }
+}
+
+/// A genesis and its additions, whose shapes were checked.
+#[derive(Debug, Clone)]
+pub struct Network {
+    genesis: Genesis,
+    id: Hash,
+    scheme: Scheme,
+    additions: Vec<Arc<Addition>>,
+    ledgers: Vec<Ledger>,
+    partitions: Vec<Vec<LedgerId>>,
+    partition_names: Vec<String>,
+}
+
+impl Network {
+    pub fn new(genesis: Genesis) -> Result<Arc<Network>, String> {
+        Network::with_scheme(genesis, Scheme::Bls)
+    }
+
+    pub fn with_scheme(genesis: Genesis, scheme: Scheme) -> Result<Arc<Network>, String> {
+        genesis.check_shape()?;
+        let (id, ledgers, partitions) =
+            (Hash::of("chimera/1/genesis", &genesis), genesis.ledgers.clone(), genesis.partitions.clone());
+        let partition_names = partitions.iter().map(|members| name_of(members, &ledgers)).collect();
+        Ok(Arc::new(Network { genesis, id, scheme, additions: Vec::new(), ledgers, partitions, partition_names }))
+    }
+
+    /// The next addition: a partition of `ledgers`, or else the base chain of a `newcomer`.
+    pub fn propose(&self, mut ledgers: Vec<LedgerId>, newcomer: Option<Ledger>, sets: Vec<Arc<ValidatorSet>>) -> Addition {
+        ledgers.extend(newcomer.as_ref().map(|newcomer| newcomer.set.id.ledger));
+        ledgers.sort_unstable();
+        Addition { previous: self.head(), partition: self.partitions().end, ledgers, newcomer, sets }
+    }
+
+    /// The network with one more partition. Whether the ledgers have approved it is for the caller to check.
+    pub fn with(&self, addition: Arc<Addition>) -> Result<Arc<Network>, String> {
+        let Addition { previous, partition, ledgers, newcomer, sets } = &*addition;
+        if (*previous, *partition) != (self.head(), self.partitions().end) || *partition == PartitionId::MAX {
+            return Err("the addition does not follow the network's last one".into());
+        }
+        if !sets.iter().map(|set| usize::from(set.id.ledger)).eq(0..self.ledgers.len()) {
+            return Err("an addition lists the validators of every ledger".into());
+        }
+        sets.iter().try_for_each(|set| set.check_shape())?;
+        let mut next = self.clone();
+        if let Some(newcomer) = newcomer {
+            if self.ledger_named(&newcomer.name).is_some() {
+                return Err(format!("the network has a ledger {} already", newcomer.name));
+            }
+            let id = self.ledgers.len() as LedgerId;
+            if self.ledgers.len() == LEDGERS_MAX || *ledgers != [id] {
+                return Err(format!("a new ledger comes with its base chain, and there are at most {LEDGERS_MAX}"));
+            }
+            newcomer.check_shape(id)?;
+            next.ledgers.push(newcomer.clone());
+        }
+        if !is_partition(ledgers, next.ledgers.len()) {
+            return Err(format!("a partition has 1 to {LEDGERS_PER_PARTITION_MAX} of the network's ledgers, each once"));
+        }
+        let name = name_of(ledgers, &next.ledgers);
+        if self.partition_of(ledgers).is_some() {
+            return Err(format!("the network has a partition {name} already"));
+        }
+        next.partition_names.push(name);
+        next.partitions.push(ledgers.clone());
+        next.additions.push(addition);
+        Ok(Arc::new(next))
+    }
+
+    /// The hash of the last addition, or else of the genesis.
+    pub fn head(&self) -> Hash {
+        self.additions.last().map_or(self.id, |addition| addition.hash())
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    pub fn scheme(&self) -> Scheme {
+        self.scheme
+    }
+
+    pub fn partitions(&self) -> std::ops::Range<PartitionId> {
+        0..self.partitions.len() as PartitionId
+    }
+
+    /// By id.
+    pub fn ledgers(&self) -> &[Ledger] {
+        &self.ledgers
+    }
+
+    /// The partitions that have this ledger.
+    pub fn partitions_of(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.partitions().filter(move |&partition| self.ledgers_of(partition).contains(&ledger))
+    }
+
+    /// Oldest first.
+    pub fn additions(&self) -> &[Arc<Addition>] {
+        &self.additions
+    }
+
+    /// The addition that brought in a partition, unless the genesis did.
+    pub fn addition_of(&self, partition: PartitionId) -> Option<&Arc<Addition>> {
+        self.additions.get(usize::from(partition).checked_sub(self.genesis.partitions.len())?)
+    }
+
+    /// The set that one of a partition's ledgers begins it with.
+    pub fn first_set(&self, partition: PartitionId, ledger: LedgerId) -> &Arc<ValidatorSet> {
+        let listed = self.addition_of(partition).and_then(|addition| addition.sets.get(usize::from(ledger)));
+        listed.unwrap_or(&self.ledger(ledger).set)
+    }
+
+    /// A ledger's set at the last addition, or else its first.
+    pub fn newest_set(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
+        self.first_set(self.partitions().end - 1, ledger)
+    }
+
+    /// Panics on an id that isn't from this network, like the other look-ups by id.
+    pub fn ledger(&self, id: LedgerId) -> &Ledger {
+        &self.ledgers[usize::from(id)]
+    }
+
+    pub fn ledgers_of(&self, partition: PartitionId) -> &[LedgerId] {
+        &self.partitions[usize::from(partition)]
+    }
+
+    pub fn partition_name(&self, partition: PartitionId) -> &str {
+        &self.partition_names[usize::from(partition)]
+    }
+
+    pub fn ledger_named(&self, name: &str) -> Option<LedgerId> {
+        self.ledgers.iter().position(|ledger| ledger.name == name).map(|id| id as LedgerId)
+    }
+
+    pub fn partition_named(&self, name: &str) -> Option<PartitionId> {
+        self.partition_names.iter().position(|known| known == name).map(|id| id as PartitionId)
+    }
+
+    /// The partition of exactly these ledgers, given in ascending order.
+    pub fn partition_of(&self, ledgers: &[LedgerId]) -> Option<PartitionId> {
+        self.partitions.iter().position(|known| known == ledgers).map(|id| id as PartitionId)
+    }
+
+    pub fn base_chain(&self, ledger: LedgerId) -> PartitionId {
+        self.partition_of(&[ledger]).expect("every ledger has a base chain")
+    }
+
+    /// What a partition's first blocks name as their parent.
+    pub fn origin(&self, partition: PartitionId) -> Hash {
+        Hash::of("chimera/1/origin", &(self.id, partition))
+    }
+
+    pub fn round_trip_ms(&self, from: &str, to: &str) -> Option<u32> {
+        self.genesis.round_trips_ms.get(from)?.get(to).copied()
+    }
+}
+
+/// The names of its ledgers, in alphabetical order.
+fn name_of(partition: &[LedgerId], ledgers: &[Ledger]) -> String {
+    let mut names: Vec<_> = partition.iter().map(|&id| ledgers[usize::from(id)].name.as_str()).collect();
+    names.sort_unstable();
+    names.join("+")
+}
