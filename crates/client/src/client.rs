@@ -23,7 +23,7 @@ const CATCH_UP_TURN_MAX: Duration = Duration::from_secs(1);
 pub struct Client {
     pub(crate) config: Arc<Config>,
     pub(crate) http: Http,
-    combiner: Combiner,
+    pub(crate) combiner: Combiner,
     /// Held while handovers are fetched, so that concurrent calls fetch them once.
     catching_up: Arc<tokio::sync::Mutex<()>>,
     /// The gateway that last gave a final answer.
@@ -80,7 +80,7 @@ impl Client {
         }
     }
 
-    /// Opens a stream, whose operations each carry a `T` of the caller's. A proxy that buffers requests stalls it.
+    /// Opens a stream, whose operations each carry a `T` of the caller's.
     pub fn stream<T>(&self) -> Stream<T> {
         Stream::new(self.clone())
     }

@@ -185,7 +185,7 @@ impl<T> Stream<T> {
         let count = self.gateways.len();
         let mut choices = (first_choice..first_choice + count).map(|choice| choice % count);
         let gateway = choices.find(|&choice| !self.gateways[choice].lost).unwrap_or(first_choice % count);
-        let line = self.link(gateway).write(&flight.call.json);
+        let line = self.link(gateway).write(&flight.call.json, attempt_time_max(&flight.call.request));
         self.gateways[gateway].flights.insert(line, flight);
     }
 
@@ -220,6 +220,7 @@ impl<T> Stream<T> {
                 Ok(())
             }
             Event::Lines(lines) => Lines::split(&lines).try_for_each(|line| self.on_line(id, line)),
+            Event::Answer(number, outcome) => self.on_answer(id, number, *outcome),
             Event::Checked(block) => self.on_checked(id, block),
             Event::Closed(end) => {
                 // A gateway that drains has answered these, and they need no other attempt.
@@ -236,8 +237,14 @@ impl<T> Stream<T> {
 
     fn on_line(&mut self, id: LinkId, line: &[u8]) -> Result<(), Error> {
         let (number, outcome) = self.client.http.outcome_in_line(id.gateway, line)?;
-        let flight = self.gateways[id.gateway].flights.remove(&number);
-        let flight = flight.ok_or_else(|| self.client.http.stray(id.gateway, line))?;
+        if !self.gateways[id.gateway].flights.contains_key(&number) {
+            return Err(self.client.http.stray(id.gateway, line));
+        }
+        self.on_answer(id, number, outcome)
+    }
+
+    fn on_answer(&mut self, id: LinkId, number: u64, outcome: Outcome) -> Result<(), Error> {
+        let Some(flight) = self.gateways[id.gateway].flights.remove(&number) else { return Ok(()) };
         let Gateway { link, unchecked, .. } = &mut self.gateways[id.gateway];
         if let Some((certificate, link)) = outcome.certificate.as_ref().zip(link.as_ref()) {
             let block = certificate.block;
