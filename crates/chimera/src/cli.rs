@@ -7,7 +7,7 @@ use chimera_node::DiskFailure;
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::commands::{accounts, bookings, control, feed, items, pools, rebalance, status, stock, validators, verify};
+use crate::commands::{accounts, bookings, control, directory, feed, items, pools, rebalance, status, stock, validators, verify};
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{demo, localnet, logging, recover, serve};
 
@@ -87,6 +87,15 @@ enum Command {
     /// Changes a ledger's validators, and rotates their keys
     #[command(subcommand)]
     Validators(validators::Command),
+    /// Adds a ledger to a running network
+    #[command(subcommand)]
+    Ledger(directory::LedgerCommand),
+    /// Adds a partition to a running network
+    #[command(subcommand)]
+    Partition(directory::PartitionCommand),
+    /// Approves a new ledger or partition, and installs it
+    #[command(subcommand)]
+    Directory(directory::Command),
     /// Shows the network's health, and whether a validator is safe to stop
     Status(status::Args),
 
@@ -159,6 +168,9 @@ impl Cli {
             Command::Account(command) => block_on(accounts::account(command)),
             Command::Operator(command) => block_on(accounts::operator(command)),
             Command::Validators(command) => block_on(validators::run(command)),
+            Command::Ledger(command) => block_on(directory::ledger(command)),
+            Command::Partition(command) => block_on(directory::partition(command)),
+            Command::Directory(command) => block_on(directory::run(command)),
             Command::Status(args) => block_on(status::run(args)),
             Command::Keygen(args) => keygen::run(args).map(Termination::report),
             Command::Genesis(args) => genesis::run(args).map(Termination::report),

@@ -34,7 +34,7 @@ pub struct Pair {
 /// `sets` holds one set for each ledger, in the order of their ids.
 pub fn pairs(network: &Network, sets: &[Arc<ValidatorSet>]) -> Vec<Pair> {
     let mut ids = BTreeSet::<(LedgerId, LedgerId)>::new();
-    for ledgers in &network.genesis().partitions {
+    for ledgers in network.partitions().map(|partition| network.ledgers_of(partition)) {
         ids.extend(ledgers.iter().flat_map(|&a| ledgers.iter().map(move |&b| (a, b))).filter(|(a, b)| a < b));
     }
     let pair = |(a, b): (LedgerId, LedgerId)| {

@@ -79,7 +79,7 @@ impl Timing {
         const SHARED_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(250);
         const INTERVAL_DEFAULT_MAX: Duration = Duration::from_millis(80);
         const BLOCKS_PER_TIMEOUT_MIN: u32 = 6;
-        let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
+        let sets = network.ledgers_of(partition).iter().map(|&ledger| network.first_set(partition, ledger));
         let cards: BTreeMap<_, _> = sets.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card)).collect();
         let least = Timing::default();
         let by_size = |each: Duration| (each * cards.len() as u32).clamp(least.block_interval, INTERVAL_DEFAULT_MAX);

@@ -25,6 +25,7 @@ mod workflows;
 
 mod router;
 
+mod growth;
 mod http;
 mod service;
 

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use chimera_node::{Node, Role, read_genesis};
+use chimera_node::{Node, Role, read_network};
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,7 +23,7 @@ use crate::http::tokens::Keyring;
 use crate::router::Router;
 use crate::service::Service;
 use crate::shared::{Authority, Phase, Shared, probe_disk};
-use crate::troubles;
+use crate::{growth, troubles};
 
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
@@ -45,7 +46,7 @@ pub struct Server {
 
 impl Server {
     pub fn gateway(config: &GatewayConfig) -> Result<Server> {
-        let network = read_genesis(&config.node.genesis)?;
+        let network = read_network(&config.node.genesis)?;
         let authority = Authority::of_gateway(config, &network)?;
         ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
         let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
@@ -54,7 +55,7 @@ impl Server {
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {
-        let network = read_genesis(&config.node.genesis)?;
+        let network = read_network(&config.node.genesis)?;
         let authority = Authority::of_validator(config, &network);
         Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Shared::new(network, authority)?)
     }
@@ -67,7 +68,7 @@ impl Server {
         shared: Shared,
     ) -> Result<Server> {
         let shared = Arc::new(shared);
-        let keyring = Keyring::open(&api.tokens, shared.network())?;
+        let keyring = Keyring::open(&api.tokens, shared.clone())?;
         let tls = api.tls.as_ref().map(listen::acceptor).transpose()?;
         let worker = |_| Builder::new_multi_thread().worker_threads(1).thread_name("api").enable_all().build();
         let workers: Vec<_> =
@@ -102,6 +103,13 @@ impl Server {
         workers[0].spawn(Listener { tls, router: routes, seats: seats.clone(), shared }.serve(listener, handles));
         tracing::info!(%address, "serving the API");
         Ok(Server { workers, node, address, router, seats })
+    }
+
+    /// From now on, takes on what is added to the directory. `config` is the file that the process was started from.
+    pub fn following_directory(self, config: PathBuf) -> Result<Server> {
+        let (router, node) = (self.router.clone(), self.node.handle());
+        std::thread::Builder::new().name("directory".into()).spawn(|| growth::follow_directory(router, node, config))?;
+        Ok(self)
     }
 
     /// Where the API listens.

@@ -36,10 +36,9 @@ impl<'a> ReadView<'a> {
         self.network.ledgers_of(self.partition)
     }
 
-    /// The ledger's other partitions.
+    /// The ledger's other partitions, as far as this one has channels to them and this process knows them.
     pub fn peers(self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        let network = self.network;
-        network.partitions().filter(move |&peer| peer != self.partition && network.ledgers_of(peer).contains(&ledger))
+        self.replica.app().peers(ledger).filter(move |peer| self.network.partitions().contains(peer))
     }
 
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.

@@ -79,6 +79,9 @@ impl Office<'_> {
         if let Some(first) = repeated(&self.side.keys, &found, &subject.operation) {
             return Ok(first);
         }
+        if self.side.unreached_by(body).is_some() {
+            return Err(Reason::Busy);
+        }
         let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
         let mut report = Report::default();
         answer.verdict.reason = self.apply(body, &mut report).err();
@@ -137,6 +140,7 @@ impl Office<'_> {
                 report.business.epoch = Some(self.next_set.insert(next.ok_or(Reason::InvalidValidators)?).id.epoch);
                 Ok(())
             }
+            Body::Approve(approval) => self.side.approve(approval),
             Body::Upgrade { rules } => {
                 self.broadcast(Item::Rules(*rules), report);
                 Ok(())
@@ -167,7 +171,7 @@ impl Office<'_> {
 
     /// Delivers an item to every partition of the ledger.
     pub fn broadcast(&mut self, item: Item, report: &mut Report) {
-        let peers: Vec<_> = self.side.summary.channels.keys().copied().collect();
+        let peers: Vec<_> = self.side.summary.peers().collect();
         peers.into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
     }
 

@@ -13,8 +13,9 @@ use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME, POOLS, REASON};
 use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME_BYTES_MAX};
 use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Units};
-use chimera_types::{Epoch, Hash, Identity, LedgerId, Network, PartitionId, Rules, Sets};
+use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Rules, Sets};
 
+use crate::opening::Introduction;
 use crate::pulls::Claim;
 use crate::quotas::{News, Round};
 use crate::side::Account;
@@ -52,6 +53,8 @@ pub enum Item {
     /// Follows a unit that was pulled.
     Claim(PoolDigest, u16, Claim),
     Quota(PoolDigest, Round, News),
+    /// Opens a channel to another of the ledger's partitions.
+    Open(Box<Introduction>),
 }
 
 impl Item {
@@ -64,6 +67,7 @@ impl Item {
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) => true,
+            Item::Open(introduction) => introduction.is_valid(),
             Item::Claim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
             Item::Close(Lot { pool, units }, _) => {
@@ -157,6 +161,7 @@ pub struct ChannelStatus {
     pub unacknowledged: u64,
     unacknowledged_bytes: u64,
     pub peer_epoch: Epoch,
+    is_open: bool,
 }
 
 impl Heads {
@@ -177,24 +182,26 @@ pub struct Channel {
     pub outbox: Arc<VecDeque<Transfer>>,
     /// The peer's last validator sets.
     pub peer_sets: Arc<Sets>,
+    /// See [`crate::opening`].
+    pub is_open: bool,
     /// A mirror has this in place of the outbox and the sets.
     mirrored: Option<ChannelStatus>,
 }
 
 impl Channel {
-    pub fn new(network: &Arc<Network>, peer: PartitionId) -> Channel {
+    pub fn new(peer_sets: Sets, is_open: bool) -> Channel {
         let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0, unproven: 0 };
-        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(Sets::new(network.clone(), peer)), mirrored: None }
+        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(peer_sets), is_open, mirrored: None }
     }
 
     pub fn status(&self, ledger: LedgerId) -> ChannelStatus {
         let (head, (unacknowledged, unacknowledged_bytes)) = (self.head, self.backlog());
         let peer_epoch = self.peer_sets.latest(ledger).id.epoch;
-        self.mirrored.unwrap_or(ChannelStatus { head, unacknowledged, unacknowledged_bytes, peer_epoch })
+        self.mirrored.unwrap_or(ChannelStatus { head, unacknowledged, unacknowledged_bytes, peer_epoch, is_open: self.is_open })
     }
 
     pub fn mirror(&mut self, status: ChannelStatus) {
-        (self.head, self.mirrored) = (status.head, Some(status));
+        (self.head, self.is_open, self.mirrored) = (status.head, status.is_open, Some(status));
     }
 
     /// The transfers and bytes that are unacknowledged.

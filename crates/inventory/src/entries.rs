@@ -88,15 +88,15 @@ impl<'a> Opened<'a> {
         }
     }
 
-    /// For a carried entry: whether it has something that this state lacks.
+    /// For a carried entry: whether it has something that this state lacks. Its channel may be yet to open.
     fn is_news(&self, side: &SideSummary) -> bool {
         match self {
             Opened::Import(import) => {
-                side.channels.get(&import.source()).is_some_and(|channel| import.is_news(channel, Rules::LATEST))
+                side.channels.get(&import.source()).is_none_or(|channel| import.is_news(channel, Rules::LATEST))
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
-                channel.is_some_and(|channel| !channel.peer_sets.has_reached(handover.set.id))
+                channel.is_none_or(|channel| !channel.peer_sets.has_reached(handover.set.id))
             }
             Opened::Handover(handover) => handover.set.id.epoch > side.set.id.epoch,
             Opened::Evidence(_, evidence) => {
@@ -112,7 +112,7 @@ impl<'a> Opened<'a> {
     fn is_ready(&self, network: &Network, side: &SideSummary) -> bool {
         match self {
             Opened::Import(import) => {
-                side.channels.get(&import.source()).is_some_and(|channel| import.is_ready(channel))
+                side.channels.get(&import.source()).is_some_and(|channel| import.is_ready(channel, &side.set))
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
@@ -244,10 +244,11 @@ impl Inventory {
         Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author)))
     }
 
-    /// The partition whose channel an operator's operation must wait for, because too much is unacknowledged there.
+    /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
     pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
-        let (channels, base) = (&self.side(ledger)?.state.summary.channels, self.network.base_chain(ledger));
-        channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == base)).map(|(&peer, _)| peer)
+        let side = &self.side(ledger)?.state;
+        let congested = side.summary.channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == side.base));
+        congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
     }
 
     /// Whether the batch just decoded would give authority to a key for which anybody can sign.

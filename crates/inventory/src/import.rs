@@ -8,7 +8,7 @@ use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    BLOCK_WORK_MAX, Entry, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, Sets, encode,
+    BLOCK_WORK_MAX, Entry, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, Sets, ValidatorSet, encode,
 };
 
 use crate::Inventory;
@@ -111,9 +111,13 @@ impl Import {
     }
 
     /// Whether the channel has the transfers before these, and the sets that signed the proof.
-    pub fn is_ready(&self, channel: &Channel) -> bool {
+    ///
+    /// A closed channel may hear of no handover for years, so only the side's `present` set can open it.
+    pub fn is_ready(&self, channel: &Channel, present: &Arc<ValidatorSet>) -> bool {
+        let is_present = |quorum: &Quorum| quorum.statement.ballot.sets.contains(&present.id);
         (self.transfers.is_empty() || self.first <= channel.head.received)
             && self.proof.quorums.iter().all(|quorum| channel.can_read(quorum))
+            && (channel.is_open || (channel.peer_sets.has(present) && self.proof.quorums.iter().all(is_present)))
     }
 
     pub fn is_proven(&self, channel: &Channel) -> bool {
@@ -136,7 +140,7 @@ impl Side {
     pub fn import(&mut self, network: &Network, import: Import, checks: Checks) {
         let (rules, from_base) = (self.summary.rules, import.source() == network.base_chain(self.ledger));
         let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
-        if !(import.is_news(channel, rules) && import.is_ready(channel)) {
+        if !(import.is_news(channel, rules) && import.is_ready(channel, &self.summary.set)) {
             return;
         }
         if checks == Checks::All && !import.is_proven(channel) {
@@ -146,6 +150,9 @@ impl Side {
         channel.acknowledge(import.head.received);
         let known = channel.head.received.saturating_sub(import.first) as usize;
         channel.head.received += import.transfers.len().saturating_sub(known) as u64;
+        if !channel.is_open {
+            self.welcome(import.source());
+        }
         for mut item in import.transfers.into_iter().skip(known).flatten() {
             if rules.refuses_weak_keys() {
                 item.drop_weak_keys();
@@ -200,6 +207,7 @@ impl Side {
                 pool.for_each(|pool| self.summary.v2.pulls.note_arrival((pool, unit), claim.clone(), pools.time_ms));
             }
             Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
+            Item::Open(introduction) => self.meet(*introduction),
             Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }
     }
@@ -257,9 +265,10 @@ impl Inventory {
         self.channel_for(export).is_some_and(differs)
     }
 
-    /// Whether the export has more handovers for this partition than [`Inventory::imports`] gives at once.
+    /// Whether the export has more handovers for this partition than [`Inventory::imports`] gives at once, or its channel
+    /// has yet to open here.
     pub fn lags_behind(&self, export: &Export) -> bool {
-        self.channel_for(export).is_some_and(|channel| Page::new(export.ledger, &export.sets, channel).is_partial())
+        self.channel_for(export).is_none_or(|channel| Page::new(export.ledger, &export.sets, channel).is_partial())
     }
 
     /// The next entries, in order, that bring this partition up to date with an export. Often there are none.

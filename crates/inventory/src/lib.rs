@@ -18,6 +18,7 @@ mod lapses;
 mod lifecycle;
 mod live;
 mod market;
+mod opening;
 mod overdue;
 mod packed;
 mod peer_sets;
@@ -160,6 +161,15 @@ impl Inventory {
         roles: Vec<(Author, Identity)>,
     ) -> Inventory {
         Inventory { mirror: Some(Mirror::new(roles)), ..Inventory::new(network, partition, config) }
+    }
+
+    /// Takes in a network that has grown. That gives names to reads, and has no effect on the state.
+    pub fn learn_of(&mut self, network: Arc<Network>) {
+        self.network = network;
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
     }
 
     fn empty_state(network: &Arc<Network>, partition: PartitionId, config: &Config) -> (Book, Vec<Side>) {

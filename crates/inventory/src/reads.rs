@@ -121,6 +121,11 @@ impl Inventory {
         validators::lacks_overlap(self.sides.iter().map(|side| &*side.decided().summary.set))
     }
 
+    /// The partitions to which the ledger has decided to open its channels from here.
+    pub fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
+    }
+
     pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
         self.channel_in(View::Decided, ledger, peer)
     }

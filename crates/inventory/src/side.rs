@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, ValidatorSet};
+use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
 
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
@@ -51,6 +51,8 @@ pub struct SideV2 {
     pub retired_ms: u64,
     /// The number of the newest rules that the ledger has consented to, or 0.
     pub consent: u32,
+    /// On a base chain, the last addition to the network that the ledger has approved, and the partition that it adds.
+    pub approved: Option<(PartitionId, Hash)>,
     /// Of the operator's keys.
     pub pruned: Pruned,
     /// The pools that a recovery has taken off sale.
@@ -93,6 +95,8 @@ pub struct SideMark {
 }
 
 pub struct Side {
+    /// As it was when the side was made.
+    pub network: Arc<Network>,
     pub ledger: LedgerId,
     pub partition: PartitionId,
     /// The ledger's base chain.
@@ -135,28 +139,42 @@ impl SideSummary {
 
 impl Side {
     pub fn new(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId, config: &Config) -> Side {
-        let genesis = network.ledger(ledger);
+        let (genesis, base) = (network.ledger(ledger), network.base_chain(ledger));
         let account = |&identity| Account { identities: vec![identity], ..Account::default() };
         let accounts = genesis.accounts.iter().map(|(name, identity)| (name.clone(), account(identity))).collect();
-        let peers =
-            network.partitions().filter(|&peer| peer != partition && network.ledgers_of(peer).contains(&ledger));
+        // A partition that was added trusts no key until its base chain has sent the present ones.
+        let authority = match partition == base || network.addition_of(partition).is_none() {
+            true => Authority { operators: vec![genesis.operator], accounts },
+            false => Authority { operators: Vec::new(), accounts: BTreeMap::new() },
+        };
         let summary = SideSummary {
             rules: Rules::default(),
             v2: SideV2::default(),
             book: network.origin(partition),
             settled: 0,
             unsettled: Vec::new(),
-            authority: Arc::new(Authority { operators: vec![genesis.operator], accounts }),
-            set: genesis.set.clone(),
-            channels: peers.map(|peer| (peer, Channel::new(network, peer))).collect(),
+            authority: Arc::new(authority),
+            set: network.first_set(partition, ledger).clone(),
+            channels: Side::first_channels(network, partition, ledger),
             sweep: Sweep::default(),
             solo_work: 0,
             lapses: Lapses::default(),
             departures: Departures::default(),
         };
-        let base = network.base_chain(ledger);
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
-        Side { ledger, partition, base, block_start: 0, summary, pools, keys, sending: BTreeMap::new() }
+        Side { network: network.clone(), ledger, partition, base, block_start: 0, summary, pools, keys, sending: BTreeMap::new() }
+    }
+
+    /// The genesis's partitions begin with channels to each other, and an added one with a channel to its base chain.
+    pub fn first_channels(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId) -> BTreeMap<PartitionId, Channel> {
+        let is_added = |partition| network.addition_of(partition).is_some();
+        let peers = network.partitions_of(ledger).filter(|&peer| peer != partition);
+        let sets = peers.filter_map(|peer| match is_added(partition) {
+            true => (peer == network.base_chain(ledger))
+                .then(|| Sets::starting(network.clone(), peer, vec![network.first_set(partition, ledger).clone()])),
+            false => (!is_added(peer)).then(|| Sets::new(network.clone(), peer)),
+        });
+        sets.map(|sets| (sets.partition(), Channel::new(sets, true))).collect()
     }
 
     /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.

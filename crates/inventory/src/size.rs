@@ -7,6 +7,7 @@ use chimera_types::Hash;
 use crate::Inventory;
 use crate::channel::{Channel, Transfer};
 use crate::peer_sets::STEPS_KEPT;
+use crate::opening::INTRODUCTION_BYTES_MAX;
 use crate::pools::Effect;
 use crate::side::{Side, SideSummary, SideV2, Unsettled};
 
@@ -42,7 +43,9 @@ impl SideSummary {
             copied(&new.outbox, &old.outbox, new.outbox.len() * size_of::<Transfer>())
                 + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
         };
-        let channels: usize = self.channels.values().zip(parent.channels.values()).map(channel).sum();
+        let pairs = self.channels.iter().filter_map(|(peer, new)| Some((new, parent.channels.get(peer)?)));
+        let added = self.channels.len().saturating_sub(parent.channels.len()) * INTRODUCTION_BYTES_MAX;
+        let channels = added + pairs.map(channel).sum::<usize>();
         let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
         (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64 + self.v2.policies.copied_bytes()
     }

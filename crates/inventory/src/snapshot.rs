@@ -12,6 +12,7 @@ use chimera_types::{Frozen, Handover, Hash, Header, Height, Piece, Rules, Step, 
 use crate::Inventory;
 use crate::book::Book;
 use crate::channel::{ChannelHead, Transfer};
+use crate::opening::Added;
 use crate::pools::Change;
 use crate::side::{Authority, Side, Unsettled};
 use crate::storage::{Blob, BlobReader, Digester, Pieces};
@@ -156,7 +157,7 @@ impl Side {
         parts.push((Section::Public, Box::new(self.pools.freeze())));
         parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
         let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
-        let rest = [later(saved), later(summary.v2.clone())].into_iter().chain(sets);
+        let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
         parts.extend(rest.map(|part| (Section::Validators, part)));
     }
 
@@ -176,7 +177,8 @@ impl Side {
             }
             summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
         }
-        for (channel, (head, outbox)) in summary.channels.values_mut().zip(channels) {
+        reader.since::<Vec<Added>>(Rules::V2)?.into_iter().for_each(|added| self.add_channel(added));
+        for (channel, (head, outbox)) in self.summary.channels.values_mut().zip(channels) {
             (channel.head, channel.outbox) = (head, outbox);
             if reader.rules.forgets_old_sets() {
                 let steps: Vec<Step> = reader.value()?;

@@ -31,6 +31,8 @@ pub enum Request {
         name: String,
         region: Option<String>,
     },
+    /// Adds the ledger or partition of `proposal.json` in the localnet's directory, which every ledger has approved.
+    InstallProposal,
     /// Kills a process with SIGKILL, and keeps it down until `Start`.
     Kill(String),
     /// Starts a process unless it is running.

@@ -7,14 +7,14 @@ use anyhow::{Context, Result, ensure};
 use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{ADDITIONS, DataDir};
 use crate::node::lock_validators_disk;
-use crate::{Config, files, read_genesis, read_key};
+use crate::{Config, files, read_network, read_key};
 
 /// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
 /// never trusts it for its standing. The copy takes its name only once it is whole.
 pub fn back_up(config: &Config, to: &Path) -> Result<()> {
-    let (network, identity) = (read_genesis(&config.genesis)?, read_key(&config.key)?.identity());
+    let (network, identity) = (read_network(&config.genesis)?, read_key(&config.key)?.identity());
     ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
     let (source, _) = lock_validators_disk(config)?;
     ensure!(!source.is_empty()? && !source.is_unused(), "{} holds nothing yet", config.data_dir.display());
@@ -37,6 +37,10 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     }
     // The label comes last, so that no process starts on a copy that was interrupted.
     copy_files(&config.data_dir, &partial)?;
+    // The validator may yet vote in partitions that the copy knows nothing of.
+    std::fs::remove_file(partial.join(ADDITIONS)).and_then(|()| files::sync_name(&partial.join(ADDITIONS))).or_else(|error| {
+        if error.kind() == std::io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
+    })?;
     std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;
     Ok(files::sync_name(to)?)
 }

@@ -28,7 +28,7 @@ pub struct Config {
     pub block_interval_ms: Option<u64>,
     /// A file of delays and cuts to inject, for a network on one machine.
     pub conditions: Option<PathBuf>,
-    /// The ledgers that a validator agrees to serve. By default they are those that have it in the genesis.
+    /// The ledgers that a validator agrees to serve. By default they are those that began with it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ledgers: Vec<String>,
     /// Restricts the process to these partitions.
@@ -81,11 +81,11 @@ impl Config {
     pub(crate) fn served_ledgers(&self, network: &Network, validator: &Identity) -> Result<Vec<LedgerId>> {
         if !self.ledgers.is_empty() {
             let find = |name: &String| {
-                network.ledger_named(name).with_context(|| format!("the genesis has no ledger {name:?}"))
+                network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))
             };
             return self.ledgers.iter().map(find).collect();
         }
-        let sets = network.genesis().ledgers.iter().map(|ledger| &ledger.set);
+        let sets = network.ledgers().iter().map(|ledger| &ledger.set);
         let founded: Vec<_> = sets.filter(|set| set.weight_of(validator) > 0).map(|set| set.id.ledger).collect();
         ensure!(
             !founded.is_empty(),
@@ -107,7 +107,7 @@ impl Config {
         let Some(names) = &self.partitions else { return Ok(network.partitions().collect()) };
         ensure!(!names.is_empty(), "the list of partitions is empty; leave it out to run all of them");
         let find = |name: &String| {
-            network.partition_named(name).with_context(|| format!("the genesis has no partition {name:?}"))
+            network.partition_named(name).with_context(|| format!("the network has no partition {name:?}"))
         };
         let mut partitions = names.iter().map(find).collect::<Result<Vec<_>>>()?;
         partitions.sort_unstable();

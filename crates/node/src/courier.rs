@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, Inventory};
-use chimera_types::{Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
+use chimera_types::{Network, Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
@@ -73,7 +73,8 @@ struct Exported {
 pub struct Courier {
     validator: Identity,
     exported: BTreeMap<LedgerId, Exported>,
-    announced: Option<SetId>,
+    /// The base chain's last set that its other partitions were told of, and how many the network had then.
+    announced: Option<(SetId, PartitionId)>,
     evidence: Vec<Arc<Evidence>>,
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
@@ -131,7 +132,7 @@ impl Courier {
             waiting.retain(|_, parcel| !self.deliver(replica, parcel));
             self.waiting = waiting;
         }
-        let mut parcels = self.announcements(replica.sets());
+        let mut parcels = self.announcements(Borrow::<Inventory>::borrow(replica.app()).network(), replica.sets());
         for &ledger in replica.sets().ledgers() {
             let exports = self.exports(replica, ledger, now).into_iter();
             parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
@@ -149,16 +150,17 @@ impl Courier {
         }
     }
 
-    fn announcements(&mut self, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
-        let (network, mut parcels) = (sets.network(), Vec::new());
+    fn announcements(&mut self, network: &Network, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
+        let mut parcels = Vec::new();
         for evidence in self.evidence.drain(..) {
             // Each base chain knows best whether the offender is one of its own.
             let bases = network.partitions().filter_map(|to| Some((to, only(network.ledgers_of(to))?)));
             parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
         }
         let latest = only(sets.ledgers()).and_then(|ledger| sets.last_handover(ledger)).map(|last| last.set.id);
-        if let Some(SetId { ledger, .. }) = latest.filter(|_| latest != self.announced) {
-            self.announced = latest;
+        let news = latest.map(|set| (set, network.partitions().end));
+        if let Some((SetId { ledger, .. }, _)) = news.filter(|_| news != self.announced) {
+            self.announced = news;
             let parcel = Parcel(Content::Handovers(ledger, Arc::new(sets.clone())));
             let shared = |&to: &PartitionId| to != sets.partition() && network.ledgers_of(to).contains(&ledger);
             parcels.extend(network.partitions().filter(shared).map(|to| (to, parcel.clone())));

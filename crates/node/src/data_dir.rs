@@ -3,6 +3,7 @@
 //! ```text
 //! node.toml           the format, the network and the identity that the directory belongs to
 //! unused              `init` has begun here, and no process has started since
+//! additions           the hash of the last addition to the network that the process has taken on, or of the genesis
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
@@ -14,8 +15,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use chimera_consensus::Record;
 use chimera_ops::Author;
+use chimera_store::{Durability, Store};
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Existing, PRIVATE};
@@ -23,6 +27,7 @@ use crate::owner;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "node.toml";
+pub const ADDITIONS: &str = "additions";
 const PARTIES: &str = "parties";
 const UNUSED: &str = "unused";
 /// What [`UNUSED`] holds once `init` has done all its work.
@@ -41,10 +46,27 @@ struct Label {
     identity: Identity,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Recorded {
+    head: Hash,
+    /// A damaged file counts as none.
+    check: Hash,
+}
+
+impl Recorded {
+    fn new(head: Hash) -> Recorded {
+        Recorded { head, check: Hash::of("chimera/2/additions", &head) }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.check == Recorded::new(self.head).check
+    }
+}
+
 /// Holds the directory's lock until it is dropped or the process ends.
 pub(crate) struct DataDir {
     path: PathBuf,
-    network: Arc<Network>,
+    network: RwLock<Arc<Network>>,
     identity: Identity,
     _lock: File,
 }
@@ -64,7 +86,38 @@ impl DataDir {
             }
         };
         let _lock = lock().with_context(|| format!("cannot lock the data directory {}", path.display()))?;
-        Ok(DataDir { path: path.into(), network, identity, _lock })
+        Ok(DataDir { path: path.into(), network: network.into(), identity, _lock })
+    }
+
+    pub fn network(&self) -> Arc<Network> {
+        self.network.read().clone()
+    }
+
+    /// Records the network's additions. A validator has never voted in those that its disk hadn't recorded, unless the disk
+    /// has no such record at all, as after its loss.
+    pub fn take_on(&self, network: Arc<Network>, validates: bool) -> Result<()> {
+        let path = self.path.join(ADDITIONS);
+        let recorded: Option<Recorded> = files::read_toml(&path).ok().filter(Recorded::is_whole);
+        *self.network.write() = network.clone();
+        match recorded.map(|recorded| recorded.head) {
+            Some(head) if head == network.head() => return Ok(()),
+            Some(head) => {
+                let first = network.additions().iter().position(|addition| addition.previous == head);
+                let first = first.with_context(|| {
+                    format!("{} has the addition {head}, which directory.json beside the genesis lacks", self.path.display())
+                })?;
+                network.additions()[first..].iter().filter(|_| validates).try_for_each(|new| self.mark_born(new.partition))?;
+            }
+            None => {}
+        }
+        files::write_file(&path, toml::to_string(&Recorded::new(network.head()))?.as_bytes(), PRIVATE, Existing::Replace)
+    }
+
+    /// Begins a partition's log by saying that the key has never voted there.
+    pub fn mark_born(&self, partition: PartitionId) -> Result<()> {
+        let mut store = Store::open(&self.store(partition)?, Durability::Synced)?;
+        Record::Born.append_to(&mut store);
+        Ok(store.close()?)
     }
 
     /// Ignores what a new file system or an interrupted write leaves.
@@ -103,7 +156,7 @@ impl DataDir {
     }
 
     fn write_label(&self) -> Result<()> {
-        let label = Label { format: FORMAT, network: self.network.id(), identity: self.identity };
+        let label = Label { format: FORMAT, network: self.network().id(), identity: self.identity };
         files::write_file(&self.path.join(LABEL), toml::to_string(&label)?.as_bytes(), PRIVATE, Existing::Refuse)
     }
 
@@ -113,7 +166,7 @@ impl DataDir {
         let Format { format } = files::read_toml(&path)?;
         ensure!(format == FORMAT, "{shown} has format {format}, and this program reads {FORMAT}");
         let Label { network, identity, .. } = files::read_toml(&path)?;
-        ensure!(network == self.network.id(), "{shown} belongs to another network, {network}");
+        ensure!(network == self.network().id(), "{shown} belongs to another network, {network}");
         ensure!(identity == self.identity, "{shown} belongs to another key, {identity}");
         Ok(())
     }
@@ -121,16 +174,16 @@ impl DataDir {
     /// A partition's folder, which is created if need be. One that was made for another owner is refused.
     pub fn store(&self, partition: PartitionId) -> Result<PathBuf> {
         let path = self.store_path(partition);
-        owner::claim(&path, &self.network, partition, self.identity)?;
+        owner::claim(&path, &self.network(), partition, self.identity)?;
         Ok(path)
     }
 
     pub fn store_path(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}.store", self.network.partition_name(partition)))
+        self.path.join(format!("{}.store", self.network().partition_name(partition)))
     }
 
     pub fn handovers_path(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}.handovers", self.network.partition_name(partition)))
+        self.path.join(format!("{}.handovers", self.network().partition_name(partition)))
     }
 
     pub fn has_store(&self, partition: PartitionId) -> bool {
@@ -156,7 +209,9 @@ impl DataDir {
     }
 
     pub fn has_joined(&self, ledger: LedgerId) -> bool {
-        self.network.ledger(ledger).set.weight_of(&self.identity) > 0 || self.joined_file(ledger).exists()
+        let network = self.network();
+        let began_with_it = |partition| network.first_set(partition, ledger).weight_of(&self.identity) > 0;
+        network.partitions_of(ledger).any(began_with_it) || self.joined_file(ledger).exists()
     }
 
     pub fn mark_joined(&self, ledger: LedgerId) -> Result<()> {
@@ -164,6 +219,6 @@ impl DataDir {
     }
 
     fn joined_file(&self, ledger: LedgerId) -> PathBuf {
-        self.path.join(format!("{}.joined", self.network.ledger(ledger).name))
+        self.path.join(format!("{}.joined", self.network().ledger(ledger).name))
     }
 }

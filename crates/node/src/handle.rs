@@ -1,6 +1,9 @@
 //! How other threads reach a running node.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
 use std::sync::mpsc::{SyncSender, TrySendError};
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -9,6 +12,8 @@ use chimera_net::Waker;
 use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
+use crate::duties::Duties;
+use crate::{Config, Role};
 use crate::fate::Fate;
 use crate::metrics::Metrics;
 use crate::{Connected, Handovers};
@@ -27,7 +32,11 @@ pub enum Refused<R> {
 pub struct Handle<R>(pub(crate) Arc<Shared<R>>);
 
 pub(crate) struct Shared<R> {
-    pub network: Arc<Network>,
+    pub duties: RwLock<Arc<Duties>>,
+    /// Tells without a lock that the network has grown.
+    pub partition_count: AtomicUsize,
+    pub genesis: PathBuf,
+    pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,
@@ -35,6 +44,16 @@ pub(crate) struct Shared<R> {
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
     pub handovers: RwLock<BTreeMap<PartitionId, Arc<Handovers>>>,
+}
+
+impl<R> Shared<R> {
+    pub fn duties(&self) -> Arc<Duties> {
+        self.duties.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn network(&self) -> Arc<Network> {
+        self.duties().network.clone()
+    }
 }
 
 impl<R> Clone for Handle<R> {
@@ -69,8 +88,25 @@ impl<R> Handle<R> {
         all.get(&partition).filter(|_| self.running().contains(&partition)).cloned()
     }
 
-    pub fn network(&self) -> &Arc<Network> {
-        &self.0.network
+    pub fn network(&self) -> Arc<Network> {
+        self.0.network()
+    }
+
+    pub fn genesis(&self) -> &Path {
+        &self.0.genesis
+    }
+
+    /// Starts the partitions that `network` adds, as far as `config` allows. A config that doesn't fit changes nothing.
+    pub fn grow(&self, network: Arc<Network>, config: &Config, role: Role) -> Result<()> {
+        let duties = Duties::new(network, config, role, &self.0.identity)?;
+        if let Some(Err(error)) = self.0.grow.get().map(|grow| grow(duties)) {
+            self.0.fate.end(Err(error));
+        }
+        Ok(())
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.fate.has_ended()
     }
 
     pub fn identity(&self) -> Identity {

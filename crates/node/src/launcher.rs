@@ -1,16 +1,18 @@
 //! Decides which partitions run, starts their threads, and keeps the parcels between them.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Release;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
-use chimera_types::{Checkpoint, LedgerId, PartitionId, Secret, Sets};
+use chimera_types::{Checkpoint, PartitionId, Secret, Sets};
 
 use crate::courier::Slot;
 use crate::data_dir::DataDir;
+use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::partition::Partition;
 use crate::peers::NewestSets;
@@ -22,11 +24,6 @@ pub(crate) struct Launcher<H: Hook> {
     pub shared: Arc<Shared<H::Request>>,
     pub config: Config,
     pub secret: Secret,
-    pub role: Role,
-    /// The partitions that the configuration lets this process run.
-    pub allowed: Vec<PartitionId>,
-    /// The ledgers that a validator agrees to serve.
-    pub served: Vec<LedgerId>,
     pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
     pub transport: Transport,
@@ -49,18 +46,18 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl<H: Hook> Launcher<H> {
     pub fn validates(&self) -> bool {
-        matches!(self.role, Role::Validator)
+        matches!(self.shared.duties().role, Role::Validator)
     }
 
     /// A gateway runs the partitions that it has a key for, and a validator those of the ledgers that it is or was in.
     pub fn is_wanted(&self, partition: PartitionId) -> bool {
-        !self.role.accounts_in(partition).is_empty()
-            || self.shared.network.ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
+        !self.shared.duties().role.accounts_in(partition).is_empty()
+            || self.shared.network().ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
     }
 
     /// Starts the wanted partitions, and opens them to requests.
     pub fn start_wanted(self: &Arc<Self>) -> Result<()> {
-        for &partition in self.allowed.iter().filter(|&&partition| self.is_wanted(partition)) {
+        for &partition in self.shared.duties().allowed.iter().filter(|&&partition| self.is_wanted(partition)) {
             self.start(partition)?;
             if let Some(Thread { requests, waker, .. }) = lock(&self.threads).get(&partition) {
                 let mut doors = self.shared.doors.write().unwrap_or_else(PoisonError::into_inner);
@@ -70,10 +67,21 @@ impl<H: Hook> Launcher<H> {
         Ok(())
     }
 
+    /// Takes on the duties in a network that has grown.
+    pub fn grow(self: &Arc<Self>, duties: Duties) -> Result<()> {
+        self.data.take_on(duties.network.clone(), self.validates())?;
+        let count = duties.network.partitions().len();
+        *self.shared.duties.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(duties);
+        self.shared.partition_count.store(count, Release);
+        lock(&self.threads).values().for_each(|thread| thread.waker.wake());
+        self.warn_of_unserved_ledgers();
+        self.start_wanted()
+    }
+
     /// A peer has asked for a partition, perhaps because this validator has joined one of its ledgers. Only the
     /// partition's replica can check that, so it runs on probation, unseen by clients.
     pub fn wake(self: &Arc<Self>, partition: PartitionId) {
-        if self.allowed.contains(&partition)
+        if self.shared.duties().allowed.contains(&partition)
             && let Err(error) = self.start(partition)
         {
             tracing::warn!("{error:#}");
@@ -85,7 +93,7 @@ impl<H: Hook> Launcher<H> {
         for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
             if sets.in_memory(ledger).any(|step| step.handover.set.weight_of(&self.shared.identity) > 0) {
                 ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
-                tracing::info!(ledger = self.shared.network.ledger(ledger).name, "a ledger has named this validator");
+                tracing::info!(ledger = self.shared.network().ledger(ledger).name, "a ledger has named this validator");
                 self.data.mark_joined(ledger)?;
                 self.warn_of_unserved_ledgers();
                 self.start_wanted()?;
@@ -96,9 +104,9 @@ impl<H: Hook> Launcher<H> {
 
     /// Such a ledger counts this validator as down, though the process is ready.
     pub fn warn_of_unserved_ledgers(&self) {
-        let network = &self.shared.network;
-        for (ledger, id) in network.genesis().ledgers.iter().zip(0..) {
-            if self.data.has_joined(id) && !self.allowed.contains(&network.base_chain(id)) {
+        let network = self.shared.network();
+        for (ledger, id) in network.ledgers().iter().zip(0..) {
+            if self.data.has_joined(id) && !self.shared.duties().allowed.contains(&network.base_chain(id)) {
                 tracing::warn!(ledger = ledger.name, "the config omits a ledger that has or had this validator");
             }
         }
@@ -109,7 +117,8 @@ impl<H: Hook> Launcher<H> {
         if threads.contains_key(&partition) || fate.has_ended() {
             return Ok(());
         }
-        let name = self.shared.network.partition_name(partition);
+        let network = self.shared.network();
+        let name = network.partition_name(partition);
         let failed = || format!("cannot start partition {name}");
         let endpoint = self.transport.endpoint(partition).with_context(failed)?;
         let (waker, (requests, queue)) = (endpoint.waker(), sync_channel(REQUESTS_QUEUED_MAX));

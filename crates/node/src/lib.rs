@@ -10,6 +10,8 @@ mod census;
 mod config;
 mod courier;
 mod data_dir;
+mod directory;
+mod duties;
 mod fate;
 mod files;
 mod frames;
@@ -34,6 +36,7 @@ pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
 pub use courier::{Courier, Parcel};
+pub use directory::{directory_path, extend_network, read_directory, read_network};
 pub use fate::DiskFailure;
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,

@@ -5,17 +5,16 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use chimera_consensus::Record;
 use chimera_net::{Acceptor, Settings, Transport};
 use chimera_ops::Author;
-use chimera_store::{Durability, Store};
 use chimera_types::{Card, Identity, Network, PartitionId, Secret};
 
 use crate::data_dir::DataDir;
+use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_genesis, read_key};
+use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_network, read_key};
 
 pub enum Role {
     Validator,
@@ -53,11 +52,8 @@ pub fn initialize(config: &Config) -> Result<()> {
     data.mark_unused(false)?;
     data.claim()?;
     // Those of other ledgers too, which the validator may join later.
-    for partition in partitions {
-        let mut store = Store::open(&data.store(partition)?, Durability::Synced)?;
-        Record::Born.append_to(&mut store);
-        store.close()?;
-    }
+    partitions.into_iter().try_for_each(|partition| data.mark_born(partition))?;
+    data.take_on(data.network(), true)?;
     data.mark_unused(true)
 }
 
@@ -68,7 +64,7 @@ pub fn is_initialized(config: &Config) -> bool {
 
 /// Also returns the partitions that the configuration allows.
 pub(crate) fn lock_validators_disk(config: &Config) -> Result<(DataDir, Vec<PartitionId>)> {
-    let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
+    let (network, secret) = (read_network(&config.genesis)?, read_key(&config.key)?);
     let partitions = config.check(&network)?;
     config.served_ledgers(&network, &secret.identity())?;
     Ok((DataDir::lock(&config.data_dir, network, secret.identity())?, partitions))
@@ -81,17 +77,10 @@ impl<R: Send + 'static> Node<R> {
         role: Role,
         make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
     ) -> Result<Node<R>> {
-        let (network, secret) = (read_genesis(&config.genesis)?, read_key(&config.key)?);
-        let (identity, mut allowed, mut config) = (secret.identity(), config.check(&network)?, config.clone());
-        let (validates, card) = (matches!(role, Role::Validator), genesis_card(&network, &identity));
-        // A follower doesn't sync its log, and a replica votes wherever its key has weight.
-        ensure!(validates || card.is_none(), "{} is a validator's key; a gateway needs its own", config.key.display());
-        ensure!(validates || config.ledgers.is_empty(), "`ledgers` is for validators; a gateway follows its keys");
-        let served = if validates { config.served_ledgers(&network, &identity)? } else { Vec::new() };
+        let (network, secret) = (read_network(&config.genesis)?, read_key(&config.key)?);
+        let (identity, validates, mut config) = (secret.identity(), matches!(role, Role::Validator), config.clone());
+        let (duties, card) = (Duties::new(network.clone(), &config, role, &identity)?, first_card(&network, &identity));
         let checkpoint = config.checkpoint.as_deref().map(|path| read_checkpoint(path, &network)).transpose()?;
-        if validates {
-            allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
-        }
         config.region = config.region.or(card.map(|card| card.region.clone()));
 
         let transport = Transport::new(Settings {
@@ -102,16 +91,16 @@ impl<R: Send + 'static> Node<R> {
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         claim(&data, validates)?;
+        data.take_on(network.clone(), validates)?;
 
-        let (connected, fate, doors, handovers) = Default::default();
-        let shared = Arc::new(Shared { network, identity, metrics: Metrics::new(), connected, fate, doors, handovers });
+        let (connected, fate, doors, handovers, grow) = Default::default();
+        let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
+        let partition_count = network.partitions().len().into();
+        let shared = Arc::new(Shared { duties, partition_count, genesis, grow, identity, metrics, connected, fate, doors, handovers });
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
             secret,
-            role,
-            allowed,
-            served,
             checkpoint,
             data,
             transport,
@@ -120,6 +109,8 @@ impl<R: Send + 'static> Node<R> {
             parcels: Default::default(),
             newest_sets: Default::default(),
         });
+        let weak = Arc::downgrade(&launcher);
+        shared.grow.get_or_init(|| Box::new(move |duties| weak.upgrade().map_or(Ok(()), |launcher| launcher.grow(duties))));
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
@@ -142,8 +133,8 @@ impl<R> Drop for Node<R> {
     }
 }
 
-fn genesis_card<'a>(network: &'a Network, identity: &Identity) -> Option<&'a Card> {
-    let validators = network.genesis().ledgers.iter().flat_map(|ledger| &ledger.set.validators);
+fn first_card<'a>(network: &'a Network, identity: &Identity) -> Option<&'a Card> {
+    let validators = network.ledgers().iter().flat_map(|ledger| &ledger.set.validators);
     validators.map(|validator| &validator.card).find(|card| card.identity == *identity)
 }
 

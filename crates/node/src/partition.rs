@@ -1,5 +1,6 @@
 //! The loop of one partition's thread.
 
+use std::sync::atomic::Ordering::Acquire;
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
@@ -65,9 +66,10 @@ fn open_replica<H: Hook>(
     archive: &Arc<DiskArchive>,
     started: Instant,
 ) -> Result<Replica> {
-    let (network, config) = (launcher.shared.network.clone(), &launcher.config);
+    let (duties, config) = (launcher.shared.duties(), &launcher.config);
+    let network = duties.network.clone();
     let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
-    let keys = launcher.role.accounts_in(partition);
+    let keys = duties.role.accounts_in(partition);
     let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
     let path = match launcher.validates() {
         true => launcher.data.store(partition)?,
@@ -112,13 +114,13 @@ impl<H: Hook> Partition<H> {
         requests: Receiver<H::Request>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
-        let (path, served) = (launcher.data.handovers_path(id), launcher.served.iter().copied().collect());
+        let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.fate.clone())?);
         let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
         let keeper = Keeper::new(archive, &replica);
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
-        let meters = shared.metrics.of(shared.network.partition_name(id));
+        let meters = shared.metrics.of(shared.network().partition_name(id));
         Ok(Partition {
             id,
             identity: shared.identity,
@@ -208,6 +210,9 @@ impl<H: Hook> Partition<H> {
         self.handle_outputs()?;
 
         let now = self.now();
+        if self.launcher.shared.partition_count.load(Acquire) > self.replica.app().network().partitions().len() {
+            self.replica.app_mut().learn_of(self.launcher.shared.network());
+        }
         self.exchange_parcels(now);
         let mut served = 0;
         for request in self.requests.try_iter().take(REQUESTS_PER_TURN_MAX) {

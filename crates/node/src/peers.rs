@@ -24,7 +24,7 @@ impl NewestSets {
     fn exchange(&self, known: &Sets) -> Vec<Arc<ValidatorSet>> {
         let (mut sets, mut newer) = (self.sets.lock(), Vec::new());
         for own in known.ledgers().iter().map(|&ledger| known.latest(ledger)) {
-            let newest = sets.entry(own.id.ledger).or_insert_with(|| known.network().ledger(own.id.ledger).set.clone());
+            let newest = sets.entry(own.id.ledger).or_insert_with(|| known.first(own.id.ledger).clone());
             if newest.id < own.id {
                 *newest = own.clone();
                 self.version.fetch_add(1, Relaxed);

@@ -212,6 +212,9 @@ impl Receipt {
 pub struct SetHistory {
     #[cfg_attr(feature = "openapi", schema(value_type = BTreeMap<String, Vec<Object>>))]
     pub partitions: BTreeMap<String, Vec<Arc<Handover>>>,
+    /// The network's additions, for a verifier that has only the genesis. `/v1/sets` gives them without `partition`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<crate::Directory>,
     /// Later handovers follow.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub more: bool,

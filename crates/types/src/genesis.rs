@@ -62,11 +62,16 @@ impl Genesis {
 }
 
 impl Ledger {
-    pub(crate) fn check_shape(&self, id: LedgerId) -> Result<(), String> {
+    pub fn check_name(name: &str) -> Result<(), String> {
         let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-' || c == '_';
-        if !(1..=32).contains(&self.name.len()) || !self.name.chars().all(plain) {
-            return Err(format!("ledger name {:?} must be 1 to 32 of a-z, 0-9, - and _", self.name));
+        if !(1..=32).contains(&name.len()) || !name.chars().all(plain) {
+            return Err(format!("ledger name {name:?} must be 1 to 32 of a-z, 0-9, - and _"));
         }
+        Ok(())
+    }
+
+    pub(crate) fn check_shape(&self, id: LedgerId) -> Result<(), String> {
+        Ledger::check_name(&self.name)?;
         if self.set.id != (SetId { ledger: id, epoch: 0 }) {
             return Err(format!("{} needs a set numbered 0", self.name));
         }

@@ -165,8 +165,9 @@ impl Network {
         &self.partitions[usize::from(partition)]
     }
 
+    /// A chain can name a partition of which this process has yet to learn.
     pub fn partition_name(&self, partition: PartitionId) -> &str {
-        &self.partition_names[usize::from(partition)]
+        self.partition_names.get(usize::from(partition)).map_or("(unknown)", String::as_str)
     }
 
     pub fn ledger_named(&self, name: &str) -> Option<LedgerId> {

@@ -91,7 +91,7 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
 
 /// As JSON each partition is a line.
 async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs) -> Result<()> {
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let (id, ledger) = connection.ledger(&ledger)?;
     let named = partition.map(|name| connection.partition(&name)).transpose()?;
     let mut rows = Vec::new();
@@ -122,7 +122,7 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
 async fn change_account(command: Change) -> Result<ExitCode> {
     use Change::*;
     let (Admit { of, .. } | Remove(of) | Limit { of, .. } | Suspend(of) | Resume(of)) = &command;
-    let ((connection, ledger, key), account) = (of.by.connect()?, of.account.clone());
+    let ((connection, ledger, key), account) = (of.by.connect().await?, of.account.clone());
     let op = match &command {
         Admit { cards, .. } => {
             let identities = identities(cards, &format!("{account}.account"))?;
@@ -139,7 +139,7 @@ async fn change_account(command: Change) -> Result<ExitCode> {
 
 pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {
     let (OperatorCommand::Rotate { by, .. } | OperatorCommand::Upgrade(by)) = &command;
-    let (connection, ledger, key) = by.connect()?;
+    let (connection, ledger, key) = by.connect().await?;
     let op = match &command {
         OperatorCommand::Rotate { cards, .. } => {
             let identities = identities(cards, &format!("{ledger}.operator"))?;

@@ -68,7 +68,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         }
     }
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
-    show(&target.connect()?.send(Operation::Book(book)).await?, target.json)
+    show(&target.connect().await?.send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]
@@ -105,7 +105,7 @@ pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<Exit
 
 /// `operation` makes a cancel or a confirm.
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
-    let connection = of.target.connect()?;
+    let connection = of.target.connect().await?;
     let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;
@@ -155,7 +155,7 @@ pub struct ReadArgs {
 }
 
 pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode> {
-    let connection = of.target.connect()?;
+    let connection = of.target.connect().await?;
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let read = ReadBooking { partition: connection.partition(&of.partition)?, booking: of.booking, ledger, account };
     show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
@@ -178,7 +178,7 @@ pub struct ListArgs {
 }
 
 pub async fn list(ListArgs { pools, ledger, units, partition, target }: ListArgs) -> Result<()> {
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
     let partition = partition.map(|name| connection.partition(&name)).transpose()?;
     let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
@@ -222,7 +222,7 @@ pub async fn send(SendArgs { file, target }: SendArgs) -> Result<ExitCode> {
     let request = read_request(&file)?;
     // Most reads have no plain form of their own.
     let json = target.json || request.op.is_read();
-    show(&target.connect()?.send(request).await?, json)
+    show(&target.connect().await?.send(request).await?, json)
 }
 
 pub fn read_request(path: &std::path::Path) -> Result<Request> {

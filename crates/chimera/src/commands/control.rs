@@ -51,7 +51,7 @@ struct Selected {
 impl Selection {
     async fn resolve(self) -> Result<Selected> {
         let Selection { mut pools, prefix, containing, dry_run, by } = self;
-        let ((connection, ledger, key), is_listed) = (by.connect()?, !pools.is_empty());
+        let ((connection, ledger, key), is_listed) = (by.connect().await?, !pools.is_empty());
         if !is_listed {
             pools = matching(&connection, &ledger, prefix.unwrap_or_default(), &containing.unwrap_or_default()).await?;
         }
@@ -215,7 +215,7 @@ pub struct RevokeArgs {
 pub async fn revoke(RevokeArgs { reason, booking, account, partition, keep_open, on }: RevokeArgs) -> Result<ExitCode> {
     let (reason, units) = (reason.unwrap_or_default(), on.units.map(UnitList::Ranges));
     if let Some(partition) = partition {
-        let (connection, ledger, key) = on.selection.by.connect()?;
+        let (connection, ledger, key) = on.selection.by.connect().await?;
         let partition = Some(connection.partition(&partition)?);
         let revoke = Revoke { key, ledger, reason, partition, account, booking, ..Revoke::default() };
         return show(&connection.send(Operation::Revoke(revoke)).await?, on.selection.by.target.json);

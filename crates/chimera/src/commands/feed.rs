@@ -26,7 +26,7 @@ pub struct Args {
 
 /// Prints every change up to now. As JSON each page is a line, whose `next` resumes after it.
 pub async fn run(Args { partition, ledger, cursor, follow, target }: Args) -> Result<()> {
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let client = ledger.as_ref().map_or(&connection.client, |ledger| connection.operator(ledger));
     let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };

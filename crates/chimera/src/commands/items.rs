@@ -112,7 +112,7 @@ impl Record {
 
 pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
     let MoveArgs { pools, ledger, from, to, amount, conditions, all, record, back, key, target } = args;
-    let (connection, key) = (target.connect()?, key.or_random()?);
+    let (connection, key) = (target.connect().await?, key.or_random()?);
     let Some((ledger, from)) = ledger.zip(from) else {
         return move_back(&connection, &back.context("give --ledger and --from")?, &key, target.json).await;
     };
@@ -199,7 +199,7 @@ pub struct WithdrawArgs {
 }
 
 pub async fn withdraw(WithdrawArgs { pools, partition, amount, conditions, by }: WithdrawArgs) -> Result<ExitCode> {
-    let ((connection, ledger, key), (count, units)) = (by.connect()?, amount.split(&conditions, &pools));
+    let ((connection, ledger, key), (count, units)) = (by.connect().await?, amount.split(&conditions, &pools));
     let (Conditions { same_units, all_or_none }, partition) = (conditions, connection.partition(&partition)?);
     let withdraw = Withdraw { key, ledger, pools, count, units, same_units, all_or_none, partition };
     release(&connection, Operation::Withdraw(withdraw), by.target.json).await

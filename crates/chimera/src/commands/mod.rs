@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod bookings;
 pub mod bulk;
 pub mod control;
+pub mod directory;
 pub mod feed;
 pub mod items;
 mod known_sets;

@@ -23,7 +23,7 @@ pub struct PoolArgs {
 }
 
 pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Result<ExitCode> {
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let (id, ledger) = connection.ledger(&ledger)?;
     let partitions = match &partition {
         Some(name) => vec![connection.partition(name)?],
@@ -91,7 +91,7 @@ pub struct SearchArgs {
 
 pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     let SearchArgs { pools, ledger, partition, prefix, same_units, limit, cursor, target } = args;
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
     let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
     let search = Search { partition, ledger, pools, prefix, same_units, cursor, limit: Some(limit) };

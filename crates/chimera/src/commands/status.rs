@@ -26,7 +26,7 @@ pub struct Args {
 
 pub async fn run(Args { stop, retired, target }: Args) -> Result<ExitCode> {
     let retired = retired.as_deref().map(PublicCard::read_validator).transpose()?;
-    let connection = target.connect()?;
+    let connection = target.connect().await?;
     let status = connection.status().await?;
     let (name, field, mut objections, [yes, no]) = if let Some(name) = stop {
         let answers = [
@@ -104,7 +104,7 @@ async fn objections(
     let (network, mut objections, mut known) = (&connection.network, Vec::new(), false);
     let has_it = |set: &ValidatorSet| set.validators.iter().any(|validator| is_meant(&validator.card));
     let mut unsearched = Vec::new();
-    for (ledger, id) in network.genesis().ledgers.iter().zip(0..) {
+    for (ledger, id) in network.ledgers().iter().zip(0..) {
         let seen = status.ledgers.iter().find(|seen| seen.name == ledger.name);
         let Some((seen, sets)) = seen.zip(connection.sets_with(id, status).await?) else {
             objections.push(format!("this node doesn't follow {}; ask one that does", ledger.name));

@@ -10,7 +10,7 @@ use chimera_client::{Client, Config, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::{Outcome, Request};
-use chimera_types::{LedgerId, Network, PartitionId, Sets};
+use chimera_types::{LedgerId, Network, Sets};
 
 use super::known_sets::KnownSets;
 use crate::files;
@@ -18,6 +18,7 @@ use crate::tables::{ledger_named, partition_named};
 
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
+const DIRECTORY_WAIT_MAX: Duration = Duration::from_secs(3);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, clap::Args)]
@@ -54,7 +55,7 @@ pub struct Target {
 impl Target {
     /// For work that needs the genesis, and no gateway.
     pub fn network(&self) -> Result<Arc<Network>> {
-        chimera_node::read_genesis(&self.genesis()?)
+        chimera_node::read_network(&self.genesis()?)
     }
 
     pub fn genesis(&self) -> Result<PathBuf> {
@@ -72,7 +73,7 @@ impl Target {
     }
 
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
-    pub fn connect(&self) -> Result<Connection> {
+    pub async fn connect(&self) -> Result<Connection> {
         // A variable left over from work on a real network would take a localnet's command there.
         ensure!(
             self.dir.is_none() || std::env::var_os(URL_VARIABLE).is_none(),
@@ -91,11 +92,25 @@ impl Target {
         let mut config = Config::new(self.network()?, urls, token);
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
+        if self.dir.is_none() || self.genesis.is_some() {
+            learn_of_additions(&config).await?;
+        }
         let known = KnownSets::load(&config.verifier, self.dir.as_deref()).map(Arc::new);
         self.prime(&config.verifier)?;
         let connection = Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))?;
         Ok(Connection { _known: known, ..connection })
     }
+}
+
+/// Takes the word of the first gateway that answers, since the command itself will tell if none does.
+async fn learn_of_additions(config: &Config) -> Result<()> {
+    let mut asked = tokio::task::JoinSet::new();
+    for url in &config.gateways {
+        let client = Client::new(Config { gateways: vec![url.clone()], ..config.clone() })?;
+        asked.spawn(async move { tokio::time::timeout(DIRECTORY_WAIT_MAX, client.fetch_directory()).await });
+    }
+    while asked.join_next().await.is_some_and(|answer| !matches!(answer, Ok(Ok(Ok(()))))) {}
+    Ok(())
 }
 
 fn gateway_urls(manifest: &Manifest) -> Vec<String> {
@@ -132,7 +147,7 @@ impl Connection {
     }
 
     pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
-        let network = chimera_node::read_genesis(&manifest.genesis)?;
+        let network = chimera_node::read_network(&manifest.genesis)?;
         let mut config = Config::new(network, gateway_urls(manifest), manifest.token.clone());
         config.patience = Duration::from_secs(PATIENCE_S_DEFAULT);
         Connection::new(config, manifest.operator_tokens.clone(), Some(manifest))
@@ -208,8 +223,7 @@ impl Connection {
     }
 
     pub fn partitions_of(&self, ledger: LedgerId) -> Vec<String> {
-        let holds = |partition: &PartitionId| self.network.ledgers_of(*partition).contains(&ledger);
-        self.network.partitions().filter(holds).map(|id| self.network.partition_name(id).into()).collect()
+        self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into()).collect()
     }
 }
 
@@ -244,8 +258,8 @@ pub struct Operator {
 
 impl Operator {
     /// Also returns the ledger's own spelling of its name, and the write's key.
-    pub fn connect(&self) -> Result<(Connection, String, String)> {
-        let connection = self.target.connect()?;
+    pub async fn connect(&self) -> Result<(Connection, String, String)> {
+        let connection = self.target.connect().await?;
         let ledger = connection.ledger(&self.ledger)?.1;
         Ok((connection, ledger, self.key.or_random()?))
     }

@@ -49,7 +49,7 @@ pub struct Args {
 
 /// Reports on every file, in order. Checking the genesis is most of the work, and is done once.
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let connection = (args.current || args.fetch).then(|| args.target.connect()).transpose()?;
+    let connection = if args.current || args.fetch { Some(args.target.connect().await?) } else { None };
     let source = connection.as_ref().filter(|_| args.fetch);
     let (basis, mut codes) = (args.basis(source), BTreeSet::new());
     for file in &args.files {
@@ -164,7 +164,7 @@ fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verifie
 fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Result<Verified> {
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
-    network.partition_named(name).with_context(|| format!("this network has no partition {name:?}"))?;
+    network.partition_named(name).with_context(|| format!("this network has no partition {name:?}; one that was added needs --sets or --fetch"))?;
     verifier.check(outcome, expected)?;
     let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
     let time_ms =

@@ -14,9 +14,9 @@ use super::ports::Ports;
 use crate::files::{self, PRIVATE};
 use crate::progress;
 use crate::setup::configure::{Common, Role};
-use crate::setup::genesis::{self, Policy};
+use crate::setup::genesis::{self, Cards, Policy};
 use crate::setup::keygen::{self, Holder, PublicCard};
-use crate::setup::{first_start, tokens};
+use crate::setup::{directory, first_start, tokens};
 use crate::tables::{RoundTrips, Topology};
 
 const PLAN_FORMAT: u32 = 1;
@@ -40,6 +40,20 @@ impl Layout {
     /// With several marketplaces, the tokens that one party's gateways accept.
     pub fn tokens_of(&self, party: &str) -> PathBuf {
         self.keys().join(format!("{party}.tokens.toml"))
+    }
+
+    pub fn proposal(&self) -> PathBuf {
+        self.0.join("proposal.json")
+    }
+
+    /// Those of the marketplaces, and of a new ledger's operator, whose key is made if need be.
+    pub fn cards_for_ledger(&self, ledger: &str) -> Result<Cards> {
+        if !self.key(&format!("{ledger}.operator")).exists() {
+            keygen::generate(&Holder::Operator { ledger: ledger.into() }, &self.keys())?;
+        }
+        let mut cards = genesis::read_cards(&[self.keys()])?;
+        cards.retain(|_, card| !matches!(card, PublicCard::Validator(_)));
+        Ok(cards)
     }
 
     fn conditions(&self) -> PathBuf {
@@ -204,7 +218,7 @@ impl Site {
                 ports.reclaim(address).with_context(|| format!("{} needs {address}", member.name))?;
             }
         }
-        Ok(Site { network: chimera_node::read_genesis(&layout.genesis())?, layout, plan, ports, cut: BTreeSet::new() })
+        Ok(Site { network: chimera_node::read_network(&layout.genesis())?, layout, plan, ports, cut: BTreeSet::new() })
     }
 
     /// Whether the genesis was built from this network file.
@@ -232,11 +246,50 @@ impl Site {
         let region = region.or(emptiest).filter(|region| counts.contains_key(region));
         let region = region.with_context(|| format!("the regions are {:?}", counts.keys()))?;
         let member = make_validator_key(&self.layout, &mut self.ports, name, region)?;
+        self.enlist(member)
+    }
+
+    fn enlist(&mut self, member: Member) -> Result<Member> {
         self.prepare(&member)?;
         self.plan.members.push(member.clone());
         self.save()?;
         self.write_conditions()?;
         Ok(member)
+    }
+
+    /// Installs the layout's proposal. Returns the new operator's own gateway, if it gets one.
+    pub fn grow(&mut self) -> Result<Option<Member>> {
+        let offered = directory::gather(&[self.layout.proposal()])?;
+        let grown = offered.extend(&self.network).map_err(anyhow::Error::msg)?;
+        let newcomer = grown.ledgers().get(self.network.ledgers().len()).map(|ledger| ledger.name.clone());
+        // Processes read their configs again when they find the addition, so those come first.
+        newcomer.iter().try_for_each(|ledger| self.name_in_configs(ledger))?;
+        self.network = directory::install(&self.layout.genesis(), offered)?;
+        files::remove(&self.layout.proposal())?;
+        let Some(ledger) = newcomer else { return Ok(None) };
+        let token = tokens::add(&self.layout.tokens(), Some(&ledger))?;
+        let Some(other) = self.plan.members.iter().find(|member| member.operator.is_some()) else { return Ok(None) };
+        let name = format!("operator-{ledger}");
+        let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &self.layout.keys())?.identity();
+        let member = Member { name, identity, api: self.ports.take()?, operator: Some(ledger), ..other.clone() };
+        tokens::insert(&self.layout.tokens_of(&member.party()), member.operator.as_deref(), &token)?;
+        self.enlist(member).map(Some)
+    }
+
+    /// Lets every validator serve a new ledger, and gives its operator's key to the gateways that act for all operators.
+    fn name_in_configs(&self, ledger: &str) -> Result<()> {
+        let has_rivals = self.plan.members.iter().any(|member| member.operator.is_some());
+        let key = toml::Value::try_from(self.layout.key(&format!("{ledger}.operator")))?;
+        for member in self.plan.members.iter().filter(|member| member.peer.is_some() || !has_rivals) {
+            let path = self.layout.config(&member.name);
+            let mut config: toml::Table = chimera_node::read_toml(&path)?;
+            let served = config.get_mut("node").and_then(|node| node.get_mut("ledgers")?.as_array_mut());
+            served.into_iter().for_each(|ledgers| ledgers.push(ledger.into()));
+            let operated = config.get_mut("operator_keys").and_then(toml::Value::as_table_mut);
+            operated.into_iter().for_each(|keys| _ = keys.insert(ledger.into(), key.clone()));
+            files::replace(&path, &toml::to_string(&config)?, PRIVATE)?;
+        }
+        Ok(())
     }
 
     pub fn cut(&mut self, names: &[String]) -> Result<()> {
@@ -292,12 +345,12 @@ impl Site {
         let role = match member.peer {
             // One party runs them all, so any ledger may take on any validator.
             Some(listen) => {
-                let ledgers = network.genesis().ledgers.iter().map(|ledger| ledger.name.clone()).collect();
+                let ledgers = network.ledgers().iter().map(|ledger| ledger.name.clone()).collect();
                 Role::Validator { common, listen, ledgers }
             }
             None => {
                 let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
-                let ledgers = network.genesis().ledgers.iter().map(|ledger| &ledger.name);
+                let ledgers = network.ledgers().iter().map(|ledger| &ledger.name);
                 let operated = ledgers.filter(|ledger| !has_rivals || member.operator.as_ref() == Some(ledger));
                 let operator_key = operated.map(key).collect();
                 let account_key = member.operator.is_none().then(|| layout.key(&member.party()));

@@ -44,12 +44,11 @@ impl Supervisor {
     pub async fn start(site: Site) -> Result<Supervisor> {
         let tokens = tokens::read(&site.layout.tokens())?;
         let token = tokens.account.first().context("the localnet's tokens file has no account token")?.clone();
-        let first = |(ledger, tokens): (String, Vec<String>)| Some((ledger, tokens.into_iter().next()?));
         let (control, calls) = control::listen(&token).await?;
         let manifest = Manifest {
             genesis: site.layout.genesis(),
             token,
-            operator_tokens: tokens.operators.into_iter().filter_map(first).collect(),
+            operator_tokens: operator_tokens(tokens),
             gateways: Vec::new(),
             other_gateways: Vec::new(),
             operator_gateways: BTreeMap::new(),
@@ -58,7 +57,7 @@ impl Supervisor {
             control,
             supervisor_pid: std::process::id(),
         };
-        let sets = site.network.genesis().ledgers.iter().map(|ledger| ledger.set.clone()).collect();
+        let sets = site.network.ledgers().iter().map(|ledger| ledger.set.clone()).collect();
         let mut other_tokens = BTreeMap::new();
         for member in site.plan.members.iter().filter(|member| member.account.is_some()) {
             let tokens = tokens::read(&site.layout.tokens_of(&member.party()))?;
@@ -98,8 +97,7 @@ impl Supervisor {
 
     fn learn_sets(&mut self, seen: Vec<Arc<ValidatorSet>>) {
         for set in seen {
-            let known = &mut self.sets[usize::from(set.id.ledger)];
-            if known.id < set.id {
+            if let Some(known) = self.sets.get_mut(usize::from(set.id.ledger)).filter(|known| known.id < set.id) {
                 *known = set;
             }
         }
@@ -183,6 +181,7 @@ impl Supervisor {
     pub fn obey(&mut self, request: Request) -> Result<Option<Card>> {
         match request {
             Request::AddValidator { name, region } => return self.add_validator(&name, region.as_deref()).map(Some),
+            Request::InstallProposal => self.grow()?,
             Request::Cut(names) => self.site.cut(&names)?,
             Request::Kill(name) => self.process(&name)?.kill(),
             Request::Start(name) => self.process(&name)?.start()?,
@@ -209,6 +208,15 @@ impl Supervisor {
             self.launch(&member)?;
         }
         self.site.layout.card(name)
+    }
+
+    fn grow(&mut self) -> Result<()> {
+        let gateway = self.site.grow()?;
+        self.sets.extend(self.site.network.ledgers()[self.sets.len()..].iter().map(|ledger| ledger.set.clone()));
+        self.manifest.operator_tokens = operator_tokens(tokens::read(&self.site.layout.tokens())?);
+        gateway.iter().try_for_each(|gateway| self.launch(gateway))?;
+        self.manifest = self.current_manifest();
+        self.publish()
     }
 
     fn launch(&mut self, member: &Member) -> Result<()> {
@@ -262,14 +270,20 @@ impl Drop for Supervisor {
     }
 }
 
+fn operator_tokens(tokens: chimera_gateway::Tokens) -> BTreeMap<String, String> {
+    let first = |(ledger, tokens): (String, Vec<String>)| Some((ledger, tokens.into_iter().next()?));
+    tokens.operators.into_iter().filter_map(first).collect()
+}
+
 fn url(member: &Member) -> String {
     format!("http://{}", member.api)
 }
 
 /// The newest set of each ledger that the gateway answers for. Unlike a status, this asks no validator.
 async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
+    gateway.fetch_directory().await.ok();
     let (network, mut newest) = (gateway.network(), Vec::new());
-    for ledger in network.genesis().ledgers.iter().map(|ledger| ledger.set.id.ledger) {
+    for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
         newest.extend(gateway.sets(network.base_chain(ledger)).await.ok().map(|sets| sets.latest(ledger).clone()));
     }
     newest

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_types::{GENESIS_FORMAT, Genesis, Ledger, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
+use chimera_types::{Identity, GENESIS_FORMAT, Genesis, Ledger, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
 
 use super::keygen::{CARD_SUFFIX, PublicCard};
 use crate::files::{self, PUBLIC};
@@ -70,7 +70,7 @@ pub fn write(network: &Network, path: &Path) -> Result<()> {
 /// Reads a genesis that somebody else may have built. A vote key without a proof of possession could be chosen to cancel
 /// the others in a sum, and so sign for a whole ledger.
 pub fn read_checked(path: &Path) -> Result<Arc<Network>> {
-    let network = chimera_node::read_genesis(path)?;
+    let network = chimera_node::read_network(path)?;
     let checked = network.genesis().check_cards().map_err(anyhow::Error::msg);
     checked.with_context(|| format!("the genesis {} is not sound", path.display()))?;
     Ok(network)
@@ -110,10 +110,6 @@ pub fn build(
     for ledger in policy.min_margin.iter().map(|(ledger, _)| ledger).chain(&policy.require_overlap) {
         ensure!(topology.ledgers.contains(ledger), "the network has no ledger {ledger:?}");
     }
-    let account = |card: &PublicCard| match card {
-        PublicCard::Account { name, identity } => Some((name.clone(), *identity)),
-        _ => None,
-    };
     let mut ledgers = Vec::new();
     for (name, ledger) in topology.ledgers.iter().zip(0..) {
         let Some(PublicCard::Operator { identity, .. }) = cards.get(&format!("{name}.operator")) else {
@@ -125,12 +121,20 @@ pub fn build(
             min_margin: policy.min_margin.iter().rfind(|(of, _)| of == name).map_or(MIN_MARGIN_DEFAULT, |m| m.1),
             require_overlap: policy.require_overlap.contains(name),
         };
-        let accounts = cards.values().filter_map(account).collect();
+        let accounts = accounts(cards);
         ledgers.push(Ledger { name: name.clone(), operator: *identity, accounts, set: Arc::new(set) });
     }
     let partitions = topology.partitions();
     let genesis = Genesis { format: GENESIS_FORMAT, name: name.into(), ledgers, partitions, round_trips_ms: trips };
     Network::new(genesis).map_err(anyhow::Error::msg)
+}
+
+pub fn accounts(cards: &Cards) -> BTreeMap<String, Identity> {
+    let account = |card: &PublicCard| match card {
+        PublicCard::Account { name, identity } => Some((name.clone(), *identity)),
+        _ => None,
+    };
+    cards.values().filter_map(account).collect()
 }
 
 fn validators_of(ledger: &str, topology: &Topology, cards: &Cards) -> Result<Vec<Validator>> {

@@ -134,7 +134,7 @@ fn parse_units(cell: &str) -> Result<Units> {
 /// Finds a ledger, in any letter case.
 pub fn ledger_named(network: &Network, name: &str) -> Result<LedgerId> {
     network.ledger_named(&name.trim().to_lowercase()).with_context(|| {
-        let known: Vec<_> = network.genesis().ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
+        let known: Vec<_> = network.ledgers().iter().map(|ledger| ledger.name.as_str()).collect();
         format!("there is no ledger {name:?}; the ledgers are {}", known.join(", "))
     })
 }

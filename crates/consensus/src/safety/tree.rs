@@ -103,7 +103,7 @@ pub(crate) struct Tree {
 
 impl Tree {
     pub fn at_origin(network: &Network, partition: PartitionId) -> Tree {
-        let link = |&ledger: &LedgerId| Link { set: network.ledger(ledger).set.id, parent: Hash::ZERO };
+        let link = |&ledger: &LedgerId| Link { set: network.first_set(partition, ledger).id, parent: Hash::ZERO };
         let links = network.ledgers_of(partition).iter().map(link).collect();
         let draft = Draft { partition, height: 0, links, time_ms: 0, settled: 0, body: Hash::ZERO };
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };

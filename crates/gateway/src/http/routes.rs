@@ -51,6 +51,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(sets::get_sets))
         .routes(routes!(sets::get_step))
         .routes(routes!(sets::get_checkpoint))
+        .routes(routes!(super::sets::get_directory))
         .routes(routes!(get_me))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
@@ -241,8 +242,7 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
     }
     let (running, network) = (api.router.running(), api.shared.network());
-    let behind = running.iter().filter(|&&partition| !api.router.route(partition).is_ready(None));
-    let names: Vec<_> = behind.map(|&partition| network.partition_name(partition)).collect();
+    let names: Vec<_> = api.router.awaited().into_iter().map(|partition| network.partition_name(partition)).collect();
     match (running.is_empty(), names.is_empty()) {
         (false, true) => (StatusCode::OK, "ready\n".into()),
         (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "replicating no partition yet\n".into()),

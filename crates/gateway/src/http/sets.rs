@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use chimera_node::Handovers;
-use chimera_ops::{ErrorCode, OpError, Outcome, SetHistory};
+use chimera_ops::{Directory, ErrorCode, OpError, Outcome, SetHistory};
 use chimera_types::{Checkpoint, Epoch, PartitionId, SetId, Step};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -100,6 +100,9 @@ pub async fn get_sets(
         let name = network.partition_name(partition).into();
         history.partitions.insert(name, steps.into_iter().map(|step| step.handover).collect());
     }
+    if only.is_none() {
+        history.directory = Some(directory(&api, 0).await?).filter(|directory| !directory.additions.is_empty());
+    }
     Ok(Json(history))
 }
 
@@ -139,4 +142,38 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Js
         checkpoint.partitions.insert(network.partition_name(partition).into(), steps);
     }
     Ok(Json(checkpoint))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DirectoryOptions {
+    /// How many additions the caller has.
+    #[serde(default)]
+    after: u16,
+}
+
+/// The ledgers and partitions that were added since the genesis, each with every earlier ledger's certified approval.
+#[utoipa::path(get, path = "/v1/directory", security(("bearer" = [])), params(DirectoryOptions), responses(
+    (status = 200, description = "The additions that this node has taken on", body = Directory),
+    (status = 400, description = "`invalid`", body = Outcome),
+    (status = 401, description = "`unauthorized`", body = Outcome),
+    (status = 503, description = "`behind`", body = Outcome),
+))]
+pub async fn get_directory(
+    State(api): State<Arc<Api>>,
+    _: Caller,
+    options: Result<Query<DirectoryOptions>, QueryRejection>,
+) -> Result<Json<Directory>, Failure> {
+    Ok(Json(directory(&api, options?.after.into()).await?))
+}
+
+/// Approvals carry handovers and can be large, so they stay on the disk.
+async fn directory(api: &Api, after: usize) -> Result<Directory, OpError> {
+    let count = api.router.shared().network().additions().len();
+    let Some(node) = api.router.shared().node().filter(|_| after < count) else { return Ok(Directory::default()) };
+    let (path, turn) = (chimera_node::directory_path(node.genesis()), READERS.acquire().await);
+    let read = tokio::task::spawn_blocking(move || (chimera_node::read_directory(&path), turn).0).await;
+    let additions = read.ok().and_then(Result::ok).and_then(|all| Some(all.additions.get(after..count)?.to_vec()));
+    let additions = additions.ok_or_else(|| OpError::new(ErrorCode::Behind, "this node cannot read its directory"))?;
+    Ok(Directory { additions })
 }

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
+use crate::shared::Shared;
+
 pub const TOKEN_BYTES_MIN: usize = 16;
 /// The file is read again when a request finds it this old, so an idle process does nothing.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
@@ -45,7 +47,7 @@ impl Credential {
 /// The tokens in force, which follow the file.
 pub struct Keyring {
     path: PathBuf,
-    network: Arc<Network>,
+    shared: Arc<Shared>,
     loaded: Mutex<Loaded>,
 }
 
@@ -56,9 +58,9 @@ struct Loaded {
 }
 
 impl Keyring {
-    pub fn open(path: &Path, network: Arc<Network>) -> anyhow::Result<Keyring> {
-        let loaded = Loaded { at: Instant::now(), grants: read_grants(path, &network)? };
-        Ok(Keyring { path: path.to_owned(), network, loaded: Mutex::new(loaded) })
+    pub fn open(path: &Path, shared: Arc<Shared>) -> anyhow::Result<Keyring> {
+        let loaded = Loaded { at: Instant::now(), grants: read_grants(path, &shared.network())? };
+        Ok(Keyring { path: path.to_owned(), shared, loaded: Mutex::new(loaded) })
     }
 
     /// The roles of a token, if it has any.
@@ -66,7 +68,7 @@ impl Keyring {
         let mut loaded = self.loaded.lock();
         if loaded.at.elapsed() >= RELOAD_AFTER {
             loaded.at = Instant::now();
-            match read_grants(&self.path, &self.network) {
+            match read_grants(&self.path, &self.shared.network()) {
                 Ok(grants) => loaded.grants = grants,
                 Err(error) => tracing::warn!("keeping the tokens in force: {error:#}"),
             }

@@ -77,9 +77,25 @@ impl Router {
         running.filter(|&partition| !self.route(partition).closed.load(Relaxed)).collect()
     }
 
+    /// The running partitions that keep the process from being ready.
+    ///
+    /// One that was added may be waiting for other parties, or never admit this gateway. So it counts only if none is ready.
+    pub fn awaited(&self) -> Vec<PartitionId> {
+        let (running, network) = (self.running(), self.shared.network());
+        let mut awaited = running.clone();
+        awaited.retain(|&partition| !self.route(partition).is_ready(None));
+        if awaited.len() < running.len() {
+            awaited.retain(|&partition| network.addition_of(partition).is_none());
+        }
+        awaited
+    }
+
     /// Hands jobs to a partition's service, or else answers them.
     pub fn send(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
-        let inbox = &self.route(partition).inbox;
+        // A chain can send to a partition that this process's directory lacks.
+        let Some(Route { inbox, .. }) = self.routes.get(partition.into()) else {
+            return self.turn_away(jobs, errors::behind, outbox);
+        };
         let must_wake = inbox.put(jobs);
         self.turn_away(jobs, errors::overloaded, outbox);
         if must_wake && self.shared.node().is_none_or(|node| node.send(partition, ()) == Err(Refused::NotRunning(()))) {

@@ -12,14 +12,28 @@ use crate::config::{GatewayConfig, ValidatorConfig};
 #[derive(Default)]
 pub struct Authority {
     pub account: Option<String>,
-    /// By operated ledger, and under `None` the account's. A validator has none.
-    pub signers: BTreeMap<Option<LedgerId>, (Author, Secret)>,
+    /// A validator has none.
+    pub signers: Signers,
     pub travelers: Option<TravelerKey>,
+}
+
+/// Keys by operated ledger, and under `None` the account's. The list only grows, so looking one up takes no lock.
+#[derive(Default)]
+pub struct Signers(boxcar::Vec<(Option<LedgerId>, (Author, Secret))>);
+
+impl Signers {
+    pub fn iter(&self) -> impl Iterator<Item = (&Option<LedgerId>, &(Author, Secret))> {
+        self.0.iter().map(|(_, (role, signer))| (role, signer))
+    }
+
+    pub fn get(&self, role: &Option<LedgerId>) -> Option<&(Author, Secret)> {
+        self.iter().find(|(own, _)| *own == role).map(|(_, signer)| signer)
+    }
 }
 
 impl Authority {
     pub fn is_gateway(&self) -> bool {
-        !self.signers.is_empty()
+        !self.signers.0.is_empty()
     }
 
     /// An account's key is for every partition, and an operator's only for its ledger's. Each is shown to validators, so
@@ -33,17 +47,25 @@ impl Authority {
     }
 
     pub fn of_validator(config: &ValidatorConfig, network: &Network) -> Authority {
-        let names: BTreeSet<_> = accounts(network).map(|(name, _)| name).collect();
+        let names: BTreeSet<_> = network.genesis().ledgers.iter().flat_map(|ledger| ledger.accounts.keys()).collect();
         let only = names.first().filter(|_| names.len() == 1).map(|name| name.to_string());
         Authority { account: config.api.account.clone().or(only), ..Authority::default() }
     }
 
-    pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
-        let mut authority = Authority::default();
+    /// Reads the operators' keys of the ledgers from the `first` on. Partitions that are running can't take further keys.
+    pub fn add_operators(&self, config: &GatewayConfig, network: &Network, first: usize) -> Result<()> {
         for (name, path) in &config.operator_keys {
             let ledger = network.ledger_named(name).with_context(|| format!("operator_keys: no ledger is {name:?}"))?;
-            authority.signers.insert(Some(ledger), (Author::Operator(ledger), read_key(path)?));
+            if usize::from(ledger) >= first && self.signers.get(&Some(ledger)).is_none() {
+                self.signers.0.push((Some(ledger), (Author::Operator(ledger), read_key(path)?)));
+            }
         }
+        Ok(())
+    }
+
+    pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
+        let mut authority = Authority::default();
+        authority.add_operators(config, network, 0)?;
         let Some(account_key) = &config.account_key else { return Ok(authority) };
         let secret = read_key(account_key)?;
         let founder = accounts(network).find(|(_, identity)| **identity == secret.identity()).map(|(name, _)| name);
@@ -55,12 +77,12 @@ impl Authority {
         );
         let seed = *read_key(config.traveler_key.as_ref().unwrap_or(account_key))?.seed();
         authority.travelers = Some(TravelerKey(Hash::of("chimera/1/traveler-key", &seed).0));
-        authority.signers.insert(None, (Author::Account(account.clone()), secret));
+        authority.signers.0.push((None, (Author::Account(account.clone()), secret)));
         authority.account = Some(account.clone());
         Ok(authority)
     }
 }
 
 fn accounts(network: &Network) -> impl Iterator<Item = (&String, &Identity)> {
-    network.genesis().ledgers.iter().flat_map(|ledger| &ledger.accounts)
+    network.ledgers().iter().flat_map(|ledger| &ledger.accounts)
 }

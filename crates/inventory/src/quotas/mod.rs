@@ -220,7 +220,7 @@ impl Side {
     }
 
     fn partitions(&self) -> BTreeSet<PartitionId> {
-        self.summary.channels.keys().copied().chain([self.partition]).collect()
+        self.summary.peers().chain([self.partition]).collect()
     }
 
     fn begin_round(&mut self, pool: u32, round: Round, most: u32) {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{Hash, Height, Identity, LedgerId, Piece, PieceSource, Rules, ValidatorSet, Workers, encode};
+use chimera_types::{PartitionId, Hash, Height, Identity, LedgerId, Piece, PieceSource, Rules, ValidatorSet, Workers, encode};
 
 use super::deadlines::Changes;
 use super::extract::{Holder, Keys};
@@ -69,7 +69,7 @@ pub struct PublicSide {
     pub unsettled: Vec<Height>,
     pub keys: Option<Keys>,
     pub set: Arc<ValidatorSet>,
-    pub channels: Vec<ChannelStatus>,
+    pub channels: Vec<(PartitionId, ChannelStatus)>,
     pub policies: Policies,
     /// How many orders to revoke it has had, and how many are carried out.
     pub revocations: (u64, u64),
@@ -190,7 +190,7 @@ impl Inventory {
             unsettled: side.summary.unsettled.iter().map(|block| block.height).collect(),
             keys: Keys::between(None, &side.summary.authority),
             set: side.summary.set.clone(),
-            channels: side.summary.channels.values().map(|channel| channel.status(side.ledger)).collect(),
+            channels: side.summary.channels.iter().map(|(&peer, channel)| (peer, channel.status(side.ledger))).collect(),
         };
         let (deadlines, first_deadline_ms) = match self.mirror {
             Some(_) => (book.summary.mirrored.deadlines.all(), book.summary.mirrored.first_deadline_ms),

@@ -87,12 +87,12 @@ impl Inventory {
             if with_keys.contains(&side.ledger) {
                 side.keys.restore(reader, None, |_, _| {})?;
             }
+            saved.channels.into_iter().for_each(|(peer, status)| side.mirrored_channel(peer).mirror(status));
             let Side { summary, ledger, .. } = side;
             (summary.rules, summary.book, summary.settled, summary.set) =
                 (public.rules, root.hash(), saved.settled, saved.set);
             summary.unsettled = saved.unsettled.into_iter().map(|height| Unsettled { height, effects: 0..0 }).collect();
             saved.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
-            summary.channels.values_mut().zip(saved.channels).for_each(|(channel, status)| channel.mirror(status));
             (summary.v2.policies, summary.v2.orders) = (saved.policies, Orders::counted(saved.revocations.0));
             book.summary.v2.revoking[slot] = Progress::counted(saved.revocations.1);
             let operator = parties.iter().find(|party| party.author == Author::Operator(*ledger));

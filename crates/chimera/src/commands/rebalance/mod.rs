@@ -78,7 +78,7 @@ struct Rebalancer {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let connection = args.target.connect()?;
+    let connection = args.target.connect().await?;
     let (id, ledger) = connection.ledger(&args.ledger)?;
     let mut partitions = connection.partitions_of(id);
     if !args.partitions.is_empty() {

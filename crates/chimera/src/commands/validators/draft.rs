@@ -42,9 +42,9 @@ pub fn member<'a>(set: &'a ValidatorSet, name: &str) -> Option<&'a Validator> {
 
 impl Draft {
     pub async fn begin(by: &Operator) -> Result<Draft> {
-        let (connection, ledger, key) = by.connect()?;
+        let (connection, ledger, key) = by.connect().await?;
         let (status, mut sets) = (connection.status().await?, Vec::new());
-        for first in connection.network.genesis().ledgers.iter().map(|ledger| &*ledger.set) {
+        for first in connection.network.ledgers().iter().map(|ledger| &*ledger.set) {
             sets.push(match connection.sets_with(first.id.ledger, &status).await? {
                 Some(known) => known.latest(first.id.ledger).clone(),
                 None => Arc::new(ValidatorSet { validators: Vec::new(), ..*first }),

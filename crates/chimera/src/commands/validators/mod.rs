@@ -71,7 +71,7 @@ pub struct How {
     by: Operator,
 }
 
-fn parse_weight(text: &str) -> Result<(String, u32)> {
+pub fn parse_weight(text: &str) -> Result<(String, u32)> {
     let (name, weight) = text.rsplit_once('=').context("write NAME=WEIGHT")?;
     Ok((name.into(), weight.parse().context("a weight is a whole number")?))
 }
@@ -103,7 +103,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             how.finish(&draft, change, &[], preview).await
         }
         Command::History(target) => {
-            let (connection, mut history) = (target.connect()?, SetHistory::default());
+            let (connection, mut history) = (target.connect().await?, SetHistory::default());
             for partition in connection.status().await?.partitions {
                 let id = partition_named(&connection.network, &partition.name)?;
                 let handovers = history.partitions.entry(partition.name).or_default();
@@ -113,7 +113,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Checkpoint(target) => {
-            print_json(&target.connect()?.client.get::<Checkpoint>("/v1/checkpoint").await?)?;
+            print_json(&target.connect().await?.client.get::<Checkpoint>("/v1/checkpoint").await?)?;
             Ok(ExitCode::SUCCESS)
         }
     }

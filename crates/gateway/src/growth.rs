@@ -1,0 +1,51 @@
+//! Takes on the ledgers and partitions that are added to the directory while the process runs.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use chimera_node::{Handle, Role, directory_path, extend_network};
+
+use crate::config::{GatewayConfig, ValidatorConfig};
+use crate::router::Router;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Runs until the node ends. A file that is refused changes nothing, and is tried again when it or the config changes.
+pub fn follow_directory(router: Arc<Router>, node: Handle<()>, config: PathBuf) {
+    let stamp = |path: &Path| -> Option<(SystemTime, u64)> {
+        path.metadata().ok().and_then(|file| Some((file.modified().ok()?, file.len())))
+    };
+    let (directory, mut tried) = (directory_path(node.genesis()), None);
+    while !node.has_ended() {
+        let stamps = stamp(&directory).map(|directory| (directory, stamp(&config)));
+        if std::mem::replace(&mut tried, stamps) != stamps
+            && let Err(error) = grow(&router, &node, &config)
+        {
+            tracing::warn!("keeping the ledgers and partitions as they are: {error:#}");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// The config is read again, since it may name a new ledger: one that a validator serves, or a gateway operates.
+fn grow(router: &Router, node: &Handle<()>, config: &Path) -> Result<()> {
+    let (known, authority) = (node.network(), &router.shared().authority);
+    let network = extend_network(&known, node.genesis())?;
+    if network.partitions() == known.partitions() {
+        return Ok(());
+    }
+    let (config, role) = if authority.is_gateway() {
+        let config = GatewayConfig::read(config)?;
+        authority.add_operators(&config, &network, known.ledgers().len())?;
+        (config.node, Role::Follower { accounts: authority.keys_to_follow(&network) })
+    } else {
+        (ValidatorConfig::read(config)?.node, Role::Validator)
+    };
+    router.grow(network.clone());
+    node.grow(network.clone(), &config, role)?;
+    let added: Vec<_> = network.partitions().skip(known.partitions().len()).map(|id| network.partition_name(id)).collect();
+    tracing::info!(partitions = added.join(", "), "the network has grown");
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! The file `directory.json` beside a genesis, which holds the ledgers and partitions that were added since.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use chimera_ops::Directory;
+use chimera_types::Network;
+
+use crate::read_genesis;
+
+pub fn directory_path(genesis: &Path) -> PathBuf {
+    genesis.with_file_name("directory.json")
+}
+
+/// Nothing is verified. A missing file is an empty directory.
+pub fn read_directory(path: &Path) -> Result<Directory> {
+    let read = || match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Directory::default()),
+        bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
+    };
+    read().with_context(|| format!("cannot read the directory {}", path.display()))
+}
+
+/// The network with all that the directory beside `genesis` adds to it.
+pub fn extend_network(network: &Arc<Network>, genesis: &Path) -> Result<Arc<Network>> {
+    let path = directory_path(genesis);
+    let extended = read_directory(&path)?.extend(network);
+    extended.map_err(|problem| anyhow!("the directory {} is not this network's: {problem}", path.display()))
+}
+
+/// Reads a genesis and its directory.
+pub fn read_network(genesis: &Path) -> Result<Arc<Network>> {
+    extend_network(&read_genesis(genesis)?, genesis)
+}

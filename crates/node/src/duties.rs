@@ -1,0 +1,32 @@
+//! Which of the network's partitions a process may run. They are worked out again whenever the network grows.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
+
+use crate::{Config, Role};
+
+pub(crate) struct Duties {
+    pub network: Arc<Network>,
+    pub role: Role,
+    /// The partitions that the configuration lets this process run.
+    pub allowed: Vec<PartitionId>,
+    /// The ledgers that a validator agrees to serve.
+    pub served: Vec<LedgerId>,
+}
+
+impl Duties {
+    pub fn new(network: Arc<Network>, config: &Config, role: Role, identity: &Identity) -> Result<Duties> {
+        let (mut allowed, validates) = (config.check(&network)?, matches!(role, Role::Validator));
+        let is_founder = network.ledgers().iter().any(|ledger| ledger.set.weight_of(identity) > 0);
+        // A follower doesn't sync its log, and a replica votes wherever its key has weight.
+        ensure!(validates || !is_founder, "{} is a validator's key; a gateway needs its own", config.key.display());
+        ensure!(validates || config.ledgers.is_empty(), "`ledgers` is for validators; a gateway follows its keys");
+        let served = if validates { config.served_ledgers(&network, identity)? } else { Vec::new() };
+        if validates {
+            allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
+        }
+        Ok(Duties { network, role, allowed, served })
+    }
+}
