@@ -29,7 +29,10 @@ fn failure<E: Display>(kind: &'static str) -> impl Fn(E) -> Failure {
 
 impl From<VerifyError> for Failure {
     fn from(error: VerifyError) -> Failure {
-        let is_behind = matches!(error, VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_)));
+        let is_behind = matches!(
+            error,
+            VerifyError::UnknownPartition | VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_))
+        );
         failure(if is_behind { "unknown_set" } else { "verify" })(error)
     }
 }
@@ -91,6 +94,7 @@ impl Knowledge {
     }
 
     pub fn note(&self, token: String) {
+        self.read_tokens.learn_of(self.verifier.network());
         self.read_tokens.note(&Token(token));
     }
 

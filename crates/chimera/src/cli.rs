@@ -7,7 +7,9 @@ use chimera_node::DiskFailure;
 use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::commands::{accounts, bookings, control, directory, feed, items, pools, rebalance, status, stock, validators, verify};
+use crate::commands::{
+    accounts, bookings, control, directory, feed, items, pools, rebalance, status, stock, validators, verify,
+};
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{demo, localnet, logging, recover, serve};
 

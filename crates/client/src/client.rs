@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use chimera_ops::{Expected, Operation, Outcome, Request, Status, VerifyError};
-use chimera_types::{Network, PartitionId, ProofError};
+use chimera_types::{Network, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
@@ -129,22 +129,32 @@ impl Client {
         mut outcome: Outcome,
     ) -> Result<Outcome, Error> {
         let mut verdict = self.accept(request, sent, &mut outcome);
-        if let Some(partition) = self.lagging_partition(&request.op, &verdict) {
+        if is_behind(&verdict) {
             // A gateway that is slow to give its handovers must not hold up the calls to others for long.
             let _turn = tokio::time::timeout(CATCH_UP_TURN_MAX, self.catching_up.lock()).await;
             verdict = self.accept(request, sent, &mut outcome);
-            if self.lagging_partition(&request.op, &verdict).is_some() {
-                self.follow(Some(gateway), partition).await?;
+            if is_behind(&verdict) {
+                self.catch_up(gateway, &request.op, &verdict).await?;
                 verdict = self.accept(request, sent, &mut outcome);
             }
         }
         Ok(verdict.map(|()| outcome)?)
     }
 
-    /// The partition whose newer handovers might change this verdict.
-    pub(crate) fn lagging_partition(&self, op: &Operation, verdict: &Result<(), VerifyError>) -> Option<PartitionId> {
-        let unknown_set = matches!(verdict, Err(VerifyError::Proof(ProofError::UnknownSet(_))));
-        unknown_set.then(|| op.partition(self.network()).ok())?
+    /// Learns what an answer's verdict shows to be lacking, from the gateway that gave it.
+    pub(crate) async fn catch_up(
+        &self,
+        gateway: usize,
+        op: &Operation,
+        verdict: &Result<(), VerifyError>,
+    ) -> Result<(), Error> {
+        if *verdict == Err(VerifyError::UnknownPartition) {
+            self.follow_directory(Some(gateway)).await?;
+        }
+        match op.partition(self.network()) {
+            Ok(partition) => self.follow(Some(gateway), partition).await,
+            Err(_) => Ok(()),
+        }
     }
 
     /// Verifies whatever an answer claims to have settled, and remembers its token. `sent` is when the call began.
@@ -165,9 +175,17 @@ impl Client {
         if outcome.certificate.as_ref().is_some_and(|certificate| verifier.had_retired(certificate, sent)) {
             return Err(VerifyError::Retired);
         }
-        read_tokens.note_answer(outcome);
+        read_tokens.learn_of(verifier.network());
+        if !read_tokens.note_answer(outcome) && outcome.is_ahead_of(verifier.network()) {
+            return Err(VerifyError::UnknownPartition);
+        }
         Ok(())
     }
+}
+
+/// Whether newer handovers or a newer directory might change this verdict.
+pub(crate) fn is_behind(verdict: &Result<(), VerifyError>) -> bool {
+    matches!(verdict, Err(VerifyError::Proof(ProofError::UnknownSet(_)) | VerifyError::UnknownPartition))
 }
 
 pub(crate) fn encode(request: &Request) -> Vec<u8> {

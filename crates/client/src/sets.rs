@@ -1,13 +1,35 @@
-//! Fetching validator sets: newer ones by their handovers' signatures, and older ones by the hashes of the newer.
+//! Fetching the directory, and validator sets: newer ones by their handovers' signatures, and older ones by the hashes of the newer.
 
 use std::sync::Arc;
 
 use chimera_ops::{Outcome, SetHistory, VerifyError};
 use chimera_types::{Handover, PartitionId, ProofError, SetId, Sets, Step};
+use serde::de::DeserializeOwned;
 
 use crate::{Client, Error};
 
 impl Client {
+    /// Learns of the ledgers and partitions that were added to the network, and verifies their approvals.
+    ///
+    /// A call whose answer names one does this by itself.
+    pub async fn fetch_directory(&self) -> Result<(), Error> {
+        self.follow_directory(None).await
+    }
+
+    pub(crate) async fn follow_directory(&self, gateway: Option<usize>) -> Result<(), Error> {
+        let path = format!("/v1/directory?after={}", self.network().additions().len());
+        self.config.verifier.extend(&self.ask(gateway, &path).await?)?;
+        self.config.read_tokens.learn_of(self.network());
+        Ok(())
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, gateway: Option<usize>, path: &str) -> Result<T, Error> {
+        match gateway {
+            Some(gateway) => self.get_from(gateway, path).await,
+            None => self.get(path).await,
+        }
+    }
+
     /// The partition's last validator sets, brought up to date and verified.
     pub async fn sets(&self, partition: PartitionId) -> Result<Sets, Error> {
         self.follow(None, partition).await?;
@@ -18,6 +40,9 @@ impl Client {
     pub async fn fetch_sets_for(&self, outcome: &Outcome) -> Result<(), Error> {
         let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
         let proof = proof.ok_or(VerifyError::Missing)?;
+        if outcome.is_ahead_of(self.network()) {
+            self.fetch_directory().await?;
+        }
         let partition = Some(proof.header.draft.partition).filter(|id| self.network().partitions().contains(id));
         let partition = partition.ok_or(VerifyError::Proof(ProofError::Malformed))?;
         let mut sets = self.sets(partition).await?;
@@ -68,10 +93,7 @@ impl Client {
     async fn page(&self, gateway: Option<usize>, partition: PartitionId, after: &[SetId]) -> Result<SetHistory, Error> {
         let epochs: Vec<_> = after.iter().map(|id| id.epoch.to_string()).collect();
         let path = format!("/v1/sets?{}&after={}", self.query_for(partition), epochs.join(","));
-        match gateway {
-            Some(gateway) => self.get_from(gateway, &path).await,
-            None => self.get(&path).await,
-        }
+        self.ask(gateway, &path).await
     }
 
     /// Walks down to a forgotten step from the nearest that is known.

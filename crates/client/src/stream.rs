@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chimera_ops::{Outcome, Request, Status};
-use chimera_types::{Hash, PartitionId};
+use chimera_types::Hash;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 
-use crate::client::encode;
+use crate::client::{encode, is_behind};
 use crate::http::Lines;
 use crate::link::{Event, Events, Link, LinkId};
 use crate::retry::{Retry, attempt_time_max};
@@ -276,20 +276,16 @@ impl<T> Stream<T> {
             return Ok(());
         }
         let verdict = self.client.accept(&flight.call.request, flight.retry.started, &mut outcome);
-        if may_park && let Some(partition) = self.client.lagging_partition(&flight.call.request.op, &verdict) {
+        if may_park && is_behind(&verdict) {
+            let (client, events, op) = (self.client.clone(), self.events.0.clone(), flight.call.request.op.clone());
+            tokio::spawn(async move {
+                let _ = events.send((id, Event::CaughtUp(client.catch_up(id.gateway, &op, &verdict).await))).await;
+            });
             parked.push_back((flight, outcome));
-            self.catch_up(id, partition);
             return Ok(());
         }
         self.end(id.gateway, flight, verdict.clone().map(|()| outcome).map_err(Error::from));
         verdict.map_err(|_| self.client.http.unreachable(id.gateway, "dropped for an answer that is not believable"))
-    }
-
-    fn catch_up(&self, id: LinkId, partition: PartitionId) {
-        let (client, events) = (self.client.clone(), self.events.0.clone());
-        tokio::spawn(async move {
-            let _ = events.send((id, Event::CaughtUp(client.follow(Some(id.gateway), partition).await))).await;
-        });
     }
 
     /// The first parked answer has had its chance. Later ones may need yet other handovers.

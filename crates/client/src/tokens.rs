@@ -39,33 +39,54 @@ pub(crate) struct Attached {
 }
 
 pub struct ReadTokens {
-    network: Arc<Network>,
+    /// The last is the newest.
+    networks: boxcar::Vec<Arc<Network>>,
     /// By partition, and then by ledger. `None` is the chain of them all.
-    seen: Vec<Mutex<BTreeMap<Option<LedgerId>, Chain>>>,
+    seen: boxcar::Vec<Mutex<BTreeMap<Option<LedgerId>, Chain>>>,
+    growing: Mutex<()>,
 }
 
 impl ReadTokens {
     pub fn new(network: Arc<Network>) -> ReadTokens {
-        ReadTokens { seen: network.partitions().map(|_| Mutex::default()).collect(), network }
+        let seen = network.partitions().map(|_| Mutex::default()).collect();
+        ReadTokens { seen, networks: boxcar::vec![network], growing: Mutex::default() }
+    }
+
+    /// Takes in a network that may have grown.
+    pub fn learn_of(&self, network: &Arc<Network>) {
+        if network.partitions().end > self.network().partitions().end {
+            let _alone = lock(&self.growing);
+            network.partitions().skip(self.seen.count()).for_each(|_| _ = self.seen.push(Mutex::default()));
+            if network.partitions().end > self.network().partitions().end {
+                self.networks.push(network.clone());
+            }
+        }
+    }
+
+    fn network(&self) -> &Network {
+        &self.networks[self.networks.count() - 1]
     }
 
     /// Takes in a token that the caller vouches for, such as another client's. One of another network is ignored.
     pub fn note(&self, token: &Token) {
-        let places = token.places(&self.network).unwrap_or_default();
+        let places = token.places(self.network()).unwrap_or_default();
         for (nth, place) in places.iter().enumerate() {
             // A chain's second place is a claim that `latest` passed on.
             let is_same_chain = |other: &Place| (other.partition, other.ledger) == (place.partition, place.ledger);
-            self.raise(*place, !places[..nth].iter().any(is_same_chain), || Token::new(&self.network, [*place]));
+            self.raise(*place, !places[..nth].iter().any(is_same_chain), || Token::new(self.network(), [*place]));
         }
     }
 
     /// Takes in the token of an answer. A verified certificate proves the first place of its outcome's.
-    pub(crate) fn note_answer(&self, outcome: &Outcome) {
-        let Some(token) = &outcome.token else { return };
-        let places = token.places(&self.network).unwrap_or_default();
+    ///
+    /// Returns whether the token was understood.
+    pub(crate) fn note_answer(&self, outcome: &Outcome) -> bool {
+        let Some(token) = &outcome.token else { return true };
+        let Ok(places) = token.places(self.network()) else { return false };
         for (nth, &place) in places.iter().enumerate() {
             self.raise(place, nth == 0 && outcome.is_final(), || token.clone());
         }
+        true
     }
 
     fn raise(&self, Place { partition, ledger, height }: Place, is_proven: bool, token: impl FnOnce() -> Token) {
@@ -85,14 +106,14 @@ impl ReadTokens {
             let heights = [proven].into_iter().chain(chain.open_claim().map(|(height, _)| *height));
             heights.map(move |height| Place { partition, ledger, height })
         });
-        (!seen.is_empty()).then(|| Token::new(&self.network, places))
+        (!seen.is_empty()).then(|| Token::new(self.network(), places))
     }
 
     /// Adds tokens as they were received, so that a history shows where each came from.
     ///
     /// A linearizable read needs none: it includes everything that was answered before it began.
     pub(crate) fn attach(&self, request: &mut Request) -> Attached {
-        let partition = (request.consistency == Some(Consistency::Local)).then(|| request.op.partition(&self.network));
+        let partition = (request.consistency == Some(Consistency::Local)).then(|| request.op.partition(self.network()));
         let (Some(Ok(partition)), mut attached) = (partition, Attached::default()) else { return Attached::default() };
         let seen = lock(&self.seen[usize::from(partition)]);
         // A block on every ledger's chain stands for the lower ones of each.
@@ -112,12 +133,12 @@ impl ReadTokens {
 
     /// Forgets the claims in a read's partition, and gives the read the tokens that remain.
     pub(crate) fn drop_claims(&self, request: &mut Request, attached: Attached) {
-        if let Ok(partition) = request.op.partition(&self.network) {
+        if let Ok(partition) = request.op.partition(self.network()) {
             for (&ledger, chain) in lock(&self.seen[usize::from(partition)]).iter_mut() {
                 chain.claimed = None;
                 // A proven place's token may name claims too.
                 if let Some((height, token)) = &mut chain.proven {
-                    *token = Token::new(&self.network, [Place { partition, ledger, height: *height }]);
+                    *token = Token::new(self.network(), [Place { partition, ledger, height: *height }]);
                 }
             }
         }

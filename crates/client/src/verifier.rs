@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use chimera_ops::{Certificate, Expected, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets};
+use chimera_ops::{Certificate, Directory, Expected, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets};
 use chimera_types::{Checkpoint, Handover, Hash, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step};
 use smallvec::SmallVec;
 
@@ -62,24 +62,42 @@ fn restore_forgotten(sets: &mut Sets, history: &[Arc<Handover>]) -> Result<(), P
 }
 
 pub struct Verifier {
-    network: Arc<Network>,
-    partitions: Vec<Partition>,
+    /// The network as it was given, and then after each growth. Both lists only grow, so reading them takes no lock.
+    networks: boxcar::Vec<Arc<Network>>,
+    partitions: boxcar::Vec<Partition>,
+    growing: Mutex<()>,
     remembered: Mutex<Remembered>,
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Verifier {
-        let partition = |id| Partition {
-            sets: Mutex::new(Arc::new(Sets::new(network.clone(), id))),
-            advances: Mutex::default(),
-            proving: SETS_KEPT.into(),
-        };
-        let partitions = network.partitions().map(partition).collect();
-        Verifier { network, partitions, remembered: Mutex::default() }
+        let (networks, partitions, growing, remembered) = Default::default();
+        let verifier = Verifier { networks, partitions, growing, remembered };
+        verifier.publish(network);
+        verifier
     }
 
+    fn publish(&self, network: Arc<Network>) {
+        for id in network.partitions().skip(self.partitions.count()) {
+            let sets = Mutex::new(Arc::new(Sets::new(network.clone(), id)));
+            self.partitions.push(Partition { sets, advances: Mutex::default(), proving: SETS_KEPT.into() });
+        }
+        self.networks.push(network);
+    }
+
+    /// With the additions that have been verified so far.
     pub fn network(&self) -> &Arc<Network> {
-        &self.network
+        &self.networks[self.networks.count() - 1]
+    }
+
+    /// Verifies the additions that aren't known, and takes them on.
+    pub fn extend(&self, directory: &Directory) -> Result<(), VerifyError> {
+        let _alone = lock(&self.growing);
+        let grown = directory.extend(self.network()).map_err(VerifyError::Directory)?;
+        if grown.partitions() != self.network().partitions() {
+            self.publish(grown);
+        }
+        Ok(())
     }
 
     /// Panics on a partition that is not of this network.
@@ -87,8 +105,13 @@ impl Verifier {
         lock(&self.partitions[usize::from(partition)].sets).clone()
     }
 
-    /// Verifies the handovers that aren't known, and keeps them for good, up to the first that fails.
+    /// Verifies the additions and handovers that aren't known, and keeps them for good, up to the first that fails.
     pub fn adopt(&self, handovers: &SetHistory) -> Result<(), ProofError> {
+        handovers
+            .directory
+            .iter()
+            .try_for_each(|directory| self.extend(directory))
+            .or(Err(ProofError::BadDirectory))?;
         self.take_in(handovers, |sets, history, kept| {
             let is_forgotten = |sets: &Sets, id| sets.has_reached(id) && sets.get(id).is_none();
             let adopted = if history.iter().any(|handover| is_forgotten(sets, handover.set.id)) {
@@ -116,24 +139,24 @@ impl Verifier {
         step: impl Fn(&mut Sets, &[Arc<Handover>], &mut usize) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
         handovers.partitions.iter().filter(|(_, history)| !history.is_empty()).try_for_each(|(name, history)| {
-            let id = self.network.partition_named(name).ok_or(ProofError::Malformed)?;
+            let id = self.network().partition_named(name).ok_or(ProofError::Malformed)?;
             self.change_sets(id, |sets, kept| step(sets, history, kept))
         })
     }
 
     /// Takes a checkpoint's sets for true, where they are newer than the known ones. Nothing verifies them.
     pub fn trust(&self, checkpoint: &Checkpoint) -> Result<(), String> {
-        checkpoint.check(&self.network)?;
-        for partition in self.network.partitions() {
-            self.change_sets(partition, |sets, _| sets.skip_to(checkpoint.steps(&self.network, partition)));
+        checkpoint.check(self.network())?;
+        for partition in self.network().partitions() {
+            self.change_sets(partition, |sets, _| sets.skip_to(checkpoint.steps(self.network(), partition)));
         }
         Ok(())
     }
 
     /// The latest sets that are known, from which a later verifier can start.
     pub fn checkpoint(&self) -> Checkpoint {
-        let steps = |id| (self.network.partition_name(id).into(), self.sets(id).tail(1));
-        Checkpoint { network: self.network.id(), partitions: self.network.partitions().map(steps).collect() }
+        let steps = |id| (self.network().partition_name(id).into(), self.sets(id).tail(1));
+        Checkpoint { network: self.network().id(), partitions: self.network().partitions().map(steps).collect() }
     }
 
     /// Keeps old steps that a known one has proven, until the next call or the next handover.
@@ -171,18 +194,35 @@ impl Verifier {
 
     /// Checks that the certificate, as it stands, proves this outcome and that it is the expected one.
     pub fn check<'a>(&self, outcome: &Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
+        self.check_known(outcome, expected.into()).map_err(|error| self.explain(outcome, error))
+    }
+
+    /// Puts a failure down to the directory, if the outcome names a partition that this verifier doesn't know.
+    fn explain(&self, outcome: &Outcome, error: VerifyError) -> VerifyError {
+        if outcome.is_ahead_of(self.network()) { VerifyError::UnknownPartition } else { error }
+    }
+
+    fn check_known(&self, outcome: &Outcome, expected: Expected) -> Result<(), VerifyError> {
         let certificate = outcome.certificate.as_ref().ok_or(VerifyError::Missing)?;
         let proof = certificate.proof.as_ref().ok_or(VerifyError::Missing)?;
         let is_same = |verified: &Verified| verified.proof == *proof;
         let known = self.proofs_with(certificate.block, proof, is_same)?;
-        known.iter().find(|verified| is_same(verified)).ok_or(VerifyError::Missing)?.block.check(outcome, expected)
+        known.iter().find(|verified| is_same(verified)).ok_or(VerifyError::Missing)?.block.check_in(
+            self.network(),
+            outcome,
+            expected,
+        )
     }
 
     /// Like [`Verifier::check`], but a block that is already proven needs no second proof.
     ///
     /// The certificate is then given the one that was verified, so that it passes offline too.
     pub fn verify<'a>(&self, outcome: &mut Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
-        let (certificate, expected) = (outcome.certificate.as_ref().ok_or(VerifyError::Missing)?, expected.into());
+        self.verify_known(outcome, expected.into()).map_err(|error| self.explain(outcome, error))
+    }
+
+    fn verify_known(&self, outcome: &mut Outcome, expected: Expected) -> Result<(), VerifyError> {
+        let certificate = outcome.certificate.as_ref().ok_or(VerifyError::Missing)?;
         let known = match &certificate.proof {
             Some(proof) => self.proofs_with(certificate.block, proof, |verified| {
                 verified.block.proven().full || verified.proof == *proof
@@ -191,7 +231,7 @@ impl Verifier {
         };
         let mut problem = VerifyError::Missing;
         for verified in known.iter().rev() {
-            match verified.block.check(outcome, expected) {
+            match verified.block.check_in(self.network(), outcome, expected) {
                 Ok(()) => {
                     outcome
                         .certificate

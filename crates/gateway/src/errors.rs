@@ -28,7 +28,10 @@ pub fn key_not_accepted() -> OpError {
 }
 
 pub fn congested(peer: &str) -> OpError {
-    OpError::new(ErrorCode::Overloaded, format!("{peer} has yet to take in too much of what was sent to it before, or has not started"))
+    OpError::new(
+        ErrorCode::Overloaded,
+        format!("{peer} has yet to take in too much of what was sent to it before, or has not started"),
+    )
 }
 
 pub fn unauthorized(message: impl Into<String>) -> OpError {

@@ -45,7 +45,8 @@ fn grow(router: &Router, node: &Handle<()>, config: &Path) -> Result<()> {
     };
     router.grow(network.clone());
     node.grow(network.clone(), &config, role)?;
-    let added: Vec<_> = network.partitions().skip(known.partitions().len()).map(|id| network.partition_name(id)).collect();
+    let added: Vec<_> =
+        network.partitions().skip(known.partitions().len()).map(|id| network.partition_name(id)).collect();
     tracing::info!(partitions = added.join(", "), "the network has grown");
     Ok(())
 }

@@ -197,7 +197,13 @@ impl Channel {
     pub fn status(&self, ledger: LedgerId) -> ChannelStatus {
         let (head, (unacknowledged, unacknowledged_bytes)) = (self.head, self.backlog());
         let peer_epoch = self.peer_sets.latest(ledger).id.epoch;
-        self.mirrored.unwrap_or(ChannelStatus { head, unacknowledged, unacknowledged_bytes, peer_epoch, is_open: self.is_open })
+        self.mirrored.unwrap_or(ChannelStatus {
+            head,
+            unacknowledged,
+            unacknowledged_bytes,
+            peer_epoch,
+            is_open: self.is_open,
+        })
     }
 
     pub fn mirror(&mut self, status: ChannelStatus) {

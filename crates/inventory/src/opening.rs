@@ -122,10 +122,23 @@ impl Side {
         }
     }
 
+    /// Sends a base chain's whole policy to some of its other partitions.
+    pub fn tell_policy(&mut self, peers: &[PartitionId]) {
+        let authority = self.summary.authority.clone();
+        let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
+        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
+        let keys = accounts.chain([Item::Operators(authority.operators.clone())]);
+        for item in keys.chain(consent).chain(self.pool_policy_items()) {
+            peers.iter().for_each(|&peer| _ = self.send(peer, &item));
+        }
+        self.restart_caps();
+    }
+
     pub fn meet(&mut self, introduction: Introduction) {
         let Introduction { peer, first, .. } = &introduction;
         let is_new = *peer != self.partition && !self.summary.channels.contains_key(peer);
-        if is_new && self.summary.channels.len() < CHANNELS_MAX && first.iter().any(|set| set.id.ledger == self.ledger) {
+        if is_new && self.summary.channels.len() < CHANNELS_MAX && first.iter().any(|set| set.id.ledger == self.ledger)
+        {
             self.add_channel(Added(introduction, true));
         }
     }
@@ -149,6 +162,8 @@ impl Side {
     /// A mirror's end of a channel, which is made if it is new.
     pub fn mirrored_channel(&mut self, peer: PartitionId) -> &mut Channel {
         let Side { network, summary: SideSummary { channels, set, .. }, .. } = self;
-        channels.entry(peer).or_insert_with(|| Channel::new(Sets::starting(network.clone(), peer, vec![set.clone()]), false))
+        channels
+            .entry(peer)
+            .or_insert_with(|| Channel::new(Sets::starting(network.clone(), peer, vec![set.clone()]), false))
     }
 }

@@ -47,7 +47,8 @@ impl Side {
                 .keep_last(STEPS_KEPT + if source == network.base_chain(own.ledger) { lead } else { 0 });
         }
         // What the old set acknowledged can't open the channel any more.
-        let must_greet = !channel.is_open && !Arc::ptr_eq(&sets, &channel.peer_sets) && handover.set == self.summary.set;
+        let must_greet =
+            !channel.is_open && !Arc::ptr_eq(&sets, &channel.peer_sets) && handover.set == self.summary.set;
         channel.peer_sets = sets;
         if must_greet {
             self.greet(source);

@@ -162,11 +162,25 @@ impl Side {
             departures: Departures::default(),
         };
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
-        Side { network: network.clone(), ledger, partition, base, block_start: 0, summary, pools, keys, sending: BTreeMap::new() }
+        Side {
+            network: network.clone(),
+            ledger,
+            partition,
+            base,
+            block_start: 0,
+            summary,
+            pools,
+            keys,
+            sending: BTreeMap::new(),
+        }
     }
 
     /// The genesis's partitions begin with channels to each other, and an added one with a channel to its base chain.
-    pub fn first_channels(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId) -> BTreeMap<PartitionId, Channel> {
+    pub fn first_channels(
+        network: &Arc<Network>,
+        partition: PartitionId,
+        ledger: LedgerId,
+    ) -> BTreeMap<PartitionId, Channel> {
         let is_added = |partition| network.addition_of(partition).is_some();
         let peers = network.partitions_of(ledger).filter(|&peer| peer != partition);
         let sets = peers.filter_map(|peer| match is_added(partition) {

@@ -6,8 +6,8 @@ use chimera_types::Hash;
 
 use crate::Inventory;
 use crate::channel::{Channel, Transfer};
-use crate::peer_sets::STEPS_KEPT;
 use crate::opening::INTRODUCTION_BYTES_MAX;
+use crate::peer_sets::STEPS_KEPT;
 use crate::pools::Effect;
 use crate::side::{Side, SideSummary, SideV2, Unsettled};
 

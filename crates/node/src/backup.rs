@@ -9,7 +9,7 @@ use chimera_store::{Durability, Store};
 
 use crate::data_dir::{ADDITIONS, DataDir};
 use crate::node::lock_validators_disk;
-use crate::{Config, files, read_network, read_key};
+use crate::{Config, files, read_key, read_network};
 
 /// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
 /// never trusts it for its standing. The copy takes its name only once it is whole.
@@ -38,9 +38,11 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     // The label comes last, so that no process starts on a copy that was interrupted.
     copy_files(&config.data_dir, &partial)?;
     // The validator may yet vote in partitions that the copy knows nothing of.
-    std::fs::remove_file(partial.join(ADDITIONS)).and_then(|()| files::sync_name(&partial.join(ADDITIONS))).or_else(|error| {
-        if error.kind() == std::io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
-    })?;
+    std::fs::remove_file(partial.join(ADDITIONS)).and_then(|()| files::sync_name(&partial.join(ADDITIONS))).or_else(
+        |error| {
+            if error.kind() == std::io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
+        },
+    )?;
     std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;
     Ok(files::sync_name(to)?)
 }

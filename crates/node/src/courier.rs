@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, Inventory};
-use chimera_types::{Network, Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
+use chimera_types::{
+    Application, Disk, Entry, Evidence, Identity, LedgerId, Network, PartitionId, SetId, Sets, VoteKey,
+};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);

@@ -104,13 +104,24 @@ impl DataDir {
             Some(head) => {
                 let first = network.additions().iter().position(|addition| addition.previous == head);
                 let first = first.with_context(|| {
-                    format!("{} has the addition {head}, which directory.json beside the genesis lacks", self.path.display())
+                    format!(
+                        "{} has the addition {head}, which directory.json beside the genesis lacks",
+                        self.path.display()
+                    )
                 })?;
-                network.additions()[first..].iter().filter(|_| validates).try_for_each(|new| self.mark_born(new.partition))?;
+                network.additions()[first..]
+                    .iter()
+                    .filter(|_| validates)
+                    .try_for_each(|new| self.mark_born(new.partition))?;
             }
             None => {}
         }
-        files::write_file(&path, toml::to_string(&Recorded::new(network.head()))?.as_bytes(), PRIVATE, Existing::Replace)
+        files::write_file(
+            &path,
+            toml::to_string(&Recorded::new(network.head()))?.as_bytes(),
+            PRIVATE,
+            Existing::Replace,
+        )
     }
 
     /// Begins a partition's log by saying that the key has never voted there.

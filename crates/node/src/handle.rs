@@ -13,9 +13,9 @@ use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
-use crate::{Config, Role};
 use crate::fate::Fate;
 use crate::metrics::Metrics;
+use crate::{Config, Role};
 use crate::{Connected, Handovers};
 
 /// The most requests that wait for one partition's hook.

@@ -14,7 +14,7 @@ use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_network, read_key};
+use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_key, read_network};
 
 pub enum Role {
     Validator,
@@ -96,7 +96,18 @@ impl<R: Send + 'static> Node<R> {
         let (connected, fate, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
         let partition_count = network.partitions().len().into();
-        let shared = Arc::new(Shared { duties, partition_count, genesis, grow, identity, metrics, connected, fate, doors, handovers });
+        let shared = Arc::new(Shared {
+            duties,
+            partition_count,
+            genesis,
+            grow,
+            identity,
+            metrics,
+            connected,
+            fate,
+            doors,
+            handovers,
+        });
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
@@ -110,7 +121,9 @@ impl<R: Send + 'static> Node<R> {
             newest_sets: Default::default(),
         });
         let weak = Arc::downgrade(&launcher);
-        shared.grow.get_or_init(|| Box::new(move |duties| weak.upgrade().map_or(Ok(()), |launcher| launcher.grow(duties))));
+        shared
+            .grow
+            .get_or_init(|| Box::new(move |duties| weak.upgrade().map_or(Ok(()), |launcher| launcher.grow(duties))));
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();

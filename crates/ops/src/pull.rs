@@ -99,7 +99,9 @@ impl Pull {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
         };
-        network.ledgers_of(partition).contains(&self.ledger) && is_in_bounds && self.work() <= BATCH_WORK_MAX as usize / 2
+        network.ledgers_of(partition).contains(&self.ledger)
+            && is_in_bounds
+            && self.work() <= BATCH_WORK_MAX as usize / 2
     }
 
     pub(crate) fn work(&self) -> usize {

@@ -42,10 +42,18 @@ impl Token {
     }
 
     pub fn places(&self, network: &Network) -> Result<Places, &'static str> {
+        let places = self.parse(network).ok_or("is not a token of this network")?;
+        places.map(|place| place.filter(|place| place.fits(network)).ok_or("is a damaged token")).collect()
+    }
+
+    pub(crate) fn is_ahead_of(&self, network: &Network) -> bool {
+        self.parse(network).into_iter().flatten().flatten().any(|place| place.partition >= network.partitions().end)
+    }
+
+    fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {
         let tag = network_tag(network);
-        let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix);
-        let places = places.ok_or("is not a token of this network")?.splitn(PLACES_MAX, ['.']);
-        places.map(|text| Place::parse(text).filter(|place| place.fits(network)).ok_or("is a damaged token")).collect()
+        let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix)?;
+        Some(places.splitn(PLACES_MAX, ['.']).map(Place::parse))
     }
 }
 

@@ -29,6 +29,10 @@ pub enum VerifyError {
     Account,
     #[error("the certificate is signed by validators that had retired before the operation was sent")]
     Retired,
+    #[error("the outcome names a partition that is unknown: a newer directory is needed")]
+    UnknownPartition,
+    #[error("the directory is not this network's: {0}")]
+    Directory(String),
 }
 
 /// What an outcome must answer. Whatever is left out may be anything.
@@ -76,6 +80,12 @@ pub fn retired_sets(certificate: &Certificate, sets: &Sets) -> Vec<SetId> {
 }
 
 impl Outcome {
+    /// Whether it names a partition that must have been added since.
+    pub fn is_ahead_of(&self, network: &Network) -> bool {
+        self.partition.as_ref().is_some_and(|name| network.partition_named(name).is_none())
+            || self.token.as_ref().is_some_and(|token| token.is_ahead_of(network))
+    }
+
     /// Parses an outcome that is to be verified as it stands, so that it may have no field that would be ignored.
     pub fn parse_exact(json: &str) -> Result<Outcome, serde_json::Error> {
         // A map would hide a repeated field, so the text is parsed twice.
@@ -130,9 +140,14 @@ impl ProvenBlock {
 
     /// Like [`verify`], with this block in place of the certificate's own proof.
     pub fn check<'a>(&self, outcome: &Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
-        let Expected { op, assurance, account } = expected.into();
+        self.check_in(&self.network, outcome, expected.into())
+    }
+
+    /// The same in the network as it has grown since, whose partitions an operator's outcome may name.
+    pub fn check_in(&self, network: &Network, outcome: &Outcome, expected: Expected) -> Result<(), VerifyError> {
+        let Expected { op, assurance, account } = expected;
         let certificate = outcome.certificate.as_ref().ok_or(VerifyError::Missing)?;
-        let leaf = self.leaf(outcome, certificate).map_err(VerifyError::Outcome)?;
+        let leaf = self.leaf(network, outcome, certificate).map_err(VerifyError::Outcome)?;
         let mut bytes = Vec::with_capacity(512);
         leaf.write(&mut bytes);
         let (hash, climber) = (merkle::leaf(&bytes), || self.climber.lock().unwrap_or_else(PoisonError::into_inner));
@@ -155,35 +170,35 @@ impl ProvenBlock {
             return Err(VerifyError::Account);
         }
         let answers = |op: &Operation| {
-            let operator = leaf.author.operator().map(|ledger| self.network.ledger(ledger).name.as_str());
+            let operator = leaf.author.operator().map(|ledger| network.ledger(ledger).name.as_str());
             let same =
                 |command: wire::Command| command.key == leaf.key && command.body.digest(&mut bytes) == leaf.operation;
-            op.partition(&self.network) == Ok(self.partition)
+            op.partition(network) == Ok(self.partition)
                 && op.operator() == operator
-                && op.compile(&self.network, certificate.salt).is_ok_and(same)
+                && op.compile(network, certificate.salt).is_ok_and(same)
         };
         if op.is_none_or(answers) { Ok(()) } else { Err(VerifyError::Operation) }
     }
 
     /// The leaf that the outcome claims. Every field goes into it, or is checked here.
-    fn leaf(&self, outcome: &Outcome, certificate: &Certificate) -> Result<Leaf, &'static str> {
+    fn leaf(&self, network: &Network, outcome: &Outcome, certificate: &Certificate) -> Result<Leaf, &'static str> {
         let Outcome { key, partition, status, reason, leg, effect, holds, expires_ms, moved, pages, epoch, .. } =
             outcome;
         let Certificate { format, block, author, operation, sent, .. } = certificate;
         let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
         let notes = notes(outcome, certificate)?;
         require(*block == self.hash, "the proof is of another block")?;
-        require(partition.as_deref() == Some(self.network.partition_name(self.partition)), "the partition differs")?;
+        require(partition.as_deref() == Some(network.partition_name(self.partition)), "the partition differs")?;
         require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
         require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
 
         let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
         let place = Place { partition: self.partition, ledger: certificate.scope(), height };
-        require(height <= self.height && place.fits(&self.network), "its place is not in this block's past")?;
+        require(height <= self.height && place.fits(network), "its place is not in this block's past")?;
         // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
         let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
         let names_place = |token: &Token| {
-            token.places(&self.network).is_ok_and(|places| places[0] == place && places[1..].iter().all(is_arrival))
+            token.places(network).is_ok_and(|places| places[0] == place && places[1..].iter().all(is_arrival))
         };
         require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 
@@ -193,11 +208,14 @@ impl ProvenBlock {
             Author::Operator(_) => effect.is_none() && expires_ms.is_none(),
         };
         require(fits_author, "its author can have no such outcome")?;
-        let holds: List<_> =
-            holds.iter().map(|hold| self.held(hold)).collect::<Option<_>>().ok_or("a hold is malformed")?;
+        let holds: List<_> = holds
+            .iter()
+            .map(|hold| ProvenBlock::held(network, hold))
+            .collect::<Option<_>>()
+            .ok_or("a hold is malformed")?;
         let has_agreed = |ledger: LedgerId| match certificate.scope() {
             Some(own) => ledger == own,
-            None => self.network.ledgers_of(self.partition).contains(&ledger),
+            None => network.ledgers_of(self.partition).contains(&ledger),
         };
         require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
         let business = author.operator().map(|_| Box::new(business));
@@ -218,8 +236,8 @@ impl ProvenBlock {
         Ok(leaf)
     }
 
-    fn held(&self, hold: &Hold) -> Option<Held<PoolDigest>> {
-        let ledger = self.network.ledger_named(&hold.ledger)?;
+    fn held(network: &Network, hold: &Hold) -> Option<Held<PoolDigest>> {
+        let ledger = network.ledger_named(&hold.ledger)?;
         let units = hold.units.is_sorted_by(|a, b| a < b).then(|| hold.units.iter().copied().collect())?;
         Some(Held { leg: hold.leg, ledger, pool: PoolDigest::of(&hold.pool), units })
     }

@@ -544,7 +544,7 @@ impl Body {
             Body::RevokePools { pools, units, reason } => {
                 POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
             }
-            Body::Stock { pools, units, to } => {
+            Body::Stock { pools, units, .. } => {
                 POOLS.allows(pools.len())
                     && pools.iter().all(|name| POOL_NAME.allows(name.len()))
                     && RANGES.allows(units.runs().len())

@@ -53,7 +53,8 @@ impl Genesis {
                 return Err(format!("{} needs a base chain", ledger.name));
             }
         }
-        let distinct = self.partitions.iter().filter(|p| is_partition(p, self.ledgers.len())).collect::<BTreeSet<_>>().len();
+        let distinct =
+            self.partitions.iter().filter(|p| is_partition(p, self.ledgers.len())).collect::<BTreeSet<_>>().len();
         if distinct != self.partitions.len() || distinct > usize::from(PartitionId::MAX) {
             return Err(format!("each partition is listed once, as 1 to {LEDGERS_PER_PARTITION_MAX} ledgers in order"));
         }

@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{check_cards, is_partition};
-use crate::{Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, Ledger, LedgerId, PartitionId, Scheme, ValidatorSet};
+use crate::{
+    Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, Ledger, LedgerId, PartitionId, Scheme, ValidatorSet,
+};
 
 /// One more partition: the base chain of a new ledger, or a partition that ledgers of the network share.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -63,7 +65,12 @@ impl Network {
     }
 
     /// The next addition: a partition of `ledgers`, or else the base chain of a `newcomer`.
-    pub fn propose(&self, mut ledgers: Vec<LedgerId>, newcomer: Option<Ledger>, sets: Vec<Arc<ValidatorSet>>) -> Addition {
+    pub fn propose(
+        &self,
+        mut ledgers: Vec<LedgerId>,
+        newcomer: Option<Ledger>,
+        sets: Vec<Arc<ValidatorSet>>,
+    ) -> Addition {
         ledgers.extend(newcomer.as_ref().map(|newcomer| newcomer.set.id.ledger));
         ledgers.sort_unstable();
         Addition { previous: self.head(), partition: self.partitions().end, ledgers, newcomer, sets }
@@ -92,7 +99,9 @@ impl Network {
             next.ledgers.push(newcomer.clone());
         }
         if !is_partition(ledgers, next.ledgers.len()) {
-            return Err(format!("a partition has 1 to {LEDGERS_PER_PARTITION_MAX} of the network's ledgers, each once"));
+            return Err(format!(
+                "a partition has 1 to {LEDGERS_PER_PARTITION_MAX} of the network's ledgers, each once"
+            ));
         }
         let name = name_of(ledgers, &next.ledgers);
         if self.partition_of(ledgers).is_some() {

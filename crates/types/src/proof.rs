@@ -22,6 +22,8 @@ pub enum ProofError {
     BadSignature,
     #[error("the handover is not decided by the set before it")]
     BadHandover,
+    #[error("the directory is not this network's, or lacks an approval")]
+    BadDirectory,
     #[error("the proof is too large, or its headers and quorums do not belong together")]
     Malformed,
 }

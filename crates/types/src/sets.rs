@@ -33,7 +33,8 @@ pub struct Sets {
 impl Sets {
     /// These keep every handover in memory, until they are told to forget.
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
-        let first = network.ledgers_of(partition).iter().map(|&ledger| network.first_set(partition, ledger).clone()).collect();
+        let first =
+            network.ledgers_of(partition).iter().map(|&ledger| network.first_set(partition, ledger).clone()).collect();
         Sets::starting(network, partition, first)
     }
 

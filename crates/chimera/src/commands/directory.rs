@@ -130,7 +130,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Approve { file, dry_run, replace, by } => {
             let (connection, ledger, key) = by.connect().await?;
             let (mut proposal, json): (Proposal, _) = (files::read_json(&file)?, by.target.json);
-            let (grown, _) = proposal.check(&connection.network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
+            let (grown, _) =
+                proposal.check(&connection.network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
             if !json {
                 describe(&grown);
             }
@@ -149,7 +150,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             };
             let genesis = target.genesis()?;
             let network = directory::install(&genesis, offered)?;
-            let names: Vec<_> = network.additions().iter().map(|added| network.partition_name(added.partition)).collect();
+            let names: Vec<_> =
+                network.additions().iter().map(|added| network.partition_name(added.partition)).collect();
             let path = chimera_node::directory_path(&genesis);
             match target.json {
                 true => print_json(&json!({ "directory": path, "additions": names }))?,
@@ -218,7 +220,8 @@ impl Draft<'_> {
         for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
             let given = connection.verifier().sets(network.base_chain(ledger));
             let seen = connection.sets_with(ledger, &status).await?;
-            let known = seen.iter().chain([&*given]).map(|sets| sets.latest(ledger)).chain([network.newest_set(ledger)]);
+            let known =
+                seen.iter().chain([&*given]).map(|sets| sets.latest(ledger)).chain([network.newest_set(ledger)]);
             sets.extend(known.max_by_key(|set| set.id).cloned());
         }
         Ok(Draft { how, connection, sets, _turn })
@@ -259,7 +262,10 @@ impl Draft<'_> {
         let serves = |status: &Status| {
             let concerns = |name: Option<&str>| name == Some(partition);
             status.partitions.iter().any(|seen| seen.name == partition && seen.ready)
-                && !status.troubles.iter().any(|t| t.kind == TroubleKind::NotAdmitted && concerns(t.partition.as_deref()))
+                && !status
+                    .troubles
+                    .iter()
+                    .any(|t| t.kind == TroubleKind::NotAdmitted && concerns(t.partition.as_deref()))
                 && status.moves.iter().all(|open| open.to != partition)
         };
         let deadline = Instant::now() + START_WAIT_MAX;
@@ -300,7 +306,9 @@ async fn approve(
 fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     let code = show(outcome, json)?;
     match outcome.reason.filter(|_| !json) {
-        Some(Reason::ValidatorsChanged) => println!("The proposal names other validators than the ledger has now. Make it anew."),
+        Some(Reason::ValidatorsChanged) => {
+            println!("The proposal names other validators than the ledger has now. Make it anew.")
+        }
         Some(Reason::RivalAddition) => println!(
             "The ledger has approved another proposal. Install that if every ledger has, and otherwise give --replace."
         ),
@@ -321,7 +329,8 @@ fn describe(network: &Network) {
             println!("  validator {}, weight {weight}, at {}: {identity}", printable(name), printable(address));
         }
     }
-    let sets: Vec<_> = network.ledgers().iter().map(|ledger| network.newest_set(ledger.set.id.ledger).clone()).collect();
+    let sets: Vec<_> =
+        network.ledgers().iter().map(|ledger| network.newest_set(ledger.set.id.ledger).clone()).collect();
     let is_member = |name: &String| network.ledger_named(name).is_some_and(|id| addition.ledgers.contains(&id));
     let pairs = margins::pairs(network, &sets).into_iter().filter(|pair| pair.ledgers.iter().all(is_member));
     pairs.for_each(|pair| println!("  {pair}"));

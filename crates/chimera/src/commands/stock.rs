@@ -59,8 +59,13 @@ pub struct Summary {
 
 pub async fn run(Command::Import { file, dry_run, restock, target }: Command) -> Result<()> {
     let withdrawn = if restock { Withdrawn::Restock } else { Withdrawn::Report };
-    let rows = parse_inventory(&Source::read(&file)?, &*target.network()?)?;
-    let summary = if dry_run { Summary::of(&rows) } else { load(&target.connect().await?, &rows, withdrawn).await };
+    let source = Source::read(&file)?;
+    let summary = if dry_run {
+        Summary::of(&parse_inventory(&source, &*target.network()?)?)
+    } else {
+        let connection = target.connect().await?;
+        load(&connection, &parse_inventory(&source, &connection.network)?, withdrawn).await
+    };
     let Summary { loaded, already_loaded, .. } = summary;
     let (rows, units) = (counted(summary.rows, "row"), counted(summary.units, "unit"));
     match (target.json, dry_run) {

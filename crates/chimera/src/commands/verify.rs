@@ -164,7 +164,9 @@ fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verifie
 fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Result<Verified> {
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
-    network.partition_named(name).with_context(|| format!("this network has no partition {name:?}; one that was added needs --sets or --fetch"))?;
+    network.partition_named(name).with_context(|| {
+        format!("this network has no partition {name:?}; one that was added needs --sets or --fetch")
+    })?;
     verifier.check(outcome, expected)?;
     let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
     let time_ms =

@@ -12,7 +12,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use chimera_localnet::{Localnet, MANIFEST_FILE};
 
-use self::plan::{Layout, Site, Tuning};
+pub use self::plan::Layout;
+use self::plan::{Site, Tuning};
 pub use self::process::die_with_supervisor;
 pub use self::supervisor::Supervisor;
 use crate::commands::output::counted;

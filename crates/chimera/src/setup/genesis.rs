@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_types::{Identity, GENESIS_FORMAT, Genesis, Ledger, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
+use chimera_types::{
+    GENESIS_FORMAT, Genesis, Identity, Ledger, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet,
+};
 
 use super::keygen::{CARD_SUFFIX, PublicCard};
 use crate::files::{self, PUBLIC};

@@ -185,7 +185,7 @@ pub fn statement(kind: Kind, header: &Header) -> Statement {
 }
 
 pub fn history(handovers: Vec<Arc<Handover>>) -> SetHistory {
-    SetHistory { partitions: [("hotel+rail".into(), handovers)].into(), more: false }
+    SetHistory { directory: None, partitions: [("hotel+rail".into(), handovers)].into(), more: false }
 }
 
 impl Record {

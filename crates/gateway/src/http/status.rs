@@ -44,7 +44,8 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
     }
     let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
     let picture = Picture::new(&network, &reports, is_cut_off);
-    let caught_up = !running.is_empty() && router.awaited().is_empty() && running.iter().all(|id| reports.contains_key(id));
+    let caught_up =
+        !running.is_empty() && router.awaited().is_empty() && running.iter().all(|id| reports.contains_key(id));
     let connected = router.connected();
     let mut status = Status {
         role: router.shared().role(),

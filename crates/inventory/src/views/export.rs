@@ -10,7 +10,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{PartitionId, Hash, Height, Identity, LedgerId, Piece, PieceSource, Rules, ValidatorSet, Workers, encode};
+use chimera_types::{
+    Hash, Height, Identity, LedgerId, PartitionId, Piece, PieceSource, Rules, ValidatorSet, Workers, encode,
+};
 
 use super::deadlines::Changes;
 use super::extract::{Holder, Keys};
@@ -190,7 +192,12 @@ impl Inventory {
             unsettled: side.summary.unsettled.iter().map(|block| block.height).collect(),
             keys: Keys::between(None, &side.summary.authority),
             set: side.summary.set.clone(),
-            channels: side.summary.channels.iter().map(|(&peer, channel)| (peer, channel.status(side.ledger))).collect(),
+            channels: side
+                .summary
+                .channels
+                .iter()
+                .map(|(&peer, channel)| (peer, channel.status(side.ledger)))
+                .collect(),
         };
         let (deadlines, first_deadline_ms) = match self.mirror {
             Some(_) => (book.summary.mirrored.deadlines.all(), book.summary.mirrored.first_deadline_ms),
