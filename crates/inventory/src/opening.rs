@@ -131,7 +131,6 @@ impl Side {
         for item in keys.chain(consent).chain(self.pool_policy_items()) {
             peers.iter().for_each(|&peer| _ = self.send(peer, &item));
         }
-        self.restart_caps();
     }
 
     pub fn meet(&mut self, introduction: Introduction) {

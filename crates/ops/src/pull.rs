@@ -100,6 +100,7 @@ impl Pull {
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
         };
         network.ledgers_of(partition).contains(&self.ledger)
+            && network.may_have(self.to, self.ledger)
             && is_in_bounds
             && self.work() <= BATCH_WORK_MAX as usize / 2
     }

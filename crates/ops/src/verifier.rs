@@ -82,7 +82,9 @@ pub fn retired_sets(certificate: &Certificate, sets: &Sets) -> Vec<SetId> {
 impl Outcome {
     /// Whether it names a partition that must have been added since.
     pub fn is_ahead_of(&self, network: &Network) -> bool {
-        self.partition.as_ref().is_some_and(|name| network.partition_named(name).is_none())
+        let proof = self.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
+        (self.partition.as_ref().is_some_and(|name| network.partition_named(name).is_none())
+            && proof.is_none_or(|proof| proof.header.draft.partition >= network.partitions().end))
             || self.token.as_ref().is_some_and(|token| token.is_ahead_of(network))
     }
 

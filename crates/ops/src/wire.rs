@@ -512,7 +512,7 @@ impl Body {
 
     /// Whether it is within the limits, and something that an account (`None`) or an operator may ask here.
     ///
-    /// Only the state can tell whether a partition that it sends to exists.
+    /// Only the state can tell whether an added partition that it sends to exists.
     pub fn is_valid(&self, network: &Network, partition: PartitionId, operator: Option<LedgerId>) -> bool {
         let ledgers = network.ledgers_of(partition);
         let Some(ledger) = operator else {
@@ -531,8 +531,10 @@ impl Body {
         };
         match self {
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => false,
-            Body::Move { pools, amount, to } => picks(pools, amount) && *to != partition,
-            Body::MoveAll { to, .. } => *to != partition,
+            Body::Move { pools, amount, to } => {
+                picks(pools, amount) && network.may_have(*to, ledger) && *to != partition
+            }
+            Body::MoveAll { to, .. } => network.may_have(*to, ledger) && *to != partition,
             Body::Withdraw { pools, amount } => picks(pools, amount),
             Body::RevokeBooking { account, reason, .. } => KEY.allows(account.len()) && REASON.allows(reason.len()),
             _ if !on_base => false,
@@ -544,8 +546,9 @@ impl Body {
             Body::RevokePools { pools, units, reason } => {
                 POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
             }
-            Body::Stock { pools, units, .. } => {
-                POOLS.allows(pools.len())
+            Body::Stock { pools, units, to } => {
+                network.may_have(*to, ledger)
+                    && POOLS.allows(pools.len())
                     && pools.iter().all(|name| POOL_NAME.allows(name.len()))
                     && RANGES.allows(units.runs().len())
             }

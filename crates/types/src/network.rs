@@ -144,6 +144,11 @@ impl Network {
         self.partitions().filter(move |&partition| self.ledgers_of(partition).contains(&ledger))
     }
 
+    /// Whether a partition can have this ledger, as far as the genesis tells. Every process gives the same answer.
+    pub fn may_have(&self, partition: PartitionId, ledger: LedgerId) -> bool {
+        self.genesis.partitions.get(usize::from(partition)).is_none_or(|ledgers| ledgers.contains(&ledger))
+    }
+
     /// Oldest first.
     pub fn additions(&self) -> &[Arc<Addition>] {
         &self.additions

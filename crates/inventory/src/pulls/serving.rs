@@ -69,6 +69,7 @@ impl Office<'_> {
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
             (is_suspended, Reason::AccountSuspended),
             (!summary.v2.pulls.can_afford(puller, most), Reason::AccountLimit),
+            (first_hop != self.partition && !summary.reaches(first_hop), Reason::Busy),
             // What the ledger sends there now might not arrive for long, and an operator's moves need the room.
             (summary.channels.get(&first_hop).is_some_and(|channel| channel.is_slow()), Reason::Busy),
         ];

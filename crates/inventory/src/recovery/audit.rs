@@ -117,7 +117,9 @@ impl Audit {
         let mut transits = BTreeMap::<String, Transit>::new();
         for (&from, side) in sides {
             for (&to, channel) in &side.channels {
-                let (sent, received) = (channel.head.sent, sides[&to].channels[&from].head.received);
+                // A closed channel may lead nowhere, and an open one to an end that is yet to open.
+                let Some(peer) = sides.get(&to) else { continue };
+                let (sent, received) = (channel.head.sent, peer.channels.get(&from).map_or(0, |end| end.head.received));
                 let is_whole = (channel.acknowledged()..=sent).contains(&received);
                 let is_kept = is_whole && (received == sent || !doubtful.contains(&to));
                 if !is_kept {

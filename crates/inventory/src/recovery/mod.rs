@@ -123,7 +123,9 @@ impl Side {
             self.withdraw_all((draft.partition != base).then_some(base));
         }
         if draft.partition == base {
-            self.repeat_policy();
+            // The transfers that told the other partitions may have been dropped.
+            self.restart_caps();
+            self.tell_policy(&Vec::from_iter(self.summary.peers()));
         }
         Ok(())
     }
@@ -151,22 +153,6 @@ impl Side {
                     None => self.receive(item),
                 }
             }
-        }
-    }
-
-    /// The transfers that told the other partitions may have been dropped.
-    fn repeat_policy(&mut self) {
-        self.restart_caps();
-        let authority = self.summary.authority.clone();
-        let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
-        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
-        let peers: Vec<_> = self.summary.channels.keys().copied().collect();
-        for item in accounts
-            .chain([Item::Operators(authority.operators.clone())])
-            .chain(consent)
-            .chain(self.pool_policy_items())
-        {
-            peers.iter().for_each(|&peer| _ = self.send(peer, &item));
         }
     }
 }

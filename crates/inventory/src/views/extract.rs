@@ -51,7 +51,7 @@ pub struct SideNews {
     pub effects: Vec<u8>,
     pub next_set: Option<Arc<ValidatorSet>>,
     pub keys: Option<Keys>,
-    /// By position among the side's channels, those that have changed.
+    /// By peer, those that are new or have changed.
     pub channels: Vec<(u16, ChannelStatus)>,
     /// The ordinals of the holds that have lapsed.
     pub lapsed: Vec<Var>,

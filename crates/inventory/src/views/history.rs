@@ -170,15 +170,15 @@ impl Side {
     fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
         let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
         let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
-        let statuses =
-            new.channels.values().zip(old.channels.values()).map(|(new, old)| (new.status(self.ledger), old));
-        let channels = (0..).zip(statuses).filter(|(_, (new, old))| *new != old.status(self.ledger));
+        let statuses = new.channels.iter().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
+        let channels = statuses
+            .filter(|(peer, status)| old.channels.get(peer).is_none_or(|old| old.status(self.ledger) != *status));
         SideNews {
             new_pools: (before.pools.count..pools.count).map(|pool| self.pools.name_text(pool)).collect(),
             effects,
             next_set,
             keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
-            channels: channels.map(|(position, (status, _))| (position, status)).collect(),
+            channels: channels.collect(),
             lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),

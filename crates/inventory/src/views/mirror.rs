@@ -106,14 +106,15 @@ impl Side {
         if !self.pools.try_changes(&effects) {
             return Err("the extract has a change that is impossible".into());
         }
-        let (summary, mut sent_to) = (&mut self.summary, Vec::new());
-        news.next_set.into_iter().for_each(|set| summary.set = set);
-        news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
-        for (position, status) in news.channels {
-            let (&peer, channel) = summary.channels.iter_mut().nth(position.into()).ok_or(MALFORMED)?;
+        let mut sent_to = Vec::new();
+        for (peer, status) in news.channels {
+            let channel = self.mirrored_channel(peer);
             sent_to.extend((status.head.sent > channel.head.sent).then_some(peer));
             channel.mirror(status);
         }
+        let summary = &mut self.summary;
+        news.next_set.into_iter().for_each(|set| summary.set = set);
+        news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
         news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0));

@@ -31,7 +31,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Prints the handovers since the genesis, which `chimera verify --sets` takes
+    /// Prints the handovers and additions since the genesis, which `chimera verify --sets` takes
     History(Target),
     /// Prints recent validator sets, from which new processes and commands can start. Ask a node that you trust
     Checkpoint(Target),
@@ -108,6 +108,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 let id = partition_named(&connection.network, &partition.name)?;
                 let handovers = history.partitions.entry(partition.name).or_default();
                 connection.client.read_history(id, |handover| handovers.push(handover)).await?;
+            }
+            if !connection.network.additions().is_empty() {
+                history.directory = Some(connection.client.get("/v1/directory").await?);
             }
             print_json(&history)?;
             Ok(ExitCode::SUCCESS)

@@ -1,0 +1,117 @@
+//! A ledger and a partition join a localnet.
+
+mod common;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use chimera_client::{Client, Config};
+use chimera_localnet::Request;
+use chimera_ops::Status;
+use common::*;
+use serde_json::{Value, json};
+
+const DECK: &str = "Piraeus-Naxos/2027-07-14/deck";
+
+fn cruise(net: &Net, key: &str) -> Value {
+    net.run("book --json --key", &[key, &format!("ferry:{DECK}"), &format!("hotel:{ROOM}")]).ok().json()
+}
+
+fn move_rooms(net: &Net, count: u32, from: &str, to: &str) {
+    net.run(&format!("move --ledger hotel --count {count} --from {from} --to {to}"), &[ROOM]).ok();
+}
+
+/// Adds `ferry` and `ferry+hotel`, with seats there and ten rooms.
+fn add_ferry(net: &Net) {
+    let shared = net.manifest().validators.into_iter().find(|v| v.weights.contains_key("hotel")).unwrap().name;
+    let added = net.run(&format!("ledger add ferry --json f1=1 f2=1 f3=1 {shared}=1"), &[]).ok().json();
+    assert_eq!(added, json!({ "partition": "ferry", "ready": true }));
+    assert_eq!(net.run("partition add hotel+ferry --json", &[]).ok().json()["ready"], true);
+    net.write("ferry.csv", format!("ledger,pool,units,partition\nferry,{DECK},0-99,ferry+hotel\nferry,cars,0-9,ferry"));
+    net.run("stock import ferry.csv", &[]).ok();
+    move_rooms(net, 10, "hotel+rail", "ferry+hotel");
+}
+
+#[test]
+fn a_ledger_joins_while_bookings_go_on() {
+    let mut net = Net::up(&[]);
+    std::fs::create_dir(net.path("outside")).unwrap();
+    std::fs::copy(net.path("net/genesis.json"), net.path("outside/genesis.json")).unwrap();
+    let (old, pids) = (net.bundle("old", "rail"), net.pids());
+    // The new partition must start with these validators and this closure, and not with the genesis's.
+    let retired = net.manifest().validators.into_iter().rfind(|v| v.weights.contains_key("hotel")).unwrap().name;
+    net.run(&format!("validators set --ledger hotel {retired}=0 fresh=1"), &[]).ok();
+    net.write("suites.csv", "ledger,pool,units,partition\nhotel,suite,0-1,hotel");
+    net.run("stock import suites.csv", &[]).ok();
+    net.run("close --ledger hotel suite", &[]).ok();
+
+    let done = AtomicBool::new(false);
+    let trip = |number| {
+        let key = format!("meanwhile-{number}");
+        net.bundle(&key, "rail");
+        net.run("cancel --partition hotel+rail", &[&key]).ok();
+    };
+    std::thread::scope(|scope| {
+        let joining = scope.spawn(|| add_ferry(&net));
+        (0..).take_while(|_| !done.swap(joining.is_finished(), Relaxed)).for_each(trip);
+    });
+    let manifest = net.manifest();
+    assert!(pids.iter().all(|pid| net.pids().contains(pid)), "a process was restarted");
+    assert!(manifest.operator_tokens.contains_key("ferry"));
+    net.run("ledger add ferry f1=1", &[]).fails_with("has a ledger ferry already");
+    net.run("partition add ferry+hotel", &[]).fails_with("has a partition ferry+hotel already");
+    net.run("partition add ferry+zeppelin", &[]).fails_with("zeppelin");
+
+    let new = cruise(&net, "new");
+    assert_eq!(new["certificate"]["proof"]["header"]["draft"]["links"][0]["set"]["epoch"], 1);
+    net.run("move --ledger hotel suite --count 2 --from hotel --to ferry+hotel", &[]).ok();
+    net.run("book hotel:suite", &[&format!("ferry:{DECK}")]).exits(3);
+    move_rooms(&net, 2, "ferry+hotel", "air+hotel");
+    assert_eq!(net.free_rooms(ROOM, "ferry+hotel"), 7);
+
+    // Whoever has only the genesis verifies old and new certificates, online and offline.
+    net.run("validators set --ledger ferry f1=2", &[]).ok();
+    let (network, url) =
+        (chimera_node::read_genesis(&net.path("outside/genesis.json")).unwrap(), &manifest.gateways[0].url);
+    let legs =
+        json!([{ "ledger": "ferry", "pools": [DECK], "count": 1 }, { "ledger": "hotel", "pools": [ROOM], "count": 1 }]);
+    let request = chimera_ops::Request::from_value(json!({ "op": "book", "key": "rust", "legs": legs })).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = || Client::new(Config::new(network.clone(), vec![url.clone()], manifest.token.clone())).unwrap();
+        let mut stream = client().stream();
+        stream.submit(request.clone(), ()).unwrap();
+        assert_eq!(stream.next().await.unwrap().conclusion().unwrap().status, Status::Committed);
+        assert_eq!(client().send(request).await.unwrap().status, Status::Committed);
+    });
+    let outside = |words: &str| net.run(&format!("{words} --genesis outside/genesis.json"), &[]);
+    outside("book ferry:cars").ok();
+    net.write("old.json", &old);
+    net.write("new.json", &new);
+    net.write("sets.json", net.run("validators history", &[]).ok().out);
+    outside("verify old.json").ok();
+    outside("verify new.json").fails_with("needs --sets or --fetch");
+    outside("verify new.json old.json --sets sets.json").ok();
+    outside("verify new.json --fetch").ok();
+
+    // A lost disk and a restart of everything lose nothing.
+    net.control().ask(Request::Wipe("f2".into())).unwrap();
+    net.control().ask(Request::Start("f2".into())).unwrap();
+    signal(net.supervisor.0.id(), rustix::process::Signal::INT);
+    net.supervisor.0.wait().unwrap();
+    net.supervisor = Net::supervise(net.home.path(), &[]);
+    net.assert_kept(&old, &[]);
+    net.assert_kept(&new, &[]);
+    cruise(&net, "after the restart");
+
+    // The hotel brings its rooms home when the newcomer goes dark.
+    net.control().cut(&["f1", "f2", "f3"].map(String::from)).unwrap();
+    net.run("move --ledger hotel --all --from ferry+hotel", &[]).ok();
+    assert_eq!(net.free_rooms(ROOM, "ferry+hotel"), 0);
+}
+
+#[test]
+fn with_rival_marketplaces_the_newcomer_gets_its_own_gateway() {
+    let net = Net::up(&["--marketplaces", "2"]);
+    add_ferry(&net);
+    assert!(net.manifest().operator_gateways.contains_key("ferry"));
+    net.assert_kept(&cruise(&net, "new"), &[]);
+}
