@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use chimera_node::Handovers;
 use chimera_ops::{Directory, ErrorCode, OpError, Outcome, SetHistory};
-use chimera_types::{Checkpoint, Epoch, PartitionId, SetId, Step};
+use chimera_types::{Checkpoint, PartitionId, SetId, Step};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
@@ -38,7 +38,7 @@ pub struct SetsOptions {
 pub struct StepOptions {
     partition: String,
     ledger: String,
-    epoch: Epoch,
+    epoch: u32,
 }
 
 fn partition_named(api: &Api, name: &str) -> Result<PartitionId, OpError> {
