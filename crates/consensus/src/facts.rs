@@ -150,6 +150,7 @@ impl Facts<'_> {
         let (cx, ballot, is_ready) = (self.cx, self.ballot(ledger), self.rejoin.is_ready(ledger));
         Situation {
             rejoining: !is_ready,
+            partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
             rests: self.overlay.rests(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
@@ -157,6 +158,7 @@ impl Facts<'_> {
             restarted: is_ready && self.voter.is_spent(ledger, &ballot),
             lag: self.lag(ledger),
             shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),
+            lacks_partner: self.overlay.lacks_partner(cx, &ballot, ledger),
             needs_solo: self.has_solo_handover_open(ledger),
             reluctance: self.quota.reluctance(ledger),
         }

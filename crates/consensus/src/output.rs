@@ -151,6 +151,8 @@ pub enum TimeoutReason {
     EntryOmitted,
     #[error("the leader's blocks are too old to vote for")]
     BlocksTooOld,
+    #[error("a partner has no quorum present")]
+    PartnerAbsent,
     #[error("a partner has left the ballot")]
     PartnerLeft,
     #[error("a ledger is beyond its fault bound")]

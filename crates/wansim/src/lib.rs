@@ -24,6 +24,9 @@ type Micros = u64;
 const MS: Micros = 1_000;
 const SECOND: Micros = 1_000 * MS;
 
+/// Each partition's share of the bookings, in thousandths.
+const LOADED: [(&str, u64); 5] = [("hotel+rail", 460), ("air+hotel", 460), ("air", 27), ("hotel", 26), ("rail", 27)];
+
 /// Everything that decides a run.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Scenario {
@@ -33,7 +36,10 @@ pub struct Scenario {
     pub hardware: Hardware,
     #[arg(long, value_enum, default_value_t = Transport::Streams)]
     pub transport: Transport,
-    /// Runs every partition that has load. Otherwise only hotel+rail runs, with its share of the load and of the cores.
+    /// The partition whose leader the faults aim at.
+    #[arg(long, default_value = LOADED[0].0, value_parser = LOADED.map(|(name, _)| name))]
+    pub partition: String,
+    /// Runs every partition that has load. Otherwise only that one runs, with its share of the load and of the cores.
     #[arg(long)]
     pub all_partitions: bool,
     /// Bookings a second, in the whole network.
@@ -80,6 +86,7 @@ impl Default for Scenario {
             validators: Validators::Tessera,
             hardware: Hardware::Reference,
             transport: Transport::Streams,
+            partition: LOADED[0].0.into(),
             all_partitions: false,
             rate: 25_000,
             loss_per_mille: 0,

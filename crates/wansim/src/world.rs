@@ -15,10 +15,7 @@ use crate::load::Load;
 use crate::network::Links;
 use crate::report::Tally;
 use crate::seat::{Seat, clock};
-use crate::{MS, Micros, Scenario};
-
-/// Each partition's share of the bookings, in thousandths. The first is the one whose leader the faults aim at.
-const LOADED: [(&str, u64); 5] = [("hotel+rail", 460), ("air+hotel", 460), ("air", 27), ("hotel", 26), ("rail", 27)];
+use crate::{LOADED, MS, Micros, Scenario};
 
 pub type SeatId = usize;
 
@@ -72,6 +69,7 @@ pub struct World {
     random: Xoshiro256PlusPlus,
     queue: BTreeMap<(Micros, u64), Event>,
     scheduled: u64,
+    /// Each with its share of the bookings. The faults aim at the first.
     pub partitions: Vec<(PartitionId, u64)>,
     pub seats: Vec<Seat>,
     pub seat_of: HashMap<(Identity, PartitionId), SeatId>,
@@ -103,7 +101,9 @@ impl World {
     pub fn new(scenario: &Scenario) -> World {
         let layout = Layout::new(scenario.validators, scenario.hardware);
         let network = &layout.network;
-        let loaded = &LOADED[..if scenario.all_partitions { LOADED.len() } else { 1 }];
+        let mut loaded = LOADED.to_vec();
+        loaded.sort_by_key(|&(name, _)| name != scenario.partition);
+        loaded.truncate(if scenario.all_partitions { LOADED.len() } else { 1 });
         let partitions: Vec<_> =
             loaded.iter().filter_map(|&(name, share)| Some((network.partition_named(name)?, share))).collect();
         let (blocks, mut seats, mut seat_of) = (Blocks::default(), Vec::new(), HashMap::new());

@@ -1,6 +1,6 @@
 //! Bounds on the longest wait and on the views, in ms of the simulated clock. `docs/simulation.md` has the figures.
 
-use chimera_wansim::{Fault, Report, Scenario, Transport, Validators, run};
+use chimera_wansim::{Fault, Hardware, Report, Scenario, Transport, Validators, run};
 
 fn brief() -> Scenario {
     Scenario { seconds: 4, ..Scenario::default() }
@@ -64,6 +64,22 @@ fn a_gateway_that_loses_only_the_leader_goes_through_its_successor() {
 #[test]
 fn a_surge_on_noisy_machines_deposes_nobody() {
     holds(Scenario { noisy: true, rate: 60_000, ..brief() }, Fault::Surge, 0, 700, 400);
+}
+
+#[test]
+fn disks_that_hang_together_depose_nobody_and_starved_threads_few() {
+    let (validators, hardware) = (Validators::Small, Hardware::OneHost);
+    let starved = Scenario { validators, hardware, rate: 1_000, seconds: 30, stall_ms: 2_000, ..Scenario::default() };
+    holds(Scenario { together: true, disks: true, ..starved.clone() }, Fault::None, 0, 2_500, 2_500);
+    holds(starved, Fault::None, 4, 6_000, 6_000);
+}
+
+/// Air has a quorum without them, so they rejoin it by a marker, and until then hotel can't vote in a joint ballot.
+#[test]
+fn bundles_resume_soon_after_two_of_four_shared_validators_restart() {
+    let scenario = Scenario { validators: Validators::Small, partition: "air+hotel".into(), rate: 1_000, ..brief() };
+    let report = run(&scenario, Fault::RestartThird);
+    assert!(report.terms == 1 && report.gap <= 3_500 && report.unfinished == 0, "\n{}\n{report}", Report::HEADINGS);
 }
 
 /// More is offered than the links can carry in the time, so the backlog stays. It must not cost a view or stop the blocks.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use chimera_types::{Block, Disk, Hash, Height, Identity, Kind, Quorum, Sets};
 
 use super::{Executor, Surroundings};
+use crate::WINDOW;
 use crate::orphans::{Lineage, Whole};
 use crate::overlay::Overlay;
 use crate::peers::FailureDetector;
@@ -42,13 +43,15 @@ impl Executor {
         let target = if by_anchors { self.anchors.lowest_before(around, block) } else { block };
         let (target, tree) = (self.anchors.shorten_the_way(around, &self.orphans, target), around.chain.tree());
         let executed = self.sides.values().filter_map(|side| tree.get(&side.latest)).map(Node::height).min();
+        let ballot = around.pacemaker.ballot(cx, cx.ledgers()[0]);
+        let is_near = executed.is_some_and(|height| wanted[wanted.len() - 1].0 <= height + WINDOW);
         let question = Question {
+            feeders: if is_near { overlay.feeders(cx, &ballot) } else { Vec::new() },
             target,
             missing: self.orphans.walk(target, tree).missing(),
             executed: executed.filter(|&height| height < wanted[0].0),
             root: tree.root().height(),
         };
-        let ballot = around.pacemaker.ballot(cx, cx.ledgers()[0]);
         around.fetcher.ask(cx, around.outbox, detector, question, |peer| overlay.calls_absent(cx, &ballot, peer));
     }
 

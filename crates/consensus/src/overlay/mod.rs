@@ -102,6 +102,14 @@ impl Overlay {
         self.route(ballot.sets[0].ledger).calls_absent(cx.members.placement(ballot), member)
     }
 
+    /// Whether those whom the leader calls present are a quorum of `ledger`, and not of all the ballot's. `None` until
+    /// it has said.
+    pub fn lacks_partner(&self, cx: &Context, ballot: &Ballot, ledger: LedgerId) -> Option<bool> {
+        let (committee, absent) = (&cx.members.placement(ballot).committee, &self.route(ledger).absent);
+        let quorate = committee.quorate((0..committee.members().len()).filter(|&seat| !absent.contains(seat)));
+        (!absent.0.is_empty()).then(|| quorate.contains(&ledger) && quorate.len() < ballot.sets.len())
+    }
+
     /// How late this replica may be sent a current ballot's blocks.
     pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
         let placement = cx.members.placement(ballot);
@@ -244,6 +252,12 @@ impl Overlay {
         if let Some(stream) = self.streams.get_mut(ballot) {
             stream.resender.resend(outbox, to, from, urgent, cx.now.monotonic);
         }
+    }
+
+    /// This region's aggregator, and the leader.
+    pub fn feeders(&self, cx: &Context, ballot: &Ballot) -> Vec<Identity> {
+        let near = self.route(ballot.sets[0].ledger).aggregator_in(cx.members.placement(ballot), &cx.config.region);
+        near.into_iter().chain([cx.members.leader(ballot)]).collect()
     }
 
     /// From whom a replica that isn't one of a ballot's members takes its proposals, and its decisions.

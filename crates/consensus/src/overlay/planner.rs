@@ -154,7 +154,12 @@ impl Planner {
     /// Whether so few votes arrive that this leader is the one that can't hear.
     pub fn is_deaf(&self, margin: Duration, now: Duration) -> bool {
         let (committee, seats) = (&self.placement.committee, 0..self.members.len());
-        let answers = |&seat: &usize| self.members[seat].answered_at.is_some_and(|at| now < at + HEARTBEAT + margin);
+        // One that has voted on every proposal has no more to say.
+        let is_done = |member: &Member| self.sent.back().is_some_and(|&(newest, _)| member.voted >= newest);
+        let answers = |&seat: &usize| {
+            is_done(&self.members[seat])
+                || self.members[seat].answered_at.is_some_and(|at| now < at + HEARTBEAT + margin)
+        };
         committee.vouched(seats.clone().filter(|&seat| self.members[seat].late)).len() == committee.sets().len()
             && committee.vouched(seats.filter(answers)).is_empty()
     }

@@ -112,6 +112,14 @@ fn only_a_leader_that_hears_almost_nobody_is_deaf() {
     }
 }
 
+#[test]
+fn one_that_has_stopped_proposing_for_want_of_a_quorum_is_not() {
+    let mut leader = Leader::new();
+    leader.gone = far().collect();
+    leader.run(Duration::from_secs(1));
+    assert!(!leader.planner.is_deaf(MARGIN_MIN, leader.cx.now.monotonic + Duration::from_secs(1)));
+}
+
 /// A chain of proposals, from height 1.
 fn proposals(cx: &Context, route: &Route, count: Height) -> Vec<Arc<Proposal>> {
     let (mut forest, ballot) = (Forest::new(), cx.members.ballot_at(A, (0, 0)));

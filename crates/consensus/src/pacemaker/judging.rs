@@ -52,6 +52,21 @@ impl Pacemaker {
         verdicts.chain(late_at(cx, detector, &leader)).filter(|&at| at > cx.now.monotonic).min()
     }
 
+    /// A partner's old timeout votes can certify several terms after it has gone, and those must not restart the wait.
+    fn has_lost_partner(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> bool {
+        let (history, wait) = (&self.paces[&ledger].history, self.certificate_wait(cx, detector, ledger));
+        history.lacks_partner && history.stuck_since.is_some_and(|at| cx.now.monotonic >= detector.end_of(at, wait))
+    }
+
+    /// How long a term's certificate is awaited before the ledger goes solo.
+    fn certificate_wait(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Duration {
+        if self.paces[&ledger].history.solo_spells > 0 {
+            detector.patience(cx)
+        } else {
+            self.deadline(cx, detector, ledger)
+        }
+    }
+
     /// Why a ledger's view has failed, if it has. (Rule 2.)
     fn failure(
         &self,
@@ -90,6 +105,7 @@ impl Pacemaker {
                 }),
                 TimeoutReason::BlocksTooOld,
             ),
+            (self.has_lost_partner(cx, detector, ledger), TimeoutReason::PartnerAbsent),
             (apart, TimeoutReason::PartnerLeft),
             (situation.restarted, TimeoutReason::Restarted),
             (pace.view.1 == 0 && situation.shunned, TimeoutReason::PartnerBeyondBound),
@@ -132,6 +148,7 @@ impl Pacemaker {
         aggregators: &[Identity],
     ) {
         let (now, pace) = (cx.now.monotonic, self.pace(ledger));
+        pace.history.partly_rejoining = situation.partly_rejoining;
         if situation.rejoining {
             (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
             return;
@@ -139,6 +156,10 @@ impl Pacemaker {
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
         pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
         pace.rested |= situation.rests;
+        // A new leader takes a moment to hear from everyone.
+        let has_heard_all = now >= pace.entered_at + detector.patience(cx) / 2;
+        let word = situation.lacks_partner.filter(|&lacks| !lacks || has_heard_all);
+        pace.history.lacks_partner = word.unwrap_or(pace.history.lacks_partner);
         let failure = self.failure(cx, detector, ledger, situation);
         let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
         let address = Address { ledger, view: self.view(ledger), aggregators };
@@ -181,6 +202,8 @@ impl Pacemaker {
         pace.doubted_at = pace.doubted_at.or(Some(missed_at)).filter(|_| late || failed);
         pace.noticed_at = pace.noticed_at.or(Some(now)).filter(|_| late);
         pace.failed_at = pace.failed_at.or(Some(now)).filter(|_| failed);
+        let is_stuck = pace.view.1 == 0 && (failed || pace.owes_block);
+        pace.history.stuck_since = pace.history.stuck_since.or(pace.failed_at).filter(|_| is_stuck);
     }
 
     /// The ways out of a view that this validator has reason to leave. (Rules 3 and 4.)
@@ -196,13 +219,15 @@ impl Pacemaker {
         let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));
         let strikes = pace.history.strikes + if gone { 1 } else { STRIKES_PER_FAILURE };
         let alone = shared && (pace.view.1 > 0 || strikes >= STRIKES_MAX || situation.needs_solo || situation.shunned);
-        let wait =
-            if pace.history.solo_spells > 0 { detector.patience(cx) } else { self.deadline(cx, detector, ledger) };
+        let wait = self.certificate_wait(cx, detector, ledger);
         let has_waited =
             |time: Duration| pace.failed_at.is_some_and(|at| cx.now.monotonic >= detector.end_of(at, time));
-        let for_round = shared && has_waited(if alone { Duration::ZERO } else { wait });
+        let for_round = shared
+            && (has_waited(if alone { Duration::ZERO } else { wait }) || self.has_lost_partner(cx, detector, ledger));
         // A round that gets no certificate may lack only validators who are waiting in the next term.
-        let for_term = !situation.shunned && (failure.is_none() || !alone || has_waited(SHORT_VIEW_DEADLINES * wait));
+        let for_term = !situation.shunned
+            && !situation.partly_rejoining
+            && (failure.is_none() || !alone || has_waited(SHORT_VIEW_DEADLINES * wait));
         [for_term.then_some(Exit::Term), for_round.then_some(Exit::Round)].into_iter().flatten().collect()
     }
 
@@ -254,6 +279,7 @@ impl Pacemaker {
             }
             let seconds = is_quorum && pace.view.1 == 0 && pace.history.strikes + STRIKES_PER_FAILURE < STRIKES_MAX;
             match ballot.is_joint() {
+                true if pace.history.partly_rejoining => false,
                 true => pace.view.0 < ballot.term && !pace.for_term.is_cast() && (own || seconds),
                 false => {
                     own && Exit::Round.after(pace.view, 1) == (ballot.term, ballot.round) && !pace.for_round.is_cast()

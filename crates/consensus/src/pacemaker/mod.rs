@@ -44,6 +44,8 @@ const EARLY_HANDOFFS_MAX: u32 = 3;
 pub(crate) struct Situation {
     /// This validator is still rejoining. It doesn't judge a leader then, since its own votes may be what is missing.
     pub rejoining: bool,
+    /// It is rejoining another of its ledgers, and so could cast no vote in a new term.
+    pub partly_rejoining: bool,
     pub rests: bool,
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
@@ -56,6 +58,8 @@ pub(crate) struct Situation {
     pub lag: Duration,
     /// A partner has signed rival sets or overdrawn its quota, so no joint ballot gets a vote.
     pub shunned: bool,
+    /// Whether this ledger has a quorum present and a partner hasn't, if the leader has said who is absent.
+    pub lacks_partner: Option<bool>,
     /// No term can build on the ledger's highest polka.
     pub needs_solo: bool,
     /// How many times as long as usual a solo round should last.
@@ -70,6 +74,10 @@ struct History {
     starting: bool,
     /// When this validator was last rejoining.
     rejoining_at: Option<Duration>,
+    partly_rejoining: bool,
+    /// When the first term failed since one decided a block, and whether the last leader to say so lacked a partner.
+    stuck_since: Option<Duration>,
+    lacks_partner: bool,
     /// For the terms that have failed since one did its work.
     strikes: u32,
     /// Views that have failed in quick succession under a live leader. From the second on, each doubles the deadline.
@@ -246,11 +254,15 @@ impl Pacemaker {
         let served = was_solo && !is_solo && old.fruitful_at.is_some();
         let short = now < old.entered_at + SHORT_VIEW_DEADLINES * self.deadline(cx, detector, ledger);
         let mut history = old.history;
-        history.backoff += u32::from(short && !left && !served && !old.certificate.is_empty());
+        history.backoff +=
+            u32::from(short && !left && !history.lacks_partner && !served && !old.certificate.is_empty());
         history.backoff = history.backoff.min(DOUBLINGS_MAX + 1);
         let early = now < old.entered_at + TENURE * 9 / 10;
         history.early_handoffs =
             EARLY_HANDOFFS_MAX.min(history.early_handoffs + u32::from(old.handoff.is_some())) * u32::from(early);
+        if is_solo {
+            (history.stuck_since, history.lacks_partner) = (None, false);
+        }
         history.solo_spells += u32::from(is_solo && !was_solo);
         history.failed_rounds = if is_solo && was_solo { history.failed_rounds + 1 } else { 0 };
         history.strikes = match (is_solo, was_solo) {
@@ -312,7 +324,7 @@ impl Pacemaker {
         }
         pace.fruitful_at.get_or_insert(now);
         (pace.owes_block, pace.merging) = (false, pace.merging && draft.is_merge());
-        history.starting = false;
+        (history.starting, history.stuck_since) = (false, None);
         history.failed_rounds *= u32::from(starving);
         // A Byzantine partner can vote for every merge, and for nothing after it.
         if !(solo || starving || draft.is_merge()) {

@@ -135,6 +135,41 @@ fn without_progress_a_ledger_votes_for_the_term_and_then_for_a_solo_round_as_wel
 }
 
 #[test]
+fn new_terms_put_off_going_solo_only_if_their_leader_has_the_partner() {
+    for (lacks_partner, goes_solo) in [(None, true), (Some(true), true), (Some(false), false)] {
+        let mut bench = Bench::new();
+        (bench.situation.undecided, bench.situation.lacks_partner) = (true, Some(true));
+        assert_eq!(bench.run(1_200), [(1, 0)]);
+        bench.enter((1, 0));
+        bench.situation.lacks_partner = lacks_partner;
+        assert_eq!(bench.run(400).contains(&(1, 1)), goes_solo);
+    }
+}
+
+#[test]
+fn a_validator_that_could_not_vote_in_a_term_does_not_ask_for_one() {
+    let mut bench = Bench::new();
+    (bench.situation.undecided, bench.situation.partly_rejoining) = (true, true);
+    assert_eq!(bench.run(2_000), [(0, 1)]);
+    assert_eq!(bench.pacemaker.would_follow(&bench.cx, &timeout_quorum(A, (1, 0)).statement.ballot, false), []);
+}
+
+#[test]
+fn its_own_stall_is_not_held_against_the_leader_unless_it_has_made_the_blocks_too_old() {
+    for (is_too_old, reasons) in [(false, &[][..]), (true, &[TimeoutReason::BlocksTooOld])] {
+        let mut bench = Bench::new();
+        bench.situation.undecided = true;
+        bench.run(10);
+        bench.detector.expect_turn(&bench.cx, bench.cx.now.monotonic);
+        bench.cx.now.monotonic += Duration::from_secs(6);
+        bench.detector.on_clock(&bench.cx);
+        bench.situation.too_old_since = is_too_old.then_some(bench.cx.now.monotonic);
+        bench.run(800);
+        assert_eq!(bench.reasons, reasons);
+    }
+}
+
+#[test]
 fn a_solo_round_that_has_done_its_work_votes_for_the_next_term() {
     let mut bench = Bench::new();
     bench.enter((0, 1));

@@ -42,7 +42,8 @@ struct Peer {
     heartbeat_due: Option<Duration>,
     slack: Duration,
     leads: bool,
-    slow_answers: u32,
+    /// Its slow answers in a row since it began to lead, and when the last came.
+    slow_answers: (u32, Duration),
 }
 
 #[derive(Default)]
@@ -157,7 +158,7 @@ impl FailureDetector {
                 now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
-                (peer.heartbeat_due, peer.slack) = (Some(first_due), Duration::ZERO);
+                (peer.heartbeat_due, peer.slack, peer.slow_answers) = (Some(first_due), Duration::ZERO, (0, now));
             }
         }
     }
@@ -201,7 +202,10 @@ impl FailureDetector {
         }
         let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
         let slow = lateness > SLOW_BY + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(own_margin);
-        peer.slow_answers = if slow { peer.slow_answers + 1 } else { 0 };
+        // One stall delays the answers to all the probes that were sent during it.
+        if sent >= peer.slow_answers.1 {
+            peer.slow_answers = if slow { (peer.slow_answers.0 + 1, now) } else { (0, sent) };
+        }
         self.samples.retain(|&(other, ..)| other != from);
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front((from, now, lateness));
@@ -278,7 +282,7 @@ impl FailureDetector {
 
     /// Whether the peer has answered its last few probes much later than others.
     pub fn is_slow(&self, peer: &Identity) -> bool {
-        self.peers.get(peer).is_some_and(|peer| peer.slow_answers >= SLOW_ANSWERS)
+        self.peers.get(peer).is_some_and(|peer| peer.slow_answers.0 >= SLOW_ANSWERS)
     }
 
     /// When a peer was last heard, unless its connection has broken since.
@@ -371,6 +375,39 @@ mod tests {
             detector.on_message(&cx, peer(leader));
             assert_eq!(detector.margin(&cx), margin);
         }
+    }
+
+    #[test]
+    fn each_of_its_own_stalls_triples_the_margin_until_that_covers_them() {
+        let (mut cx, mut detector) = watching();
+        for margin in [300, 900, 2_700, 3_000, 3_000] {
+            detector.expect_turn(&cx, cx.now.monotonic + ms(10));
+            cx.now.monotonic += ms(1_510);
+            detector.on_clock(&cx);
+            assert!((ms(margin * 3 / 5)..=ms(margin)).contains(&detector.margin(&cx)), "{margin}");
+        }
+        cx.now.monotonic += ms(90_000);
+        assert_eq!(detector.margin(&cx), MARGIN_MIN);
+    }
+
+    #[test]
+    fn the_margin_keeps_ahead_of_a_disk_that_hangs() {
+        let (mut cx, mut detector) = watching();
+        detector.on_vote_logged(&cx, 7);
+        for step in 1..=80 {
+            cx.now.monotonic += ms(25);
+            detector.watch_disk(&cx, |position| position < 7 || step > 40);
+        }
+        assert!((ms(1_800)..=ms(2_000)).contains(&detector.margin(&cx)));
+    }
+
+    #[test]
+    fn one_stall_makes_one_slow_answer_however_many_probes_it_delays() {
+        let (mut cx, mut detector) = watching();
+        let sent_us = cx.now.monotonic.as_micros() as u64;
+        cx.now.monotonic += ms(900);
+        (0..5).for_each(|probe| detector.on_pong(&cx, peer(1), sent_us + probe));
+        assert!(!detector.is_slow(&peer(1)));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub(crate) struct Fetcher {
     fed: Option<(Height, Duration)>,
     /// An answer didn't help, so what is missing may fork below the blocks that were executed.
     from_root: bool,
+    /// The feeders that have been asked since nothing was last missing.
+    tried: Vec<Identity>,
     turn: u64,
 }
 
@@ -58,6 +60,8 @@ pub(crate) struct Question {
     /// The height up to which every chain is executed, if that is below all that is wanted.
     pub executed: Option<Height>,
     pub root: Height,
+    /// Those whom the proposals on top of it came through, nearest first, if only a few blocks are missing.
+    pub feeders: Vec<Identity>,
 }
 
 /// What came of an answer.
@@ -101,6 +105,7 @@ impl Fetcher {
 
     pub fn finish(&mut self) {
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
+        self.tried.clear();
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -155,7 +160,13 @@ impl Fetcher {
         let draws = cx.mirrors && question.root == 0;
         let hint = self.hint.take().filter(|peer| !draws && self.sources.is_worth_asking(cx, peer));
         let speaker = unanswered.then(|| recent_speaker(cx, detector, self.turn)).flatten();
-        let peer = self.helper.or(hint).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
+        // A relay may lack the same blocks. The aggregator is as near, and the leader has them for certain.
+        let is_untried =
+            |peer: &&Identity| **peer != cx.me && !self.tried.contains(peer) && !detector.is_suspected(cx, peer);
+        let feeder = question.feeders.iter().find(is_untried).copied().filter(|_| !draws);
+        let peer =
+            self.helper.or(hint).or(feeder).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
+        self.tried.extend(feeder.filter(|&feeder| feeder == peer));
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
         let above = self.cursor.max(executed.unwrap_or(question.root));
         self.was_silent = detector.is_silent(cx, &peer);
@@ -184,17 +195,30 @@ impl Fetcher {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::context;
+    use crate::testing::{context, peer};
 
     /// Asks for a block at height 1,000, and returns whom, and above which height.
     fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
         let target = fetcher.aim(&[(1_000, block)], &[None]).block;
-        let question = Question { target, missing: Some(block), executed: Some(7), root: 5 };
+        let question = Question { target, missing: Some(block), executed: Some(7), root: 5, feeders: Vec::new() };
         fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
         match outbox.take_messages()[..] {
             [(_, Message::Ping { .. }), (peer, Message::Fetch { above, .. })] => (peer, above),
             ref other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn after_the_relay_it_asks_the_aggregator_and_then_the_leader() {
+        let (cx, mut fetcher, block) = (context(0), Fetcher::default(), Hash([1; 32]));
+        fetcher.hint(peer(5));
+        for expected in [5, 2, 1] {
+            let target = fetcher.aim(&[(9, block)], &[None]).block;
+            let feeders = vec![peer(2), peer(1)];
+            let question = Question { target, missing: Some(block), executed: Some(7), root: 5, feeders };
+            fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
+            assert!(fetcher.was_asked(&peer(expected)));
         }
     }
 
@@ -205,7 +229,7 @@ mod tests {
         let peers: Vec<_> = cx.members.everyone().members().filter(|peer| *peer != cx.me).collect();
         detector.probe(&cx, &mut outbox, peers.iter().copied());
         cx.now.monotonic = peers.iter().filter_map(|peer| detector.suspected_at(&cx, peer)).max().unwrap();
-        let question = Question { target: block, missing: Some(block), executed: None, root: 0 };
+        let question = Question { target: block, missing: Some(block), executed: None, root: 0, feeders: Vec::new() };
         fetcher.ask(&cx, &mut outbox, &mut detector, question, |_| false);
         assert!(detector.is_silent(&cx, &fetcher.asked.unwrap()));
         assert!(!fetcher.is_due(&cx, &detector, &[(1, block)]));
@@ -217,7 +241,8 @@ mod tests {
             let (mut fetcher, mut cx, block) = (Fetcher::default(), context(0), Hash([1; 32]));
             (cx.mirrors, cx.config.nonce) = (true, Hash::of("nonce", &start));
             fetcher.hint(crate::testing::secret(1).identity());
-            let question = Question { target: block, missing: Some(block), executed: None, root: 0 };
+            let question =
+                Question { target: block, missing: Some(block), executed: None, root: 0, feeders: Vec::new() };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
             fetcher.asked
         };

@@ -37,6 +37,22 @@ fn a_partner_that_keeps_going_dark_costs_no_more_each_time() {
     }
 }
 
+/// A partner that passes over many silent leaders leaves timeout votes behind for as many terms.
+#[test]
+fn nor_does_it_whichever_validators_lead_first() {
+    for members in (0u32..256).filter(|members| members.count_ones() == 4).step_by(3) {
+        let (own, partners): (Vec<usize>, Vec<usize>) = (0..8).partition(|index| members >> index & 1 == 1);
+        let mut cluster = Cluster::new(own, partners.clone());
+        for spell in 0..5 {
+            cluster.cut.extend(&partners);
+            let alone = time(&mut cluster, Command::Own(A, spell));
+            cluster.cut.clear();
+            let together = time(&mut cluster, Command::Bundle(spell));
+            assert!(alone.max(together) <= 3_000, "{alone} and {together} ms in spell {spell} without {partners:?}");
+        }
+    }
+}
+
 #[test]
 fn a_leader_that_steps_down_is_replaced_with_no_timeout() {
     let mut cluster = overlapping();
