@@ -8,6 +8,7 @@ use chimera_types::{Draft, Height, LedgerId};
 
 use crate::books::{Booking, Unit, units_of};
 use crate::chains::Known;
+use crate::clients::Order;
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -159,9 +160,20 @@ impl World {
             }
             let tip = self.chains.blocks.get(&self.chains.tip(hold.partition, ledger));
             let settled = tip.map_or(0, |tip| tip.block.header.draft.settled);
+            let replaces_it = |(_, order): &(&String, &Order)| match &order.operation {
+                Operation::Book(book) => book.replaces.as_ref() == Some(key),
+                _ => false,
+            };
+            let changes = self.clients.orders.iter().filter(replaces_it).flat_map(|(key, _)| self.books.outcomes(key));
             let awaits_verdict = self.chains.blocks.values().any(|known| {
                 let draft = &known.block.header.draft;
-                let acts = !known.leaves.is_empty() || hold.expires_ms <= Some(draft.time_ms);
+                let parent = self.chains.blocks.get(&draft.links[0].parent).map(|parent| &parent.block.header.draft);
+                let since_ms = parent.filter(|parent| !parent.is_merge()).map_or(0, |parent| parent.time_ms);
+                let ends_here =
+                    |leaf: &Leaf| leaf.verdict.expires_ms.is_some_and(|at| since_ms < at && at <= draft.time_ms);
+                let acts = !known.leaves.is_empty()
+                    || hold.expires_ms <= Some(draft.time_ms)
+                    || changes.clone().any(ends_here);
                 (draft.partition == hold.partition && draft.links.len() > 1 && draft.height > settled)
                     && (acts && known.deciders.contains(&ledger))
             });

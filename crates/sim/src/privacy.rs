@@ -35,7 +35,7 @@ impl World {
     }
 
     /// Whether a replica has an author's records. Only a gateway may lack them: if it doesn't act for that author, if none
-    /// of its keys is accepted, or if none was and it has yet to start afresh.
+    /// of its keys is accepted, or until it starts afresh, if none was or a snapshot lacked that share.
     pub fn covers(&self, seat: Seat, author: &Author) -> Result<bool, String> {
         let process = &self.processes[seat.process];
         let (replica, is_gateway) = (&process.hosts[&seat.partition].replica, process.validator.is_none());
@@ -46,7 +46,7 @@ impl World {
             !self.acts_for(seat.process, author)
                 || !is_sound
                 || self.may_lack_a_key(seat, author, false)
-                || (self.may_lack_a_key(seat, author, true) && is_about_to_refill)
+                || ((process.has_restored || self.may_lack_a_key(seat, author, true)) && is_about_to_refill)
         };
         ensure!(covers || (is_gateway && is_excused()), "P4: {seat:?} says that it lacks the records of {author:?}");
         Ok(covers)

@@ -43,6 +43,8 @@ pub struct Process {
     pub decayed: bool,
     /// Decay has taken the copy of a log file's header.
     pub lost_header_copy: bool,
+    /// It has restored a validator's snapshot. A gateway can't tell whether a share that was left out is still owed.
+    pub has_restored: bool,
     /// The chains that it hasn't rejoined since its disks were rolled back.
     pub rolled_back: BTreeSet<(PartitionId, LedgerId)>,
     /// It voted on one of those, as `restarts` allows, and so may contradict itself.
@@ -94,6 +96,7 @@ impl Process {
             tampered: false,
             decayed: false,
             lost_header_copy: false,
+            has_restored: false,
             rolled_back: BTreeSet::new(),
             excused: false,
             sync_time_max: dice.pick(&[MS, MS, 5 * MS, 30 * MS]),

@@ -127,6 +127,7 @@ impl World {
                 self.schedule_input(done_at, seat, Input::SnapshotDone(Box::new(job)));
             }
             Output::Restored => {
+                self.processes[seat.process].has_restored = true;
                 let follows = self.processes[seat.process].validator.is_none();
                 self.coverage.reach(if follows { Path::ShareRestored } else { Path::SnapshotRestored });
                 self.check_reads(seat)?;
