@@ -32,3 +32,23 @@ run, and neither was `chimera faults`: its validators are honest and `kill -9` k
 The simulator misses false seals because its liars put them on polkas that are real, so believing them does no harm.
 It also misses three of the four misreadings, which need rival polkas in a particular order. Those rest on the model
 check; `model-check.md` breaks more of the voting rules.
+
+## Later checks
+
+The same method, on seeds 0 to 95. The first four put back what 0.1.0 did; [block time](block-time.md#does-the-simulator-see-it) has the rest of those.
+
+| Broken rule | Seeds that fail | How |
+|---|--:|---|
+| A later batch vouches for an earlier one whatever its signature | 7 | a vote for the altered block |
+| A retired set's proof counts for an import | 33 | P3: the import is admitted |
+| A validator takes a retired set's word on another past | 29 | P1: a block without a quorum |
+| A validator that has left is sent later blocks | 33 | P8 |
+| A gateway takes a retired set's word on another past | 24 | P1 |
+| A gateway says that it lacks an account's records | 96 | P4 |
+| A solo block puts off a move although no unsettled block freed its units | 30 | P6 |
+| The copies of log headers are ignored | 29 | votes are lost to damage that doesn't touch them |
+
+The first row was 0 at first. A header has come to depend on every byte of the entries, so the adversary's block was refused for its results, whatever became of the
+signature. It now executes its forgery. The three rows about gateways and moves are the places where [an outside check](outside-check.md#looser) had found the simulator looser.
+In 2,400 new seeds the stricter check of gateways failed twice: a gateway takes a snapshot that leaves out a share, since it can't tell whether that is still owed, and starts afresh
+once it knows. That costs a second download and no wrong answer, so the check allows it until the gateway answers reads.

@@ -40,5 +40,5 @@ change. So the command dials the newcomer itself. That also finds a wrong addres
 
 On a starved machine the last `validators set --require-overlap=false` of `lose-overlap` twice ended with a code other than 0 (seeds 771002 and 779002). The runner had dropped its
 output, and some twenty more runs didn't repeat it, so the cause is inferred. The command trusted one roll call, which waits a second, and it counts a member as absent if that
-is so in any partition. It asked again only for members that were catching up. Pausing two validators of four for two seconds gave such a refusal every time.
+is so in any partition. It asked again only for members that were catching up. Pausing two validators of four for two seconds gave just such a refusal.
 A change that leaves the validators as they are needs the very quorum that decides it, and is no longer checked. For others the roll is called again, and a member counts if any call found it able.
