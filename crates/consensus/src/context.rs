@@ -15,12 +15,14 @@ pub(crate) struct Context {
     pub members: Membership,
     /// Whether this is a follower that is shown extracts, and not blocks.
     pub mirrors: bool,
+    /// The load of the process's busiest partition, as a multiple of this one's.
+    pub load_ratio: f64,
 }
 
 impl Context {
     pub fn new(config: Config, now: Now) -> Context {
         let me = config.secret.identity();
-        Context { members: Membership::new(&config), me, now, config, mirrors: false }
+        Context { members: Membership::new(&config), me, now, config, mirrors: false, load_ratio: 1.0 }
     }
 
     pub fn sets(&self) -> &Sets {

@@ -81,6 +81,8 @@ pub const BASELINE_MAX: Duration = ms(20);
 /// every block takes cores from all.
 pub const QUEUE_IGNORED: Duration = ms(12);
 pub const SHARED_QUEUE_IGNORED: Duration = ms(3);
+/// The most that a busier partition adds to the time between this one's blocks, so that a flood there costs little here.
+pub const GIVING_WAY_MAX: Duration = ms(25);
 /// What large blocks add to the margin, at least.
 pub const BULKY_MARGIN: Duration = ms(350);
 /// A polka that is this much later than the round trip shows that blocks are queued on some link.

@@ -372,6 +372,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.proposer.step_down();
     }
 
+    /// Says how many times this partition's load the busiest one of its process has. A leader then makes fewer blocks.
+    pub fn give_way(&mut self, load_ratio: f64) {
+        self.cx.load_ratio = load_ratio;
+    }
+
     /// Replaces [`Config::seeds`].
     pub fn set_seeds(&mut self, seeds: Vec<Identity>) {
         self.cx.config.seeds = seeds;

@@ -40,6 +40,7 @@ pub(crate) struct Shared<R> {
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,
+    pub loads: crate::load::Loads,
     pub fate: Arc<Fate>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,

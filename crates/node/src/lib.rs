@@ -18,6 +18,7 @@ mod frames;
 mod handle;
 mod hook;
 mod launcher;
+mod load;
 mod metrics;
 mod node;
 mod old_handovers;

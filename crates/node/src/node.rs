@@ -104,6 +104,7 @@ impl<R: Send + 'static> Node<R> {
             identity,
             metrics,
             connected,
+            loads: Default::default(),
             fate,
             doors,
             handovers,

@@ -17,6 +17,7 @@ use parking_lot::{ArcMutexGuard, RawMutex};
 use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
 use crate::frames::Frames;
 use crate::launcher::Launcher;
+use crate::load::Load;
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
 use crate::rations::Rations;
@@ -45,6 +46,7 @@ pub(crate) struct Partition<H: Hook> {
     hook: H,
     requests: Receiver<H::Request>,
     report: Report,
+    load: Load,
     /// Messages from the replica to itself.
     own_messages: Vec<Message>,
 }
@@ -136,6 +138,7 @@ impl<H: Hook> Partition<H> {
             courier: launcher.validates().then(|| Courier::new(shared.identity)),
             requests,
             report: Report::new(meters, id, shared.connected.clone()),
+            load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
             launcher,
         })
@@ -224,6 +227,7 @@ impl<H: Hook> Partition<H> {
 
         self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);
+        self.load.turn(now.monotonic).into_iter().for_each(|ratio| self.replica.give_way(ratio));
         Ok(news || served == REQUESTS_PER_TURN_MAX)
     }
 
@@ -289,6 +293,9 @@ impl<H: Hook> Partition<H> {
         self.release_synced();
         self.endpoint.flush();
         for output in &news {
+            if let Output::Executed { block, .. } = output {
+                self.load.on_block(block.size());
+            }
             self.report.observe(&self.replica, output);
             self.courier.iter_mut().for_each(|courier| courier.observe(output));
             self.hook.output(&mut self.replica, output, now);

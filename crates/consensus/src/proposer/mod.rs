@@ -125,7 +125,8 @@ impl Lead {
         expiry: Option<Duration>,
     ) -> Option<Duration> {
         let last = self.last.filter(|_| !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
-        let paced = self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, detector.ambient_delay());
+        let paced = self.built_at
+            + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.load_ratio, detector.ambient_delay());
         let tail = last.more.then_some(self.built_at + TAIL_DELAY);
         if work || self.owes_block {
             Some(paced)

@@ -9,7 +9,9 @@ use std::time::Duration;
 use chimera_types::Height;
 
 use crate::Timing;
-use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED};
+use crate::durations::{
+    BASELINE_MAX, BASELINE_WINDOW, GIVING_WAY_MAX, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED,
+};
 
 const POLKAS_PER_MEASURE: usize = 4;
 const FULL_BLOCK_BYTES: usize = 30_000;
@@ -19,6 +21,7 @@ const LARGE_BLOCK_BYTES: usize = 60_000;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
 /// Between hosts it goes through several relays, and each takes in all of it first.
 const RELAYED_TIME_PER_BYTE: Duration = Duration::from_nanos(600);
+const GIVING_WAY_TIMES_MAX: f64 = 3.0;
 const SENT_MAX: usize = 128;
 
 #[derive(Default)]
@@ -80,9 +83,12 @@ impl Tempo {
 
     /// The least time after a block of this size. A small block costs as much as a full one and keeps fewer clients
     /// waiting, so a quiet partition gives way most.
-    pub fn gap_after(&self, bytes: usize, timing: &Timing, ambient_delay: Duration) -> Duration {
+    pub fn gap_after(&self, bytes: usize, timing: &Timing, load_ratio: f64, ambient_delay: Duration) -> Duration {
         let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
-        timing.block_interval * (tenths + 20).min(48) / 30
+        // For a given number of blocks in all, the mean wait is least when gaps go by the square root of the loads.
+        let interval = timing.block_interval;
+        let giving_way = interval.mul_f64(load_ratio.sqrt().clamp(1.0, GIVING_WAY_TIMES_MAX));
+        (interval * (tenths + 20).min(48) / 30).max(giving_way.min(interval + GIVING_WAY_MAX))
             + (self.queue() * tenths / 10).min(timing.timeout / 4)
             + ambient_delay * (tenths - 10) / 20
     }

@@ -16,7 +16,7 @@ fn gaps(excesses_ms: impl IntoIterator<Item = u64>) -> Vec<Duration> {
         tempo.on_proposal(height, BLOCK_BYTES, now);
         tempo.on_polka(height, ROUND_TRIP, now + ROUND_TRIP + Duration::from_millis(excess));
         now += Duration::from_millis(20);
-        tempo.gap_after(BLOCK_BYTES, &Timing::default(), Duration::ZERO)
+        tempo.gap_after(BLOCK_BYTES, &Timing::default(), 1.0, Duration::ZERO)
     };
     excesses_ms.into_iter().zip(1..).map(gap).collect()
 }
@@ -88,4 +88,14 @@ fn only_a_block_above_every_known_polka_is_inherited() {
     let last = forest.joint(first, 3);
     let inherits = |polka| can_inherit(&forest.tree, &joint_ballot(1), &tips(&forest, [polka; 2]), forest.node(last));
     assert!(inherits(first) && !inherits(rival));
+}
+
+#[test]
+fn a_quiet_partition_gives_way_by_the_root_of_the_loads_and_within_bounds() {
+    let gap_ms = |interval_ms, load_ratio| {
+        let timing = Timing { block_interval: Duration::from_millis(interval_ms), ..Timing::default() };
+        Tempo::default().gap_after(30_000, &timing, load_ratio, Duration::ZERO).as_millis()
+    };
+    assert_eq!([1.0, 4.0, 1e6].map(|load_ratio| gap_ms(10, load_ratio)), [10, 20, 30]);
+    assert_eq!(gap_ms(40, 9.0), 65);
 }
