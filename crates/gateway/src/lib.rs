@@ -11,6 +11,8 @@ mod errors;
 mod log;
 mod reply;
 pub mod status;
+#[cfg(test)]
+mod testing;
 
 mod shared;
 

@@ -2,6 +2,7 @@
 
 pub mod api;
 mod console;
+mod counts;
 mod intake;
 pub mod lines;
 pub mod listen;
