@@ -115,9 +115,9 @@ impl Office<'_> {
                 self.release_listed(pools, amount, (self.network.base_chain(self.side.ledger), Item::Withdrawn), report)
             }
             Body::Retire { pools } => {
-                let name = |digest| self.side.pools.find(digest).map(|pool| self.side.pools.name_text(pool));
-                let names: Vec<_> = pools.iter().map(name).collect::<Option<_>>().ok_or(Reason::UnknownPool)?;
-                names.into_iter().for_each(|name| self.broadcast(Item::Retire(name), report));
+                for pool in self.known_pools(pools)? {
+                    self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report);
+                }
                 Ok(())
             }
             Body::AdmitAccount { account, identities } => {
@@ -164,15 +164,25 @@ impl Office<'_> {
         if to == self.partition {
             return self.side.receive(item);
         }
+        let count = match item {
+            Item::Units(lot) if let Some(pool) = self.side.pools.find(&PoolDigest::of(&lot.pool)) => {
+                self.side.send_units(to, pool, lot)
+            }
+            item => self.side.send(to, &item),
+        };
         let sent = &mut report.business.sent;
         sent.retain(|sent| sent.to != to);
-        sent.push(Sent { to, count: self.side.send(to, &item) });
+        sent.push(Sent { to, count });
     }
 
     /// Delivers an item to every partition of the ledger.
     pub fn broadcast(&mut self, item: Item, report: &mut Report) {
-        let peers: Vec<_> = self.side.summary.peers().collect();
-        peers.into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
+        self.side.peers().into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
+    }
+
+    /// Delivers an item to every partition that may know of the pool.
+    pub fn announce(&mut self, pool: u32, item: Item, report: &mut Report) {
+        if self.side.is_private(pool) { self.side.receive(item) } else { self.broadcast(item, report) }
     }
 
     fn edit_account(
@@ -190,7 +200,12 @@ impl Office<'_> {
             None => Account::default(),
         };
         edit(&mut account);
-        self.broadcast(Item::Account(name.into(), account), report);
+        if !accounts.contains_key(name) && self.side.summary.rules.discloses_on_need() {
+            self.side.seal_from_now_on(name, &account);
+        }
+        let item = self.side.account_item(name, &account);
+        self.side.peers().into_iter().for_each(|to| self.deliver(to, item.clone(), report));
+        self.side.receive(Item::Account(name.into(), account));
         Ok(())
     }
 
@@ -207,7 +222,11 @@ impl Office<'_> {
             }
         }
         for name in names {
+            let is_new = self.side.pools.find(&PoolDigest::of(name)).is_none();
             let pool = self.side.pools.find_or_create(name);
+            if is_new && self.side.summary.rules.discloses_on_need() {
+                self.side.summary.v2.private_pools.set(pool, to == self.partition);
+            }
             self.side.pools.change(pool, Change::Issue, units);
             self.deliver(to, Item::Units(Lot { pool: name.clone(), units: units.clone() }), report);
         }

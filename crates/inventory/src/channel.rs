@@ -15,7 +15,9 @@ use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Units};
 use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Rules, Sets};
 
+use crate::disclosure::Sealed;
 use crate::opening::Introduction;
+use crate::policies::Policy;
 use crate::pulls::Claim;
 use crate::quotas::{News, Round};
 use crate::side::Account;
@@ -55,6 +57,11 @@ pub enum Item {
     Quota(PoolDigest, Round, News),
     /// Opens a channel to another of the ledger's partitions.
     Open(Box<Introduction>),
+    Sealed(Sealed),
+    /// Replaces a pool's policy.
+    Policy(String, Policy),
+    /// The same, but only for a partition that has not heard of the pool yet.
+    FirstPolicy(String, Policy),
 }
 
 impl Item {
@@ -68,6 +75,10 @@ impl Item {
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) => true,
             Item::Open(introduction) => introduction.is_valid(),
+            Item::Sealed(sealed) => sealed.is_valid(),
+            Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) => {
+                POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(policy.closed.runs().len())
+            }
             Item::Claim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
             Item::Close(Lot { pool, units }, _) => {
@@ -84,7 +95,7 @@ impl Item {
     pub fn is_policy(&self) -> bool {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
-            other => !matches!(other, Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..)),
+            other => !matches!(other, Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..)),
         }
     }
 

@@ -10,6 +10,7 @@ use chimera_types::{
     Admission, BLOCK_WORK_MAX, Entry, Evidence, Handover, Identity, LedgerId, Network, PartitionId, Rejection, Rules,
 };
 
+use crate::disclosure::{REVEAL_TAG, REVEAL_WORK, Reveal};
 use crate::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG};
 use crate::peer_sets::PeerHandover;
 use crate::prepare::{UNKNOWN_POOL, numbers_exist};
@@ -31,6 +32,7 @@ pub enum Opened<'a> {
     Handover(&'a Arc<Handover>),
     Evidence(LedgerId, &'a Evidence),
     Marker,
+    Reveal(Reveal),
     Recovery(Box<Approved>),
 }
 
@@ -43,6 +45,7 @@ impl<'a> Opened<'a> {
                 (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
+                (&REVEAL_TAG, rest) => Opened::Reveal(borsh::from_slice(rest).ok()?),
                 (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,
             },
@@ -65,6 +68,7 @@ impl<'a> Opened<'a> {
             Opened::PeerHandover(PeerHandover { ledger, .. }) | Opened::Evidence(ledger, _) => Some(*ledger),
             Opened::Handover(handover) => Some(handover.set.id.ledger),
             Opened::Recovery(approved) => Some(approved.recovery.ledger),
+            Opened::Reveal(reveal) => Some(reveal.ledger),
             Opened::Marker => None,
         }
     }
@@ -83,6 +87,7 @@ impl<'a> Opened<'a> {
         match self {
             Opened::Batch(_) | Opened::Marker => 0,
             Opened::Import(import) => import.work(),
+            Opened::Reveal(_) => REVEAL_WORK,
             Opened::Recovery(_) => BLOCK_WORK_MAX,
             Opened::PeerHandover(_) | Opened::Handover(_) | Opened::Evidence(..) => 2 * PAIRING_WORK,
         }
@@ -103,6 +108,7 @@ impl<'a> Opened<'a> {
                 validators::without(validators::successor(&side.set, &None), &evidence.offender).is_some()
             }
             Opened::Batch(_) | Opened::Marker => true,
+            Opened::Reveal(reveal) => reveal.is_news(side),
             // No leader orders it.
             Opened::Recovery(_) => false,
         }
@@ -120,6 +126,7 @@ impl<'a> Opened<'a> {
                     && !side.is_too_new(network, handover)
             }
             Opened::Handover(handover) => handover.set.id.epoch == side.set.id.epoch + 1,
+            Opened::Reveal(reveal) => reveal.is_ready(side),
             _ => true,
         }
     }
@@ -136,7 +143,7 @@ impl<'a> Opened<'a> {
             Opened::Handover(handover) => adoptable(handover),
             Opened::Evidence(_, evidence) => evidence.verify(network),
             Opened::Recovery(_) => false,
-            Opened::Batch(_) | Opened::Marker => true,
+            Opened::Batch(_) | Opened::Reveal(_) | Opened::Marker => true,
         }
     }
 }

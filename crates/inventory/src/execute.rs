@@ -175,6 +175,7 @@ impl Inventory {
                 side.recover(&self.network, run.draft, &approved)?;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
+            Opened::Reveal(reveal) => side.reveal(&reveal),
             Opened::Marker => {}
         }
         Ok(())

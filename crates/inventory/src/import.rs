@@ -14,6 +14,7 @@ use chimera_types::{
 use crate::Inventory;
 use crate::business::ACCOUNTS_MAX;
 use crate::channel::{Channel, ChannelHead, Commitment, Heads, Item, Transfer, extend_chain};
+use crate::disclosure::SealKeys;
 use crate::execute::Checks;
 use crate::peer_sets::Page;
 use crate::policies::Policy;
@@ -35,7 +36,14 @@ pub struct Export {
     proof: Proof,
     commitment: Commitment,
     outbox: Arc<VecDeque<Transfer>>,
+    seal_keys: Option<SealKeys>,
     sets: Arc<Sets>,
+}
+
+impl Export {
+    pub fn may_reveal(&self) -> bool {
+        self.seal_keys.is_some()
+    }
 }
 
 /// The root of the proven block's extracts follows, unless that is older than those.
@@ -198,6 +206,9 @@ impl Side {
                     accounts.insert(name, account);
                 }
             }
+            Item::Sealed(sealed) => self.receive_sealed(sealed),
+            Item::FirstPolicy(name, _) if pools.find(&PoolDigest::of(&name)).is_some() => {}
+            Item::Policy(name, policy) | Item::FirstPolicy(name, policy) => self.replace_policy(&name, policy),
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
@@ -249,6 +260,7 @@ impl Inventory {
             proof: proof.clone(),
             commitment: executed.commitment.clone(),
             outbox: channel.outbox.clone(),
+            seal_keys: SealKeys::of(ledger, &mark.summary),
             sets: sets.clone(),
         };
         used.map(export).collect()
@@ -276,6 +288,11 @@ impl Inventory {
         let entries = self.entries_for(export);
         entries.iter().filter_map(|entry| self.open_carried(entry)).for_each(|entry| self.disputes.believe(&entry));
         entries
+    }
+
+    /// The entries that make known here the accounts which every ledger now admits. They don't depend on the imports.
+    pub fn reveals(&self, export: &Export) -> Vec<Entry> {
+        export.seal_keys.as_ref().map(|keys| self.reveals_with(keys)).unwrap_or_default()
     }
 
     fn entries_for(&self, export: &Export) -> Vec<Entry> {

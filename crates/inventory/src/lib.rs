@@ -9,6 +9,7 @@ mod business;
 mod caps;
 mod catalog;
 mod channel;
+mod disclosure;
 mod disputes;
 mod entries;
 mod execute;

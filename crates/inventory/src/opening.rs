@@ -109,7 +109,7 @@ impl Side {
 
     /// Opens a base chain's closed channel.
     pub fn welcome(&mut self, newcomer: PartitionId) {
-        let others: Vec<_> = self.summary.peers().collect();
+        let others = self.peers();
         self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
         // The policy goes first, so that no unit can arrive before its closure.
         self.tell_policy(&[newcomer]);
@@ -125,9 +125,10 @@ impl Side {
     /// Sends a base chain's whole policy to some of its other partitions.
     pub fn tell_policy(&mut self, peers: &[PartitionId]) {
         let authority = self.summary.authority.clone();
-        let accounts = authority.accounts.iter().map(|(name, account)| Item::Account(name.clone(), account.clone()));
+        let accounts =
+            Vec::from_iter(authority.accounts.iter().map(|(name, account)| self.account_item(name, account)));
         let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
-        let keys = accounts.chain([Item::Operators(authority.operators.clone())]);
+        let keys = accounts.into_iter().chain([Item::Operators(authority.operators.clone())]);
         for item in keys.chain(consent).chain(self.pool_policy_items()) {
             peers.iter().for_each(|&peer| _ = self.send(peer, &item));
         }

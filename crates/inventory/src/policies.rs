@@ -22,14 +22,14 @@ use crate::pools::Change;
 use crate::prepare::UNKNOWN_POOL;
 use crate::quotas::News;
 use crate::records::Answer;
-use crate::side::Side;
+use crate::side::{Side, SideV2};
 use crate::taking::{Offer, Refused, named, offers};
 
 /// About what a pool's policy takes besides its runs, and what changing one copies.
 const POLICY_BYTES: u64 = 192;
 const CHANGE_BYTES: u64 = 1_024;
 
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
     /// Whether or not they are in this partition.
     pub closed: Units,
@@ -153,17 +153,23 @@ impl BorshDeserialize for Policies {
 }
 
 impl Side {
-    /// The items that give another partition the policy of each pool that has one here.
+    /// The items that give another partition a pool's policy, if it has one.
+    pub fn policy_items(&self, pool: u32) -> Vec<Item> {
+        let SideV2 { policies, quotas, .. } = &self.summary.v2;
+        let policy = policies.get(pool).map(|policy| Item::Policy(self.pools.name_text(pool), policy.clone()));
+        let begin = quotas.round(pool).map(|round| Item::Quota(self.pools.get(pool).digest, round, News::Begin));
+        policy.into_iter().chain(begin).collect()
+    }
+
+    /// The same for every pool that isn't private.
     pub fn pool_policy_items(&self) -> Vec<Item> {
-        let items = |(&pool, Policy { closed, rules }): (&u32, &Policy)| {
-            let lot = |units| Lot { pool: self.pools.name_text(pool), units };
-            let open = Item::Close(lot(Units::every()), false);
-            let begin = |round| Item::Quota(self.pools.get(pool).digest, round, News::Begin);
-            [open, Item::Close(lot(closed.clone()), true), Item::PoolRules(self.pools.name_text(pool), *rules)]
-                .into_iter()
-                .chain(self.summary.v2.quotas.round(pool).map(begin))
-        };
-        self.summary.v2.policies.in_order().into_iter().flat_map(items).collect()
+        let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
+        pools.filter(|&pool| !self.is_private(pool)).flat_map(|pool| self.policy_items(pool)).collect()
+    }
+
+    pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {
+        self.set_rules(name, rules);
+        self.edit_policy(name, |policy| policy.closed = closed);
     }
 
     /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.
@@ -209,7 +215,8 @@ impl Office<'_> {
             return Err(Reason::TooComplex);
         }
         for pool in pools {
-            self.broadcast(
+            self.announce(
+                pool,
                 Item::Close(Lot { pool: self.side.pools.name_text(pool), units: units.clone() }, closes),
                 report,
             );
@@ -219,8 +226,11 @@ impl Office<'_> {
 
     pub fn set_rules(&mut self, pools: &[PoolDigest], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
         for pool in self.known_pools(pools)? {
-            self.broadcast(Item::PoolRules(self.side.pools.name_text(pool), rules), report);
-            self.side.new_round(pool).into_iter().for_each(|begin| self.broadcast(begin, report));
+            if rules.shared {
+                self.side.disclose(pool);
+            }
+            self.announce(pool, Item::PoolRules(self.side.pools.name_text(pool), rules), report);
+            self.side.new_round(pool).into_iter().for_each(|begin| self.announce(pool, begin, report));
         }
         Ok(())
     }

@@ -127,8 +127,13 @@ impl Office<'_> {
         reason: &str,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        self.known_pools(pools)?;
-        self.broadcast(Item::Revoke(pools.to_vec(), units.clone(), reason.into()), report);
+        let numbers = self.known_pools(pools)?.into_iter();
+        let known: Vec<_> =
+            numbers.zip(pools).filter(|(pool, _)| !self.side.is_private(*pool)).map(|(_, digest)| *digest).collect();
+        for to in self.side.peers().into_iter().filter(|_| !known.is_empty()) {
+            self.deliver(to, Item::Revoke(known.clone(), units.clone(), reason.into()), report);
+        }
+        self.side.order_revocation(pools, units.clone(), reason.into());
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rule
 
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
+use crate::disclosure::{PrivatePools, Seals};
 use crate::lapses::Lapses;
 use crate::policies::Policies;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
@@ -47,6 +48,8 @@ pub struct SideV2 {
     pub orders: Orders,
     pub pulls: Pulls,
     pub quotas: Quotas,
+    pub private_pools: PrivatePools,
+    pub seals: Seals,
     /// When a pool was last retired, or 0.
     pub retired_ms: u64,
     /// The number of the newest rules that the ledger has consented to, or 0.
@@ -210,6 +213,11 @@ impl Side {
             self.summary.lapses.settle(height);
             self.summary.v2.orders.settle(height);
         }
+    }
+
+    /// [`SideSummary::peers`], for a loop that sends to them.
+    pub fn peers(&self) -> Vec<PartitionId> {
+        self.summary.peers().collect()
     }
 
     /// Queues an item for another partition, and returns how many transfers that must receive to have it.

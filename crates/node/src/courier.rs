@@ -85,6 +85,9 @@ pub struct Courier {
     dropped: bool,
     /// Exports that the replica took and may not have ordered yet, with the size of their entries.
     carried: BTreeMap<Slot, Vec<(Export, usize)>>,
+    /// The latest export of each base chain that has sealed accounts, and the version of the accounts here for which its
+    /// reveals were carried. A partner's admission can make more of them due at any time.
+    sealing: BTreeMap<LedgerId, (Export, Option<u64>)>,
 }
 
 impl Courier {
@@ -98,10 +101,16 @@ impl Courier {
             retry: false,
             dropped: false,
             carried: BTreeMap::new(),
+            sealing: BTreeMap::new(),
         }
     }
 
     pub fn accept(&mut self, parcel: Parcel) {
+        if let Content::Export(export) = &parcel.0
+            && export.may_reveal()
+        {
+            self.sealing.insert(export.ledger, (Export::clone(export), None));
+        }
         self.waiting.insert(parcel.slot(), parcel);
         self.retry = true;
     }
@@ -133,6 +142,7 @@ impl Courier {
             let mut waiting = std::mem::take(&mut self.waiting);
             waiting.retain(|_, parcel| !self.deliver(replica, parcel));
             self.waiting = waiting;
+            self.reveal(replica);
         }
         let mut parcels = self.announcements(Borrow::<Inventory>::borrow(replica.app()).network(), replica.sets());
         for &ledger in replica.sets().ledgers() {
@@ -140,6 +150,24 @@ impl Courier {
             parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
         }
         parcels
+    }
+
+    fn reveal<A, D>(&mut self, replica: &mut Replica<A, D>)
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        for (&ledger, (export, done)) in &mut self.sealing {
+            let inventory: &Inventory = replica.app().borrow();
+            let version = Some(inventory.accounts_version());
+            if replica.sets().latest(ledger).weight_of(&self.validator) == 0 {
+                *done = None;
+            } else if *done != version
+                && inventory.reveals(export).into_iter().all(|entry| replica.carry(entry) != Err(Refusal::Overloaded))
+            {
+                *done = version;
+            }
+        }
     }
 
     /// Takes back the exports whose entries would now be written differently.

@@ -130,7 +130,10 @@ impl Rules {
 
     /// Takes in an operator's operation that succeeded. Returns its path, if it changes the rules.
     pub fn change(&mut self, ledger: LedgerId, operation: &Operation, leaf: &Leaf, time_ms: u64) -> Option<Path> {
-        let mut next = Version { sent: leaf.verdict.sent().into(), ..self.latest(ledger).clone() };
+        let (mut next, sent) = (self.latest(ledger).clone(), leaf.verdict.sent());
+        // A change to a private pool is sent nowhere, and so counts wherever the one before it does.
+        next.sent.retain(|earlier| sent.iter().all(|now| now.to != earlier.to));
+        next.sent.extend(sent);
         let path = match operation {
             Operation::AdmitAccount(admit) => {
                 next.accounts.entry(admit.account.clone()).or_default().identities = admit.identities.clone();

@@ -86,6 +86,11 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a base chain keeps new pools and accounts from the partitions that have no use for them. `V1` told all.
+    pub fn discloses_on_need(self) -> bool {
+        self >= Rules::V2
+    }
+
     // Units, keys of operations, and their answers.
 
     /// Whether legs that compete for a pool try their other choices, and an option that lists a pool twice is refused.

@@ -94,10 +94,16 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
     let connection = target.connect().await?;
     let (id, ledger) = connection.ledger(&ledger)?;
     let named = partition.map(|name| connection.partition(&name)).transpose()?;
-    let mut rows = Vec::new();
+    let (mut rows, shows_all) = (Vec::new(), named.is_none());
     for partition in named.map_or_else(|| connection.partitions_of(id), |name| vec![name]) {
         let read = ReadAccount { partition: partition.clone(), ledger: ledger.clone(), account: account.clone() };
-        let outcome = succeeded(connection.send(Operation::ReadAccount(read)).await?)?;
+        let outcome = connection.send(Operation::ReadAccount(read)).await?;
+        // A shared partition knows only the accounts that all of its ledgers admit.
+        let is_unknown = outcome.error.as_ref().is_some_and(|error| error.field.as_deref() == Some("account"));
+        if is_unknown && shows_all && partition != ledger {
+            continue;
+        }
+        let outcome = succeeded(outcome)?;
         let AccountStanding { admitted, suspended, max_units, units, .. } =
             outcome.account.clone().context("the answer shows no account")?;
         let standing = if !admitted {

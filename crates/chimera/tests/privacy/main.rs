@@ -9,6 +9,7 @@ use std::path::Path;
 use chimera_client::{Client, Config};
 use chimera_localnet::Request;
 use chimera_ops::Status;
+use chimera_types::Secret;
 use common::*;
 use rival::Rival;
 use serde_json::{Value, json};
@@ -67,16 +68,15 @@ fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
     net.assert_kept(&own, &[]);
 }
 
-/// Sends the hotel's operations all at once.
-fn as_hotel(net: &Net, operations: impl Iterator<Item = Value>) {
+/// Sends an operator's operations all at once.
+fn as_operator(net: &Net, ledger: &str, operations: impl Iterator<Item = Value>) {
     let manifest = net.manifest();
-    let gateway = manifest.operator_gateways.get("hotel").unwrap_or(&manifest.gateways[0]).url.clone();
-    let config =
-        Config::new(net.control().network().unwrap(), vec![gateway], manifest.operator_tokens["hotel"].clone());
+    let gateway = manifest.operator_gateways.get(ledger).unwrap_or(&manifest.gateways[0]).url.clone();
+    let config = Config::new(net.control().network().unwrap(), vec![gateway], manifest.operator_tokens[ledger].clone());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (client, mut sent) = (Client::new(config).unwrap(), tokio::task::JoinSet::new());
         for mut operation in operations {
-            (operation["key"], operation["ledger"]) = (fastrand::u64(..).to_string().into(), "hotel".into());
+            (operation["key"], operation["ledger"]) = (fastrand::u64(..).to_string().into(), ledger.into());
             let (client, request) = (client.clone(), chimera_ops::Request::from_value(operation).unwrap());
             sent.spawn(async move { client.send(request).await.unwrap().status });
         }
@@ -115,12 +115,20 @@ fn a_rival_that_asks_for_everything_is_sent_nothing_of_another_account() {
     pry_until(&mut early, "own-live");
 
     // Enough work for a snapshot, which is then offered in place of the first blocks.
-    as_hotel(&net, [json!({"op": "suspend_account", "account": "marketplace-2", "suspended": true})].into_iter());
+    as_operator(
+        &net,
+        "hotel",
+        [json!({"op": "suspend_account", "account": "marketplace-2", "suspended": true})].into_iter(),
+    );
     let pools = Vec::from_iter((0..1_000).map(|number| format!("p{number}")));
-    as_hotel(&net, [json!({"op": "stock", "pools": pools, "units": "0-0", "partition": "hotel+rail"})].into_iter());
+    as_operator(
+        &net,
+        "hotel",
+        [json!({"op": "stock", "pools": pools, "units": "0-0", "partition": "hotel+rail"})].into_iter(),
+    );
     let mut late = rival();
     eventually("a snapshot", || {
-        as_hotel(&net, (0..40).map(|_| json!({"op": "reopen", "pools": pools})));
+        as_operator(&net, "hotel", (0..40).map(|_| json!({"op": "reopen", "pools": pools})));
         late.pry();
         late.has_a_snapshot().then_some(())
     });
@@ -133,4 +141,38 @@ fn a_rival_that_asks_for_everything_is_sent_nothing_of_another_account() {
     for rival in [early, late] {
         assert!(!contains(&rival.record, MARK) && !rival.saw_whole);
     }
+}
+
+#[test]
+fn a_partners_validators_learn_of_no_account_or_pool_that_is_not_theirs_to_serve() {
+    let net = Net::up(&[]);
+    let (account, pool) = (format!("{MARK}-account"), format!("{MARK}-pool"));
+    let identities = [Secret::from_seed([7; 32]).identity()];
+    for operation in [
+        json!({"op": "admit_account", "account": account, "identities": identities}),
+        json!({"op": "limit_account", "account": account, "max_units": 7}),
+        json!({"op": "stock", "pool": pool, "units": "0-9", "partition": "hotel"}),
+        json!({"op": "close", "pools": [pool]}),
+        json!({"op": "retire", "pools": [pool]}),
+    ] {
+        as_operator(&net, "hotel", [operation].into_iter());
+    }
+    let standings = || {
+        let lines = net.run(&format!("account show {account} --ledger hotel --json"), &[]).ok().out;
+        let row = |line: Value| (line["partition"].as_str().unwrap().to_owned(), line["account"]["max_units"].as_u64());
+        Vec::from_iter(lines.lines().map(|line| row(serde_json::from_str(line).unwrap())))
+    };
+    assert_eq!(standings(), [("hotel".into(), Some(7))]);
+
+    let admission = json!({"op": "admit_account", "account": account, "identities": identities});
+    as_operator(&net, "rail", [admission].into_iter());
+    eventually("the account to be known where both admit it", || (standings().len() > 1).then_some(()));
+    assert_eq!(standings(), [("hotel".into(), Some(7)), ("hotel+rail".into(), Some(7))]);
+
+    net.bundle("the-last-booking", "air");
+    let of_air = net.manifest().validators.into_iter().find(|validator| validator.weights.keys().eq(["air"])).unwrap();
+    eventually("the airline's validator to have logged all", || {
+        mentions(&of_air.data_dir, "the-last-booking").then_some(())
+    });
+    assert!(!mentions(&of_air.data_dir, MARK));
 }

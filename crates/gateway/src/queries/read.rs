@@ -200,7 +200,13 @@ impl Read {
                 let name = read.account.as_deref().unwrap_or(account);
                 outcome.account = network.ledger_named(&read.ledger).and_then(|ledger| app.read_account(ledger, name));
                 if outcome.account.is_none() {
-                    return Outcome::error(None, OpError::invalid("account", "the ledger has never admitted it"));
+                    return Outcome::error(
+                        None,
+                        OpError::invalid(
+                            "account",
+                            "this partition knows only the accounts that all of its ledgers have admitted",
+                        ),
+                    );
                 }
             }
             (Operation::Search(search), Some(ledger)) => {

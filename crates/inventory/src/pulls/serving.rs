@@ -99,7 +99,7 @@ impl Office<'_> {
         }
         for held in &report.holds {
             let (pool, lot) = (held.pool.0 as u32, self.side.lot(held));
-            self.side.send(pull.to, &Item::Units(lot));
+            self.side.send_units(pull.to, pool, lot);
             for unit in held.units.iter() {
                 let claim = self.side.summary.v2.pulls.claim_leaving((pool, unit), claimant);
                 self.side.send(pull.to, &Item::Claim(self.side.pools.get(pool).digest, unit, claim));

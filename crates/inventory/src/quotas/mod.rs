@@ -187,7 +187,7 @@ impl Side {
             News::Report(from, booked) => {
                 cap.first_remainder = cap.first_remainder.saturating_sub(booked.into());
                 if cap.awaited.remove(&from) && cap.awaited.is_empty() {
-                    let partitions = self.partitions();
+                    let partitions = self.partitions(pool);
                     let each = cap.first_remainder.max(0) / partitions.len() as i64;
                     cap.first_remainder -= each * partitions.len() as i64;
                     told.extend(partitions.into_iter().map(|to| (to, News::Open(each as u32))));
@@ -219,8 +219,9 @@ impl Side {
         told.into_iter().for_each(|(to, news)| self.tell(to, (pool, round), news));
     }
 
-    fn partitions(&self) -> BTreeSet<PartitionId> {
-        self.summary.peers().chain([self.partition]).collect()
+    /// Those that know of the pool.
+    fn partitions(&self, pool: u32) -> BTreeSet<PartitionId> {
+        self.summary.peers().filter(|_| !self.is_private(pool)).chain([self.partition]).collect()
     }
 
     fn begin_round(&mut self, pool: u32, round: Round, most: u32) {
@@ -234,7 +235,7 @@ impl Side {
             ..Cap::default()
         };
         if self.partition == self.base {
-            (cap.awaited, cap.first_remainder) = (self.partitions(), most.into());
+            (cap.awaited, cap.first_remainder) = (self.partitions(pool), most.into());
         }
         let quotas = &mut self.summary.v2.quotas;
         quotas.newest_round = quotas.newest_round.max(round);

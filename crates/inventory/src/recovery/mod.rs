@@ -123,9 +123,10 @@ impl Side {
             self.withdraw_all((draft.partition != base).then_some(base));
         }
         if draft.partition == base {
-            // The transfers that told the other partitions may have been dropped.
+            // The transfers that told the other partitions may have been dropped, and so may those in which a pool first left.
+            self.summary.v2.private_pools = Default::default();
             self.restart_caps();
-            self.tell_policy(&Vec::from_iter(self.summary.peers()));
+            self.tell_policy(&self.peers());
         }
         Ok(())
     }

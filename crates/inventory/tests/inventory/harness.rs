@@ -329,7 +329,7 @@ impl World {
         let exports = source.app.exports(ledger, &source.proof(tip, &voters), &source.sets);
         let destination = self.chain(to);
         let own = exports.iter().filter(|export| export.to == destination.id);
-        own.flat_map(|export| destination.app.imports(export)).collect()
+        own.flat_map(|export| [destination.app.imports(export), destination.app.reveals(export)].concat()).collect()
     }
 
     /// Carries transfers, acknowledgements and handovers until no partition has news for another.

@@ -9,6 +9,7 @@ mod cold;
 mod competing;
 mod congestion;
 mod costs;
+mod disclosing;
 mod harness;
 mod holds;
 mod keys;
