@@ -80,14 +80,15 @@ impl Receipts {
         batches.sort_by_key(|placed| placed.first);
         let (mut tree, mut bytes, mut leaf_ends) = (Tree::new(Vec::new()), Vec::new(), Vec::new());
         if let Some(proven) = proven {
-            let (mut lengths, mut rest, mut hashes) = (proven.lengths.iter(), &proven.bytes[..], Vec::new());
-            for position in batches.iter().flat_map(Placed::positions) {
-                hashes.push((
-                    position.try_into().ok()?,
-                    merkle::leaf(rest.split_off(..lengths.next()?.0.try_into().ok()?)?),
-                ));
+            let (mut lengths, mut rest, mut leaves) = (proven.lengths.iter(), &proven.bytes[..], Vec::new());
+            for _position in batches.iter().flat_map(Placed::positions) {
+                leaves.push(rest.split_off(..lengths.next()?.0.try_into().ok()?)?);
                 leaf_ends.push(proven.bytes.len() - rest.len());
             }
+            let mut hashes = Vec::with_capacity(leaves.len());
+            merkle::leaves(leaves, &mut hashes);
+            let placed = batches.iter().flat_map(Placed::positions).zip(hashes);
+            let hashes: Vec<_> = placed.map(|(at, hash)| Some((at.try_into().ok()?, hash))).collect::<Option<_>>()?;
             if !hashes.is_empty() {
                 let Results { outcomes, outcome_count, .. } = header.results;
                 tree =

@@ -36,7 +36,8 @@ impl Var {
         }
         let halves = value & 0x0fff_ffff | value >> 28 << 32;
         let quarters = halves + 3 * (halves & 0x0fff_c000_0fff_c000);
-        Word::of_groups(quarters + (quarters & 0x3f80_3f80_3f80_3f80)).push(bytes);
+        let groups = quarters + (quarters & 0x3f80_3f80_3f80_3f80);
+        Word::of_groups(groups, (groups | 1).ilog2() / 8).push(bytes);
     }
 
     /// Like [`BorshDeserialize::deserialize`], but quicker for the usual lengths.
@@ -104,15 +105,17 @@ impl Word {
         (value >> 28 == 0).then(|| Word::groups_of(value))
     }
 
+    /// It compares, since finding the highest bit is slow on some processors.
     #[inline(always)]
     fn groups_of(value: u64) -> Word {
         let halves = value + 3 * (value & 0x0fff_c000);
-        Word::of_groups(halves + (halves & 0x3f80_3f80))
+        let last = u32::from(value >= 1 << 7) + u32::from(value >= 1 << 14) + u32::from(value >= 1 << 21);
+        Word::of_groups(halves + (halves & 0x3f80_3f80), last)
     }
 
-    /// Each byte of `groups` has seven bits of a number.
+    /// Each byte of `groups`, up to the `last`, has seven bits of a number.
     #[inline(always)]
-    fn of_groups(groups: u64) -> Word {
+    fn of_groups(groups: u64, last: u32) -> Word {
         const CONTINUED: [u64; 8] = {
             let (mut masks, mut last) = ([0; 8], 1);
             while last < masks.len() {
@@ -120,7 +123,6 @@ impl Word {
             }
             masks
         };
-        let last = (groups | 1).ilog2() / 8;
         Word { bytes: groups | CONTINUED[last as usize], bits: 8 * last + 8 }
     }
 

@@ -119,7 +119,11 @@ impl BorshSerialize for PoolRef {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             PoolRef::Number(number) => Var(u64::from(*number) + 1).serialize(writer),
-            PoolRef::Digest(digest) => (0u8, digest).serialize(writer),
+            PoolRef::Digest(digest) => {
+                let mut bytes = [0; 1 + size_of::<PoolDigest>()];
+                bytes[1..].copy_from_slice(&digest.0);
+                writer.write_all(&bytes)
+            }
         }
     }
 }
@@ -380,20 +384,25 @@ impl Bundle {
     }
 
     fn is_valid(&self, ledgers: &[LedgerId]) -> bool {
-        let option = |choice: &Choice| {
-            OPTION_POOLS.allows(choice.pools.into())
-                && OPTION_UNITS.allows(choice.want.count())
-                && ledgers.contains(&choice.ledger)
-        };
-        let leg = |(index, options): (usize, &[Choice])| {
-            (LEGS.allows(index + 1) && usize::from(options[0].leg) == index && OPTIONS.allows(options.len()))
-                && options.iter().all(|choice| choice.ledger == options[0].ledger && option(choice))
-        };
+        // The legs so far, the ledger and the options of the last, and a bit for each ledger that has been named.
+        let (mut legs, mut ledger, mut options, mut named, mut pools) = (0, 0, 0, 0u32, 0);
+        for choice in self.choices.iter() {
+            if usize::from(choice.leg) == legs {
+                (legs, ledger, options) = (legs + 1, choice.ledger, 0);
+            }
+            (options, pools) = (options + 1, pools + usize::from(choice.pools));
+            let Some(slot) = ledgers.iter().position(|&known| known == choice.ledger) else { return false };
+            named |= 1 << slot;
+            if (usize::from(choice.leg) + 1, choice.ledger) != (legs, ledger)
+                || !(LEGS.allows(legs) && OPTIONS.allows(options))
+                || !(OPTION_POOLS.allows(choice.pools.into()) && OPTION_UNITS.allows(choice.want.count()))
+            {
+                return false;
+            }
+        }
         (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
-            && self.legs().enumerate().all(leg)
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
-            && self.choices.iter().map(|choice| usize::from(choice.pools)).sum::<usize>() == self.pools.len()
-            && ledgers.iter().all(|&ledger| self.choices.iter().any(|choice| choice.ledger == ledger))
+            && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
     }
 }
 

@@ -21,6 +21,15 @@ fn node(left: &Hash, right: &Hash) -> Hash {
     Hash(Sha256::digest(bytes).into())
 }
 
+/// Appends the [`node`] of each pair.
+fn nodes<'a>(mut pairs: impl Iterator<Item = &'a [Hash; 2]>, hashes: &mut Vec<Hash>) {
+    let (mut joined, mut count) = ([[[0; 32]; 2]; SIDE_BY_SIDE], SIDE_BY_SIDE);
+    while count == SIDE_BY_SIDE {
+        count = joined.iter_mut().zip(&mut pairs).map(|(bytes, pair)| *bytes = [pair[0].0, pair[1].0]).count();
+        Hash::of_each(&[1], joined[..count].iter().map(|pair| pair.as_flattened()), hashes);
+    }
+}
+
 /// More than a block has outcomes, or a partition accounts.
 const PARTIAL_LEAVES_MAX: usize = 1 << 17;
 
@@ -45,11 +54,7 @@ impl Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let ((pairs, last), mut above) = (level.as_chunks::<2>(), Vec::with_capacity(level.len().div_ceil(2)));
-            for group in pairs.chunks(SIDE_BY_SIDE) {
-                let mut joined = [[[0; 32]; 2]; SIDE_BY_SIDE];
-                joined.iter_mut().zip(group).for_each(|(bytes, pair)| *bytes = pair.map(|hash| hash.0));
-                Hash::of_each(&[1], joined[..group.len()].iter().map(|pair| pair.as_flattened()), &mut above);
-            }
+            nodes(pairs.iter(), &mut above);
             above.extend(last);
             levels.push(above);
         }
@@ -72,9 +77,12 @@ impl Tree {
             }
             rise(&mut known);
             let mut above = vec![Hash::ZERO; level.len().div_ceil(2)];
-            for at in known.iter().map(|&at| at as usize) {
-                above[at] = level.get(2 * at + 1).map_or(level[2 * at], |right| node(&level[2 * at], right));
-            }
+            let (pairs, last) = level.as_chunks::<2>();
+            let parents = known.iter().map(|&at| at as usize).filter(|&at| at < pairs.len());
+            let mut hashes = Vec::with_capacity(known.len());
+            nodes(parents.clone().map(|at| &pairs[at]), &mut hashes);
+            parents.zip(hashes).for_each(|(at, hash)| above[at] = hash);
+            above[pairs.len()..].copy_from_slice(last);
             levels.push(std::mem::replace(&mut level, above));
         }
         levels.push(level);

@@ -20,6 +20,11 @@ impl Blob {
         let mut bytes = Vec::with_capacity(PREFIX_BYTES + capacity);
         bytes.resize(PREFIX_BYTES, 0);
         fill(&mut bytes);
+        Blob::behind_prefix(bytes)
+    }
+
+    /// The contents follow [`PREFIX_BYTES`] of room for their length.
+    pub fn behind_prefix(mut bytes: Vec<u8>) -> Blob {
         let length = bytes.len() as u64;
         bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
         Blob(bytes.into())

@@ -1,18 +1,21 @@
 //! What a ledger's feed needs of an account's records: the bookings with only that ledger's legs, and their states.
 //!
 //! Every validator cuts these for every block and every snapshot, so they are spliced from a record's bytes, undecoded.
+//! A booking is told as its head, its time, its terms and then the ledger's holds. Other records are told as they are.
+
+use std::borrow::Cow;
 
 use borsh::BorshDeserialize;
-use chimera_ops::codec::{Var, append, push_pair};
+use chimera_ops::codec::{Var, push_pair};
 use chimera_ops::wire::Key;
-use chimera_ops::{Remarks, Verdict};
-use chimera_types::LedgerId;
+use chimera_ops::{Held, Verdict};
+use chimera_types::{Hash, LedgerId};
 
 use super::shares::{self, Sparse};
-use crate::records::{Ordinal, Role, Trailer};
+use crate::records::{Answer, Head, Ordinal, Role, Trailer};
 
-/// In place of an answer's operation and index.
-const ANONYMOUS: [u8; 17] = [0; 17];
+/// Those of [`Answer::operation`].
+const OPERATION_BYTES: usize = 16;
 /// The encoding of a [`Verdict`] that has nothing in it.
 const PLAIN_VERDICT: [u8; 5] = [0; 5];
 
@@ -20,17 +23,10 @@ const PLAIN_VERDICT: [u8; 5] = [0; 5];
 #[derive(Default)]
 struct Booking<'a> {
     head: &'a [u8],
-    verdict: &'a [u8],
-    spans: Vec<Span<'a>>,
     time: &'a [u8],
-    trailer: Vec<u8>,
-}
-
-/// Holds of one ledger that follow each other in a record.
-struct Span<'a> {
-    ledger: LedgerId,
-    count: u64,
-    bytes: &'a [u8],
+    terms: Option<Hash>,
+    /// Holds of one ledger that follow each other in the record.
+    spans: Vec<(LedgerId, &'a [u8])>,
 }
 
 /// What a ledger is told of a record.
@@ -83,89 +79,96 @@ impl<'a> Booking<'a> {
             let is_state = matches!(Role::deserialize(&mut role).ok()?, Role::Status(..) | Role::Legs(..));
             return Some(if is_state { Told::All } else { Told::Nothing });
         };
-        let verdict = Var::skip::<1>(answer.get(ANONYMOUS.len() - 1..)?)?;
+        let verdict = Var::skip::<1>(answer.get(OPERATION_BYTES..)?)?;
         let mut rest = verdict.strip_prefix(&PLAIN_VERDICT).unwrap_or(verdict);
         if rest.len() == verdict.len() && Verdict::deserialize(&mut rest).ok()?.reason.is_some() {
             return Some(Told::Nothing);
         }
-        (self.head, self.verdict) = (until(record, answer), until(verdict, rest));
+        self.head = until(record, answer);
         self.spans.clear();
         let mut left = Var::take(&mut rest)?;
         while left > 0 {
-            let (start, before, ledger) = (rest, left, *rest.get(1)?);
+            let (start, ledger) = (rest, *rest.get(1)?);
             while let ([_leg, own, after @ ..], 1..) = (rest, left)
                 && *own == ledger
             {
                 (rest, left) = (after_pool_and_units(after)?, left - 1);
             }
-            self.spans.push(Span { ledger, count: before - left, bytes: until(start, rest) });
+            self.spans.push((ledger, until(start, rest)));
         }
         for _other in 0..Var::take(&mut rest)? {
             rest = Var::skip::<1>(rest.get(1..)?)?;
         }
-        let trailer = rest.iter().position(|&byte| byte < 0x80).map_or(&[][..], |last| &rest[last + 1..]);
-        self.time = until(rest, trailer);
-        self.trailer.clear();
-        if !trailer.is_empty() {
-            self.trailer = terms_of(trailer)?;
-        }
+        (self.time, self.terms) = match rest {
+            // A record of 0.1.0 has no time, and any other nearly always ends with it.
+            [] => (&[0][..], None),
+            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None),
+            _ => time_and_terms(rest)?,
+        };
         Some(Told::Legs)
     }
 
-    /// Appends the record that it would have with only this ledger's legs.
     #[inline(always)]
     fn push(&self, list: &mut Sparse, ordinal: Ordinal, ledger: LedgerId) {
-        let Booking { head, verdict, spans, time, trailer } = self;
-        let own = || spans.iter().filter(|span| span.ledger == ledger);
-        let (count, bytes) = own().fold((0, 0), |(count, bytes), span| (count + span.count, bytes + span.bytes.len()));
-        let lists = (count | 1).ilog2() as usize / 7 + 1 + bytes + 1;
-        let length = head.len() + ANONYMOUS.len() + verdict.len() + lists + time.len() + trailer.len();
-        push_pair(list, ordinal, length as u64);
+        let Booking { head, time, terms, spans } = self;
+        let own = || spans.iter().filter(|(of, _)| *of == ledger).map(|(_, holds)| holds);
+        let fixed = head.len() + time.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
+        push_pair(list, ordinal, own().fold(fixed, |length, holds| length + holds.len()) as u64);
         list.extend_from_slice(head);
-        list.extend_from_slice(&ANONYMOUS);
-        match <&[u8; PLAIN_VERDICT.len()]>::try_from(*verdict) {
-            Ok(plain) => list.extend_from_slice(plain),
-            Err(_) => list.extend_from_slice(verdict),
+        match <&[u8; 6]>::try_from(*time) {
+            Ok(usual) => list.extend_from_slice(usual),
+            Err(_) => list.extend_from_slice(time),
         }
-        append(list, &Var(count));
-        own().for_each(|span| list.extend_from_slice(span.bytes));
-        // It names no other pools.
-        list.push(0);
-        list.extend_from_slice(time);
-        if !trailer.is_empty() {
-            list.extend_from_slice(trailer);
-        }
+        list.push(terms.is_some().into());
+        terms.iter().for_each(|terms| list.extend_from_slice(&terms.0));
+        own().for_each(|holds| list.extend_from_slice(holds));
     }
 }
 
-/// Of a trailer, a ledger is told only the terms.
-#[cold]
-fn terms_of(trailer: &[u8]) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
-    if let terms @ Some(_) = borsh::from_slice::<Trailer>(trailer).ok()?.remarks.terms {
-        append(&mut bytes, &Trailer { remarks: Remarks { terms, ..Remarks::default() }, ..Trailer::default() });
+#[inline(never)]
+fn time_and_terms(rest: &[u8]) -> Option<(&[u8], Option<Hash>)> {
+    let trailer = Var::skip_many(rest, 1)?;
+    let terms = if trailer.is_empty() { None } else { borsh::from_slice::<Trailer>(trailer).ok()?.remarks.terms };
+    Some((until(rest, trailer), terms))
+}
+
+/// The record that a mirror keeps, given what one or more ledgers were told of it.
+pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Option<Cow<'a, [u8]>> {
+    let Some(head) = Head::deserialize(&mut { first }).ok().filter(|head| head.role == Role::Booking) else {
+        return Some(first.into());
+    };
+    let mut answer = Answer::default();
+    answer.verdict.expires_ms = Some(head.hold_until.0).filter(|&until_ms| until_ms > 0);
+    for mut told in [first].into_iter().chain(others) {
+        (_, answer.time_ms, answer.trailer.remarks.terms) = <(Head, _, _)>::deserialize(&mut told).ok()?;
+        while !told.is_empty() {
+            answer.holds.push(Held::deserialize(&mut told).ok()?);
+        }
     }
-    Some(bytes)
+    answer.holds.sort_by_key(|held| held.leg);
+    let mut record = Vec::with_capacity(2 * first.len());
+    head.write(&mut record);
+    answer.write(&mut record);
+    Some(record.into())
 }
 
 #[cfg(test)]
 mod tests {
-    use chimera_ops::{Held, Reason};
-    use chimera_types::Hash;
+    use chimera_ops::Reason;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::records::{Answer, Head, Name};
+    use crate::records::Name;
 
     fn number() -> impl Strategy<Value = Var> {
         (any::<u64>(), 0..u64::BITS).prop_map(|(value, shift)| Var(value >> shift))
     }
 
     fn held() -> impl Strategy<Value = Held<Var>> {
-        (0..8u8, 0..3u8, number(), vec(any::<u16>(), 1..4)).prop_map(|(leg, ledger, pool, units)| Held {
+        (0..8u8, number(), vec(any::<u16>(), 1..4)).prop_map(|(leg, pool, units)| Held {
             leg,
-            ledger,
+            ledger: leg % 3,
             pool,
             units: units.into_iter().collect(),
         })
@@ -176,35 +179,39 @@ mod tests {
         fn a_ledger_gets_a_booking_with_its_own_legs_and_nothing_else(
             numbers in [number(), number(), number(), number(), number()],
             key in "[a-z]{1,64}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
-            holds in prop_oneof![vec(held(), 0..9), vec(held(), 400)],
+            mut holds in prop_oneof![vec(held(), 0..9), vec(held(), 400)],
             others in vec((0..3u8, number()), 0..4),
-            (is_dated, has_terms, has_rule) in any::<(bool, bool, bool)>(),
+            time_ms in prop_oneof![Just(Var(0)), Just(Var(1 << 41)), number()],
+            (has_terms, has_rule) in any::<(bool, bool)>(),
         ) {
             let [account, height, hold_until, index, ordinal] = numbers;
             let name = Name { account, key: Key::new(&key).unwrap() };
+            holds.sort_by_key(|held| held.leg);
             let record = |answer: &Answer| {
                 let mut bytes = Vec::new();
                 Head { name: name.clone(), height, hold_until, role: Role::Booking }.write(&mut bytes);
                 answer.write(&mut bytes);
-                let mut sparse = Sparse::new();
-                shares::push(&mut sparse, ordinal.0, &bytes);
-                sparse
+                bytes
             };
-            let shown = |ledger: Option<LedgerId>| {
-                let own = holds.iter().filter(|held| ledger.is_none_or(|ledger| held.ledger == ledger));
-                let mut answer = Answer { holds: own.cloned().collect(), ..Answer::default() };
-                answer.verdict.expires_ms = Some(hold_until.0).filter(|ms| ms % 2 == 0);
-                answer.time_ms = Var(u64::from(is_dated) << 41);
+            let shown = |ledgers: &[LedgerId]| {
+                let own = holds.iter().filter(|held| ledgers.contains(&held.ledger));
+                let mut answer = Answer { holds: own.cloned().collect(), time_ms, ..Answer::default() };
+                answer.verdict.expires_ms = Some(hold_until.0).filter(|&ms| ms > 0);
                 answer.trailer.remarks.terms = has_terms.then_some(Hash([5; 32]));
                 answer
             };
-            let mut whole = Answer { operation: [7; 16], index, others: others.into_iter().collect(), ..shown(None) };
+            let others = others.into_iter().collect();
+            let mut whole = Answer { operation: [7; 16], index, others, ..shown(&[0, 1, 2]) };
             whole.trailer.cancel_until.extend(has_rule.then_some((1, height)));
             whole.verdict.reason = holds.is_empty().then_some(Reason::SoldOut);
-            let mut lists = [Sparse::new(), Sparse::new()];
-            cut(&record(&whole), &[0, 2], &mut lists);
-            let expected = [0, 2].map(|ledger| if holds.is_empty() { Vec::new() } else { record(&shown(Some(ledger))) });
-            prop_assert_eq!(lists, expected);
+            let (mut own, mut lists) = (Sparse::new(), [Sparse::new(), Sparse::new()]);
+            shares::push(&mut own, ordinal.0, &record(&whole));
+            cut(&own, &[0, 2], &mut lists);
+            let [one, other] = [&lists[0][..], &lists[1][..]];
+            for (ledgers, told) in [(&[0][..], &[one][..]), (&[2], &[other]), (&[0, 2], &[other, one])] {
+                let expected = (!holds.is_empty()).then(|| (ordinal.0, record(&shown(ledgers)).into()));
+                prop_assert_eq!(shares::combine(&[], told), Some(Vec::from_iter(expected)));
+            }
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Divides the book's records among those who may see them.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use borsh::BorshDeserialize;
 use chimera_ops::codec::{Var, push_pair};
 use chimera_types::{Hash, LedgerId, Piece};
 
 use super::legs;
-use crate::records::{Answer, Head, Ordinal};
-use crate::storage::{Blob, Chunk, Digests};
+use crate::records::Ordinal;
+use crate::storage::{Blob, Chunk, Digests, PREFIX_BYTES};
 
 /// Some records: for each its ordinal, its length and its bytes. One with no bytes has been pruned.
 pub type Sparse = Vec<u8>;
@@ -46,6 +46,14 @@ pub struct Owners {
     /// That of the last record, which is nearly always the next one's too.
     current: Option<(u64, Sparse)>,
     capacity: usize,
+    /// How many zeros each list starts with.
+    prefix: usize,
+}
+
+fn list_with(prefix: usize, capacity: usize) -> Sparse {
+    let mut list = Sparse::with_capacity(prefix + capacity);
+    list.resize(prefix, 0);
+    list
 }
 
 impl Owners {
@@ -77,7 +85,7 @@ impl Owners {
     fn turn_to(&mut self, account: u64) {
         // Each further account is likely to have fewer.
         let capacity = self.capacity / (1 + self.lists.len() + self.current.iter().len()).pow(2);
-        let list = self.lists.remove(&account).unwrap_or_else(|| Sparse::with_capacity(capacity));
+        let list = self.lists.remove(&account).unwrap_or_else(|| list_with(self.prefix, capacity));
         self.lists.extend(self.current.replace((account, list)));
     }
 
@@ -88,38 +96,18 @@ impl Owners {
 }
 
 /// Puts together what several parties were shown, in order of ordinal. An account's own record has all of its legs.
-pub fn combine<'a>(own: &[&'a [u8]], legs: &[&'a [u8]]) -> Option<Vec<(Ordinal, std::borrow::Cow<'a, [u8]>)>> {
-    use std::borrow::Cow;
+pub fn combine<'a>(own: &[&'a [u8]], legs: &[&'a [u8]]) -> Option<Vec<(Ordinal, Cow<'a, [u8]>)>> {
     let mut all = Vec::new();
     for (sparse, is_whole) in own.iter().map(|own| (own, true)).chain(legs.iter().map(|legs| (legs, false))) {
         all.extend(read(sparse)?.into_iter().map(|(ordinal, record)| (ordinal, is_whole, record)));
     }
     all.sort_by_key(|&(ordinal, ..)| ordinal);
     let one = |versions: &[(Ordinal, bool, &'a [u8])]| match versions {
-        [(ordinal, true, record), ..] | [(ordinal, _, record)] => Some((*ordinal, Cow::Borrowed(*record))),
-        [(ordinal, _, record), ..] if versions.iter().all(|other| other.2 == *record) => {
-            Some((*ordinal, Cow::Borrowed(*record)))
-        }
-        _ => Some((versions[0].0, Cow::Owned(with_all_legs(versions.iter().map(|version| version.2))?))),
+        [(ordinal, true, record), ..] => Some((*ordinal, Cow::Borrowed(*record))),
+        [(ordinal, _, first), others @ ..] => Some((*ordinal, legs::join(first, others.iter().map(|other| other.2))?)),
+        [] => None,
     };
     all.chunk_by(|one, other| one.0 == other.0).map(one).collect()
-}
-
-fn with_all_legs<'a>(versions: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
-    let mut whole: Option<(Head, Answer)> = None;
-    for mut version in versions {
-        let (head, answer) = (Head::deserialize(&mut version).ok()?, Answer::read(version).ok()?);
-        match &mut whole {
-            Some((_, all)) => all.holds.extend(answer.holds.0),
-            None => whole = Some((head, answer)),
-        }
-    }
-    let (head, mut all) = whole?;
-    all.holds.sort_by_key(|held| held.leg);
-    let mut record = Vec::new();
-    head.write(&mut record);
-    all.write(&mut record);
-    Some(record)
 }
 
 /// Whose share of a chunk: a ledger's by its position in the partition, or an account's by its number.
@@ -140,16 +128,16 @@ impl Reader {
 
 /// The blob that each reader is sent for a chunk, if it has anything there.
 pub fn blobs_of(chunk: &Chunk, first: Ordinal, ledgers: &[LedgerId]) -> Vec<(u64, Blob)> {
-    let mut owners = Owners::expecting(chunk.count() as u64);
+    let mut owners = Owners { prefix: PREFIX_BYTES, ..Owners::expecting(chunk.count() as u64) };
     (0..chunk.count()).zip(first..).for_each(|(slot, ordinal)| owners.add(ordinal, chunk.get(slot)));
     let accounts = owners.into_lists();
-    let size = accounts.values().map(Vec::len).sum();
-    let mut lists: Vec<_> = ledgers.iter().map(|_| Sparse::with_capacity(size)).collect();
-    accounts.values().for_each(|own| legs::cut(own, ledgers, &mut lists));
+    let size: usize = accounts.values().map(Vec::len).sum();
+    let mut lists: Vec<_> = ledgers.iter().map(|_| list_with(PREFIX_BYTES, size * 2 / 3)).collect();
+    accounts.values().for_each(|own| legs::cut(&own[PREFIX_BYTES..], ledgers, &mut lists));
     let legs = lists.into_iter().enumerate().map(|(slot, list)| (Reader::Ledger(slot), list));
     let all = legs.chain(accounts.into_iter().map(|(number, own)| (Reader::Account(number), own)));
-    let blob = |list: Sparse| Blob::build(list.len(), |bytes| bytes.extend_from_slice(&list));
-    all.filter(|(_, list)| !list.is_empty()).map(|(reader, list)| (reader.id(), blob(list))).collect()
+    let filled = all.filter(|(_, list)| list.len() > PREFIX_BYTES);
+    filled.map(|(reader, list)| (reader.id(), Blob::behind_prefix(list))).collect()
 }
 
 /// The hashes of those blobs' pieces.
