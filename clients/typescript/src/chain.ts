@@ -72,4 +72,6 @@ export interface Handover {
 /** The answer of `GET /v1/sets`. */
 export interface SetHistory {
   partitions: Record<string, Handover[]>;
+  /** Later handovers follow. */
+  more?: boolean;
 }

@@ -5,6 +5,8 @@ import { ChimeraError, UnknownSetError, UnreachableError, VerifyError } from "./
 
 export interface Knowledge {
   adopt(sets: string): void;
+  trust(checkpoint: string): void;
+  checkpoint(): string;
   verify(outcome: string, op?: string, account?: string): string;
   note(token: string): void;
   latest(partition: string): string | null;

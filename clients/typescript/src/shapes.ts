@@ -94,6 +94,7 @@ export type PartitionRead = { partition: string } & (
       ledger: string;
       pools?: string[];
       prefix?: string;
+      containing?: string;
       same_units?: boolean;
       cursor?: string;
       limit?: number;

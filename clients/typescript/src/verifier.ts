@@ -21,6 +21,16 @@ export class Verifier {
     translated(() => this[KNOWLEDGE].adopt(stringify(history)));
   }
 
+  /** Starts from the validator sets in a checkpoint's JSON. Nothing verifies them, so its source must be trusted. */
+  trust(checkpoint: string): void {
+    translated(() => this[KNOWLEDGE].trust(checkpoint));
+  }
+
+  /** The JSON of the latest validator sets that are known, for a later verifier to `trust`. */
+  checkpoint(): string {
+    return translated(() => this[KNOWLEDGE].checkpoint());
+  }
+
   /** Throws `VerifyError` unless the certificate proves exactly this outcome, of `op` and `account` if given. */
   verify(outcome: Outcome, op?: Operation, account?: string): void {
     translated(() => this[KNOWLEDGE].verify(stringify(outcome), op && stringify(op), account));

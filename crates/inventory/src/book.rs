@@ -11,11 +11,12 @@ use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
 
 use crate::Config;
 use crate::caps::Recount;
+use crate::pruning::OwedSnapshots;
 use crate::quotas::Owners;
 use crate::records::{Answer, Head, Ordinal, Records, RecordsMark, RecordsStash, Revocation, Role, head_of};
 use crate::revoking::Progress;
 use crate::storage::{BlobReader, Digester, Probe};
-use crate::sweep::{Pruned, Sweep};
+use crate::sweep::{Pass, Pruned, Sweep};
 use crate::track::Rewind;
 use crate::usage::Usage;
 use crate::views::MirroredBook;
@@ -27,6 +28,8 @@ pub struct BookV2 {
     pub revoking: [Progress; LEDGERS_PER_PARTITION_MAX],
     pub recount: Recount,
     pub pruned: Pruned,
+    pub pass: Pass,
+    pub owed: OwedSnapshots,
     /// By account.
     pub usage: Vec<Usage>,
     pub owners: Owners,
@@ -174,7 +177,7 @@ impl Rewind for Book {
     fn replay(&mut self, stash: RecordsStash, to: &BookMark) {
         let redone = heads(&stash.appended, self.records.len());
         redone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, true));
-        self.records.replay(stash, to.summary.time_ms);
+        self.records.replay(stash);
         self.summary = to.summary.clone();
     }
 

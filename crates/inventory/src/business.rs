@@ -13,6 +13,7 @@ use crate::book::Book;
 use crate::channel::Item;
 use crate::pools::Change;
 use crate::prepare::{Scratch, UNKNOWN_POOL};
+use crate::pruning::PRUNED_POOL;
 use crate::receipts::{Leaves, Subject, abridged, repeated};
 use crate::records::{Answer, Head, Name, Ordinal, Role};
 use crate::side::{Account, Side};
@@ -59,9 +60,7 @@ impl Office<'_> {
             let before = work(self.side);
             let is_spent = rules.meters_work() && scratch.meter.is_spent();
             match if is_spent { Err(Reason::Busy) } else { self.answer(&subject, body, leaves.next_index()) } {
-                Ok((height, answer)) => {
-                    leaves.push(&subject, height, &answer, |_, pool| self.side.pools.get(pool).digest)
-                }
+                Ok((height, answer)) => leaves.push(&subject, height, &answer, |_, pool| self.side.pools.digest(pool)),
                 Err(reason) => leaves.put_off(&subject, self.height, reason),
             }
             scratch.meter.count(work(self.side) - before);
@@ -114,12 +113,7 @@ impl Office<'_> {
             Body::Withdraw { pools, amount } => {
                 self.release_listed(pools, amount, (self.network.base_chain(self.side.ledger), Item::Withdrawn), report)
             }
-            Body::Retire { pools } => {
-                for pool in self.known_pools(pools)? {
-                    self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report);
-                }
-                Ok(())
-            }
+            Body::Retire { pools } => self.retire(pools, report),
             Body::AdmitAccount { account, identities } => {
                 self.edit_account(account, true, report, |account| account.identities = identities.clone())
             }
@@ -148,7 +142,7 @@ impl Office<'_> {
             Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
             Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
             Body::CreateWithRules { pools, rules } => {
-                pools.iter().for_each(|name| _ = self.side.pools.find_or_create(name));
+                pools.iter().for_each(|name| _ = self.side.pool_for(name));
                 self.set_rules(&Vec::from_iter(pools.iter().map(|name| PoolDigest::of(name))), *rules, report)
             }
             Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
@@ -185,6 +179,23 @@ impl Office<'_> {
         if self.side.is_private(pool) { self.side.receive(item) } else { self.broadcast(item, report) }
     }
 
+    fn retire(&mut self, digests: &[PoolDigest], report: &mut Report) -> Result<(), Reason> {
+        let (mut pools, prunes) = (Vec::new(), self.side.summary.rules.prunes_pools());
+        for digest in digests {
+            match self.side.pools.find(digest) {
+                Some(pool) => pools.push(pool),
+                None if self.side.look_for_tombstone(digest) => {}
+                None => return Err(Reason::UnknownPool),
+            }
+        }
+        pools.into_iter().for_each(|pool| self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report));
+        if prunes && !report.business.sent.is_empty() {
+            let fence = self.side.summary.v2.fences.next();
+            self.broadcast(fence, report);
+        }
+        Ok(())
+    }
+
     fn edit_account(
         &mut self,
         name: &str,
@@ -210,13 +221,15 @@ impl Office<'_> {
     }
 
     fn stock(&mut self, names: &[String], units: &Units, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
-        let (pools, mut seen) = (&self.side.pools, BTreeSet::new());
+        let mut seen = BTreeSet::new();
         for name in names {
-            let pool = pools.find(&PoolDigest::of(name));
-            if pool.is_some_and(|pool| pools.get(pool).is_retired()) {
+            let (side, digest) = (&mut *self.side, PoolDigest::of(name));
+            let pool = side.pools.find(&digest);
+            let is_pruned = pool.is_none() && side.look_for_tombstone(&digest);
+            if is_pruned || pool.is_some_and(|pool| side.pools.get(pool).is_retired()) {
                 return Err(Reason::Retired);
             }
-            let issued = pool.and_then(|pool| pools.issued(pool));
+            let issued = pool.and_then(|pool| side.pools.issued(pool));
             if !seen.insert(name) || issued.is_some_and(|issued| issued.intersects(units)) {
                 return Err(Reason::AlreadyStocked);
             }
@@ -237,23 +250,23 @@ impl Office<'_> {
 impl Side {
     /// The pools until whose retirement the operation's key is kept.
     pub fn named_pools(&self, body: &Body) -> Vec<u32> {
-        let pools = &self.pools;
+        let lacking = |digest: &PoolDigest| if self.has_tombstone(digest) { PRUNED_POOL } else { UNKNOWN_POOL };
+        let number = |digest: &PoolDigest| self.pools.find(digest).unwrap_or_else(|| lacking(digest));
         match body {
             Body::Stock { pools: names, .. } | Body::CreateWithRules { pools: names, .. } => {
-                names.iter().map(|name| pools.find(&PoolDigest::of(name)).unwrap_or(UNKNOWN_POOL)).collect()
+                names.iter().map(|name| number(&PoolDigest::of(name))).collect()
             }
             Body::Move { pools: digests, .. }
             | Body::Withdraw { pools: digests, .. }
             | Body::Close { pools: digests, .. }
             | Body::SetRules { pools: digests, .. }
             | Body::RevokePools { pools: digests, .. }
-            | Body::Retire { pools: digests } => {
-                digests.iter().map(|digest| pools.find(digest).unwrap_or(UNKNOWN_POOL)).collect()
-            }
+            | Body::Retire { pools: digests } => digests.iter().map(number).collect(),
             Body::MoveAll { page, .. } => {
                 let page = self.page(*page);
                 let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
-                page.chain(yet_to_come).collect()
+                let first = page.start;
+                page.filter(|&pool| pool == first || !self.pools.is_pruned(pool)).chain(yet_to_come).collect()
             }
             _ => Vec::new(),
         }

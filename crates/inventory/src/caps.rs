@@ -1,6 +1,6 @@
 //! Counts the units that each account holds, against the ledgers' caps. Units of retired pools don't count.
 //!
-//! Bookings have no index by pool. So after a retirement a pass goes over the records, one chunk in a block, and stops
+//! Bookings have no index by pool. So after a retirement a pass goes over the records, a few in a block, and stops
 //! counting the units that it finds. Where the pass stands says of any booking whether that has happened.
 
 use std::borrow::Cow;
@@ -13,6 +13,7 @@ use crate::live::{Live, only_in};
 use crate::market::{Market, Refusal, Standing};
 use crate::records::Ordinal;
 use crate::storage::CHUNK_ITEMS;
+use crate::sweep::{Pace, STEP_GAP_MS};
 
 /// The rest after a pass, for each chunk that it read. Steady retirements then cost a large partition few of its blocks.
 const REST_MS_PER_CHUNK: u64 = 1_000;
@@ -29,10 +30,10 @@ pub struct Recount {
 }
 
 impl Recount {
-    /// `retired_ms` is the time of the latest retirement on any side, or 0, and `book_ms` that of the last block.
-    pub fn due_ms(&self, retired_ms: u64, book_ms: u64) -> Option<u64> {
+    /// `retired_ms` is the time of the latest retirement on any side, or 0.
+    pub fn due_ms(&self, retired_ms: u64) -> Option<u64> {
         if self.begun_ms > self.done_ms {
-            return Some(book_ms);
+            return Some(self.rested_ms);
         }
         (retired_ms >= self.done_ms.max(1)).then(|| self.rested_ms.max(retired_ms.saturating_add(1)))
     }
@@ -56,10 +57,10 @@ impl Market<'_> {
     }
 
     /// Takes one step of a pass, if one is due.
-    pub fn recount(&mut self) {
+    pub fn recount(&mut self, pace: Pace) {
         let (now_ms, mut pass) = (self.book.summary.time_ms, self.book.summary.v2.recount);
         let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
-        if pass.due_ms(retired_ms, now_ms).is_none_or(|due_ms| now_ms < due_ms) {
+        if pass.due_ms(retired_ms).is_none_or(|due_ms| now_ms < due_ms) {
             return;
         }
         if pass.begun_ms == pass.done_ms {
@@ -69,7 +70,12 @@ impl Market<'_> {
             market.was_retired_before(held, pass.begun_ms) && !market.was_retired_before(held, pass.done_ms)
         };
         let (records, mut found) = (&self.book.records, Vec::new());
-        pass.next = records.visit_bookings(pass.next..Ordinal::MAX, |ordinal, _, answer| {
+        let pruned =
+            records.full_chunks().iter().skip((pass.next / CHUNK_ITEMS) as usize).take_while(|full| full.count == 0);
+        let start = pass.next.max((pass.next / CHUNK_ITEMS + pruned.count() as u64) * CHUNK_ITEMS);
+        pass.rested_ms = now_ms + STEP_GAP_MS;
+        // It only reads, so it can take more than the pruning does.
+        pass.next = records.visit_bookings(start..start + 4 * pace.records(), |ordinal, _, answer| {
             let is_touched = answer.holds.iter().any(|held| is_news(self, held));
             found.extend(is_touched.then_some(ordinal));
             true
@@ -82,7 +88,7 @@ impl Market<'_> {
             self.count(live.name.account, &own, u64::saturating_sub);
         }
         if pass.next == self.book.records.len() {
-            let rested_ms = now_ms + pass.next / CHUNK_ITEMS * REST_MS_PER_CHUNK;
+            let rested_ms = now_ms + (pass.next - self.book.summary.sweep.pruned) / CHUNK_ITEMS * REST_MS_PER_CHUNK;
             pass = Recount { done_ms: pass.begun_ms, next: 0, rested_ms, ..pass };
         }
         self.book.summary.v2.recount = pass;

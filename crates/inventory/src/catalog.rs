@@ -34,7 +34,7 @@ pub struct Catalog {
 impl Catalog {
     pub fn of(pools: &Pools, workers: Workers) -> Catalog {
         let count = pools.mark().count;
-        let mut keyed: Vec<_> = (0..count).map(|number| ([0; 3], number)).collect();
+        let mut keyed: Vec<_> = pools.numbers().map(|number| ([0; 3], number)).collect();
         sort_by_name(pools, &mut keyed, 0, workers);
         let leaf = |leaf: &[Keyed]| Leaf::new(pools, leaf.iter().map(|&(_, number)| number).collect());
         let first = Leaf { least: Box::default(), numbers: Vec::new() };
@@ -52,6 +52,19 @@ impl Catalog {
         if count < self.count {
             self.leaves.iter_mut().for_each(|leaf| leaf.numbers.retain(|&number| number < count));
             self.count = count;
+        }
+    }
+
+    pub fn remove(&mut self, pools: &Pools, number: u32) {
+        let (leaf, at) = self.locate(pools, &pools.name(number));
+        let numbers = &mut self.leaves[leaf].numbers;
+        // A ledger beyond its bound can make a pool again whose memory isn't released yet.
+        if let Some(offset) = numbers[at..].iter().position(|&own| own == number) {
+            numbers.remove(at + offset);
+            numbers.shrink_to(2 * numbers.len());
+        }
+        if numbers.is_empty() && leaf > 0 {
+            self.leaves.remove(leaf);
         }
     }
 

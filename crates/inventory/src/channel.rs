@@ -62,6 +62,8 @@ pub enum Item {
     Policy(String, Policy),
     /// The same, but only for a partition that has not heard of the pool yet.
     FirstPolicy(String, Policy),
+    /// Follows retirements; see [`crate::fences`].
+    Fence(u64),
 }
 
 impl Item {
@@ -73,7 +75,7 @@ impl Item {
             }
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
-            Item::Rules(_) => true,
+            Item::Rules(_) | Item::Fence(_) => true,
             Item::Open(introduction) => introduction.is_valid(),
             Item::Sealed(sealed) => sealed.is_valid(),
             Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) => {

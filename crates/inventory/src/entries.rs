@@ -246,7 +246,7 @@ impl Inventory {
             return Err(Rejection::Stale);
         }
         if !self.has_numbered_pools() {
-            return Err(Rejection::Early);
+            return Err(if self.numbers_pruned_pool() { Rejection::Stale } else { Rejection::Early });
         }
         Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author)))
     }
@@ -287,15 +287,24 @@ impl Inventory {
         }
     }
 
+    /// Whether the batch just decoded gives by number a pool that a decided block has pruned.
+    fn numbers_pruned_pool(&mut self) -> bool {
+        let was_pruned = |ledger, pool| {
+            let side = self.sides.iter().find(|side| side.state.ledger == ledger);
+            side.is_some_and(|side| side.state.pools.was_pruned(side.decided().pools, pool))
+        };
+        !numbers_exist(&mut self.commands, |ledger, pool| !was_pruned(ledger, pool))
+    }
+
     /// Whether the sides have every pool that the batch just decoded gives by number.
     pub(crate) fn has_numbered_pools(&mut self) -> bool {
         let side = |ledger| self.sides.iter().find(|side| side.state.ledger == ledger);
-        numbers_exist(&mut self.commands, |ledger| side(ledger).map_or(0, |side| side.state.pools.mark().count))
+        numbers_exist(&mut self.commands, |ledger, pool| side(ledger).is_some_and(|side| side.state.pools.has(pool)))
     }
 }
 
 /// An operation on retired pools alone loses its key, and moves nothing. A page of them is still on the way to the next.
 fn may_have_been_pruned(side: &Side, body: &Body) -> bool {
     let pools = if matches!(body, Body::MoveAll { .. }) { Vec::new() } else { side.named_pools(body) };
-    !pools.is_empty() && pools.iter().all(|&pool| pool != UNKNOWN_POOL && side.pools.get(pool).is_retired())
+    !pools.is_empty() && pools.iter().all(|&pool| pool != UNKNOWN_POOL && side.pools.retired_ms(pool).is_some())
 }

@@ -16,6 +16,8 @@ use crate::market::{Market, Standing};
 use crate::place::{Part, Place};
 use crate::receipts::{Leaves, Placed, Receipts};
 use crate::side::Side;
+use crate::storage::CHUNK_ITEMS;
+use crate::sweep::Pace;
 use crate::views::Making;
 use crate::{Executed, Inventory, validators};
 
@@ -40,6 +42,8 @@ struct Run<'a> {
     leaves: Leaves,
     work: u64,
     bytes: u64,
+    /// How many old records it has looked at, if any of them went.
+    pruned: u64,
     footprint: Footprint,
 }
 
@@ -90,14 +94,14 @@ impl Inventory {
         }
         let place = self.enter(draft, rules)?;
         let Place { ref parts, trades, follows_merge } = place;
+        let (pace, mut pruned) = (if entries.is_empty() { Pace::Idle } else { Pace::Busy }, 0);
         if trades {
-            self.sides.iter_mut().for_each(|side| side.state.sweep(draft.time_ms));
             let mut market = self.market(draft);
             if follows_merge {
                 market.end_lapsed_holds();
             }
-            market.sweep();
-            market.recount();
+            pruned = if market.prune(pace) { pace.records() } else { 0 };
+            market.recount(pace);
             market.expire();
             market.find_owners();
         }
@@ -113,7 +117,7 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
-        Ok(Run { draft, rules, place, lacks_overlap, leaves, work: 0, bytes: bytes as u64, footprint })
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work: 0, bytes: bytes as u64, pruned, footprint })
     }
 
     fn market(&mut self, draft: &Draft) -> Market<'_> {
@@ -244,7 +248,7 @@ impl Inventory {
         batches: Vec<(Author, Placed)>,
         requests_snapshot: bool,
     ) -> Execution {
-        let Run { draft, rules, mut place, mut leaves, work, bytes, mut footprint, .. } = run;
+        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
@@ -272,7 +276,11 @@ impl Inventory {
         let size = making.as_ref().map_or(0, Making::size);
         log_work = if size > EXTRACT_BYTES_MAX / 2 { u64::MAX / 2 } else { log_work };
         footprint.other += size as u64;
-        let due = trades && self.count_toward_snapshot(log_work, requests_snapshot || !next_sets.is_empty());
+        let is_owed = trades && rules.prunes_pools() && self.end_pruning(draft.time_ms);
+        log_work = if is_owed { u64::MAX / 2 } else { log_work };
+        // A chunk that was pruned stays in memory until a snapshot has it.
+        let requests = (u64::from(requests_snapshot || !next_sets.is_empty()) * CHUNK_ITEMS).max(pruned);
+        let due = trades && self.count_toward_snapshot(log_work, requests);
         let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
         making.iter_mut().filter(|_| freezes).for_each(Making::mark_snapshot);
 

@@ -17,7 +17,6 @@ use crate::channel::{Channel, ChannelHead, Commitment, Heads, Item, Transfer, ex
 use crate::disclosure::SealKeys;
 use crate::execute::Checks;
 use crate::peer_sets::Page;
-use crate::policies::Policy;
 use crate::pools::Change;
 use crate::side::Side;
 
@@ -155,6 +154,7 @@ impl Side {
             channel.head.unproven += 1;
             return;
         }
+        let source = import.source();
         channel.acknowledge(import.head.received);
         let known = channel.head.received.saturating_sub(import.first) as usize;
         channel.head.received += import.transfers.len().saturating_sub(known) as u64;
@@ -165,7 +165,9 @@ impl Side {
             if rules.refuses_weak_keys() {
                 item.drop_weak_keys();
             }
-            if from_base || !(item.is_policy() && rules.distrusts_retired_sets()) {
+            if let Item::Fence(fence) = item {
+                self.on_fence(source, fence);
+            } else if from_base || !(item.is_policy() && rules.distrusts_retired_sets()) {
                 self.receive(item);
             }
         }
@@ -176,7 +178,8 @@ impl Side {
         let pools = &mut self.pools;
         match item {
             Item::Units(lot) => {
-                let pool = pools.find_or_create(&lot.pool);
+                let Some(pool) = self.pool_for(&lot.pool) else { return };
+                let pools = &mut self.pools;
                 // Only a ledger beyond its bound sends units that are here. Sorting them out could cost a pass over each pool.
                 if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
                     let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
@@ -190,16 +193,8 @@ impl Side {
                     pools.change(pool, Change::Revoke, &issued);
                 }
             }
-            Item::Retire(name) => {
-                // Created if need be, since units of it may still be on their way from a third partition.
-                let pool = pools.find_or_create(&name);
-                pools.retire(pool);
-                self.summary.v2.policies.set(pool, Policy::default());
-                self.summary.v2.quotas.lift(pool);
-                if self.summary.rules.retiring_frees_caps() {
-                    self.summary.v2.retired_ms = self.summary.v2.retired_ms.max(pools.time_ms);
-                }
-            }
+            Item::Retire(name) => self.retire(&name),
+            Item::Fence(_) => {}
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
                 if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {

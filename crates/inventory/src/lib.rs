@@ -14,6 +14,7 @@ mod disputes;
 mod entries;
 mod execute;
 mod feed;
+mod fences;
 mod import;
 mod lapses;
 mod lifecycle;
@@ -27,6 +28,8 @@ mod place;
 mod policies;
 mod pools;
 mod prepare;
+mod pruned;
+mod pruning;
 mod pulls;
 mod quotas;
 mod reads;
@@ -274,7 +277,12 @@ impl Application for Inventory {
         let hot_chunks = self.config.cold.as_ref().map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks);
         let on_book = self.book.ancestors(*root);
         self.book.prune(*root);
-        self.sides.iter_mut().for_each(|side| side.prune(*root));
+        for (side, catalog) in self.sides.iter_mut().zip(&mut self.catalogs) {
+            side.prune(*root);
+            if let Some(mark) = side.mark(root).map(|mark| mark.pools).filter(|_| side.is_applied(root)) {
+                side.state.pools.release(mark, |pools, number| catalog.remove(pools, number));
+            }
+        }
         for (block, _) in
             self.blocks.extract_if(.., |block, _| self.sides.iter().all(|side| side.mark(block).is_none()))
         {
@@ -287,15 +295,13 @@ impl Application for Inventory {
         if self.mirror.is_some() {
             return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
         }
-        let keys = self.sides.iter().map(|side| side.state.summary.sweep.due_ms(&side.state.keys));
-        let sweeps = keys.chain([book.summary.sweep.due_ms(&book.records)]);
         let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
-        let recount = book.summary.v2.recount.due_ms(retired_ms, book.summary.time_ms);
+        let recount = book.summary.v2.recount.due_ms(retired_ms);
         // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade).then_some(0);
         let passing = (self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        sweeps.chain([now, passing, book.first_deadline_ms(), recount]).flatten().min()
+        [self.pruning_due_ms(), now, passing, book.first_deadline_ms(), recount].into_iter().flatten().min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {
@@ -319,7 +325,10 @@ impl Application for Inventory {
     fn snapshot_stored(&mut self, pieces: &[Hash]) {
         let stored = pieces.iter().copied().collect();
         self.book.state.records.chill(&stored);
-        self.sides.iter_mut().for_each(|side| side.state.keys.chill(&stored));
+        for Track { state: side, .. } in &mut self.sides {
+            side.keys.chill(&stored);
+            side.cold.iter().for_each(|_| side.summary.tombstones.chill(&stored));
+        }
     }
 
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {

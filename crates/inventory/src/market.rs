@@ -85,9 +85,7 @@ impl Market<'_> {
                 false => self.answer(standing, (&subject, body, own, probe), leaves.next_index(), &mut answer),
             };
             match answered {
-                Ok(height) => {
-                    leaves.push(&subject, height, &answer, |ledger, pool| self.pools(ledger).get(pool).digest)
-                }
+                Ok(height) => leaves.push(&subject, height, &answer, |ledger, pool| self.pools(ledger).digest(pool)),
                 Err(reason) => leaves.put_off(&subject, self.height, reason),
             }
             let before = std::mem::replace(&mut work, self.work());

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use chimera_ops::{Run, Units};
 
+use crate::pruned::PAGE_POOLS;
 use crate::storage::Paged;
 use crate::unit_set::UnitSet;
 
@@ -35,7 +36,8 @@ impl Spill {
     }
 
     fn remove(&mut self, slot: u32) {
-        self.runs -= std::mem::take(&mut self.slots[slot]).run_count();
+        let units = std::mem::take(&mut self.slots[slot]);
+        (self.runs, self.bitmaps) = (self.runs - units.run_count(), self.bitmaps - usize::from(units.is_bitmap()));
         self.vacant.push(slot);
     }
 
@@ -49,6 +51,13 @@ impl Spill {
 pub struct Packed<const N: usize>([Run; N]);
 
 impl<const N: usize> Packed<N> {
+    pub const EMPTY: Packed<N> = Packed([UNUSED; N]);
+
+    /// Frees its slot, if it has one. It must not be used again.
+    pub fn release(self, spill: &mut Spill) {
+        self.slot().into_iter().for_each(|slot| spill.remove(slot));
+    }
+
     fn fitting(units: &Units) -> Option<Packed<N>> {
         let runs = Some(units.runs()).filter(|runs| runs.len() <= N)?;
         Some(Packed(std::array::from_fn(|at| runs.get(at).copied().unwrap_or(UNUSED))))
@@ -139,6 +148,17 @@ impl Column {
 
     pub fn push(&mut self, units: Units) {
         self.sets.push(Packed::new(units, &mut self.spill));
+    }
+
+    pub fn spilled_runs_of(&self, pool: u32) -> usize {
+        self.sets[pool].spilled_runs(&self.spill)
+    }
+
+    /// Empties a page's sets and gives their memory back, or appends such a page.
+    pub fn blank(&mut self, page: u32) {
+        let pools = page * PAGE_POOLS..self.sets.len().min((page + 1) * PAGE_POOLS);
+        pools.for_each(|pool| self.sets[pool].release(&mut self.spill));
+        self.sets.blank(page, Packed::EMPTY);
     }
 
     /// The sets that are dropped must be empty.

@@ -174,8 +174,8 @@ impl Side {
 
     /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.
     fn edit_policy(&mut self, name: &str, edit: impl FnOnce(&mut Policy)) {
-        let (pool, policies) = (self.pools.find_or_create(name), &mut self.summary.v2.policies);
-        if !self.pools.get(pool).is_retired() {
+        if let Some(pool) = self.pool_for(name).filter(|&pool| !self.pools.get(pool).is_retired()) {
+            let policies = &mut self.summary.v2.policies;
             let mut policy = policies.get_or_default(pool);
             edit(&mut policy);
             policies.set(pool, policy);
@@ -189,7 +189,7 @@ impl Side {
     }
 
     pub fn set_rules(&mut self, name: &str, rules: PoolRules) {
-        let pool = self.pools.find_or_create(name);
+        let Some(pool) = self.pool_for(name) else { return };
         if self.summary.v2.policies.get(pool).is_some_and(|old| old.rules.max_per_account != rules.max_per_account) {
             self.summary.v2.quotas.lift(pool);
         }
@@ -203,6 +203,11 @@ impl Office<'_> {
         digests.iter().map(|digest| self.side.pools.find(digest).ok_or(Reason::UnknownPool)).collect()
     }
 
+    /// Those of them that aren't retired. Another partition may have pruned the rest.
+    fn pools_on_sale(&self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
+        Ok(self.known_pools(digests)?.into_iter().filter(|&pool| !self.side.pools.get(pool).is_retired()).collect())
+    }
+
     pub fn close(
         &mut self,
         pools: &[PoolDigest],
@@ -210,7 +215,7 @@ impl Office<'_> {
         closes: bool,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        let (pools, policies) = (self.known_pools(pools)?, &self.side.summary.v2.policies);
+        let (pools, policies) = (self.pools_on_sale(pools)?, &self.side.summary.v2.policies);
         if pools.iter().any(|&pool| policies.get_or_default(pool).closed_after(units, closes).is_none()) {
             return Err(Reason::TooComplex);
         }
@@ -225,7 +230,7 @@ impl Office<'_> {
     }
 
     pub fn set_rules(&mut self, pools: &[PoolDigest], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
-        for pool in self.known_pools(pools)? {
+        for pool in self.pools_on_sale(pools)? {
             if rules.shared {
                 self.side.disclose(pool);
             }

@@ -9,12 +9,18 @@ use chimera_ops::codec::append;
 use chimera_ops::limits::POOL_NAME_BYTES_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{PoolRules, Run, Units};
-use chimera_types::Piece;
+use chimera_types::{Piece, Rules};
+use memchr::memmem::Finder;
 use smallvec::SmallVec;
 
+use crate::pruned::{PAGE_POOLS, PrunedPages, pools_of, unpruned};
+use crate::pruning::PRUNED_POOL;
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces, Probe};
 use crate::table::{Pool, Row, STAMP_MASK, Table};
 use crate::unit_set::UnitSet;
+
+const POOL_BYTES: usize = 96;
+const RUN_BYTES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Change {
@@ -100,18 +106,22 @@ pub struct PoolView {
 pub struct PoolsMark {
     pub count: u32,
     pub journal: u64,
+    /// How many pages are pruned.
+    pub pruned: u32,
 }
 
 pub struct PoolsStash {
     created: Vec<Vec<u8>>,
     effects: Vec<Effect>,
+    pruned: Vec<u32>,
 }
 
-/// Pools are numbered in order of creation, and keep their numbers for ever.
+/// Pools are numbered in order of creation, and no number is used twice.
 pub struct Pools {
     table: Table,
     names: Names,
     numbers: Index,
+    pruned: PrunedPages,
     journal: VecDeque<Effect>,
     journal_start: u64,
     /// The time of the block being applied.
@@ -126,6 +136,7 @@ impl Pools {
             table: Table::new(on_base),
             names: Names::default(),
             numbers: Index::new(seed),
+            pruned: PrunedPages::default(),
             journal: VecDeque::new(),
             journal_start: 0,
             time_ms: 0,
@@ -134,19 +145,50 @@ impl Pools {
     }
 
     pub fn mark(&self) -> PoolsMark {
-        PoolsMark { count: self.table.pools.len(), journal: self.journal_start + self.journal.len() as u64 }
+        let journal = self.journal_start + self.journal.len() as u64;
+        PoolsMark { count: self.table.pools.len(), journal, pruned: self.pruned.count() }
+    }
+
+    /// How many aren't pruned.
+    pub fn len(&self) -> u32 {
+        self.table.pools.len() - self.pruned.count() * PAGE_POOLS
+    }
+
+    /// The numbers of those.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> + use<'_> {
+        unpruned(&self.pruned, 0..self.table.pools.len())
+    }
+
+    #[inline]
+    pub fn has(&self, number: u32) -> bool {
+        number < self.table.pools.len() && !self.pruned.has(number / PAGE_POOLS)
+    }
+
+    pub fn was_pruned(&self, mark: PoolsMark, number: u32) -> bool {
+        self.is_pruned(number) && !self.pruned.since(mark.pruned).contains(&(number / PAGE_POOLS))
+    }
+
+    #[inline]
+    pub fn is_pruned(&self, number: u32) -> bool {
+        number == PRUNED_POOL || self.pruned.has(number / PAGE_POOLS)
     }
 
     /// About what the pools take, with their indexes. A run counts for what moving it would take.
     pub fn bytes(&self) -> usize {
-        const POOL_BYTES: usize = 96;
-        const RUN_BYTES: usize = 16;
-        self.table.pools.len() as usize * POOL_BYTES + self.names.bytes() + self.table.spilled_runs() * RUN_BYTES
+        let varying = self.names.bytes(self.pruned.count()) + self.table.spilled_runs() * RUN_BYTES;
+        self.len() as usize * POOL_BYTES + varying - self.pruned.held_bytes()
     }
 
     #[inline]
     pub fn get(&self, number: u32) -> &Pool {
         &self.table.pools[number]
+    }
+
+    /// A pool that is pruned has none, whether or not its memory is released.
+    #[inline]
+    pub fn digest(&self, number: u32) -> PoolDigest {
+        let pool = self.get(number);
+        if pool.is_retired() && self.is_pruned(number) { Pool::PRUNED.digest } else { pool.digest }
     }
 
     /// Starts loading a pool.
@@ -193,11 +235,32 @@ impl Pools {
     }
 
     pub fn retired_ms(&self, number: u32) -> Option<u64> {
-        self.table.retired_ms.get(number).copied()
+        if self.is_pruned(number) { Some(0) } else { self.table.retired_ms.get(number) }
     }
 
     pub fn find(&self, digest: &PoolDigest) -> Option<u32> {
         self.find_at(self.numbers.probe(&digest.0), digest)
+    }
+
+    /// For reads of older state, in which a pool that a recent block has pruned is still there.
+    pub fn find_before(&self, mark: PoolsMark, digest: &PoolDigest) -> Option<u32> {
+        let was_there =
+            |&number: &u32| number < mark.count && self.get(number).digest == *digest && !self.was_pruned(mark, number);
+        self.numbers.candidates(self.numbers.probe(&digest.0)).map(|number| number as u32).find(was_there)
+    }
+
+    /// The first of these pools whose name has the text, unless it is pruned.
+    pub fn find_containing(&self, numbers: Range<u32>, text: &Finder) -> Option<u32> {
+        let pages = numbers.start / PAGE_POOLS..numbers.end.div_ceil(PAGE_POOLS);
+        let within = |page| pools_of(page).start.max(numbers.start)..pools_of(page).end.min(numbers.end);
+        pages.filter(|&page| !self.pruned.has(page)).find_map(|page| self.names.find(within(page), text))
+    }
+
+    /// Where about `count` pools from `start` on end, not counting those that are pruned.
+    pub fn end_of(&self, start: u32, count: u32) -> u32 {
+        let pages = start / PAGE_POOLS..self.table.pools.len() / PAGE_POOLS;
+        let last = pages.filter(|&page| !self.pruned.has(page)).nth((count / PAGE_POOLS) as usize);
+        last.map_or(self.table.pools.len(), |page| page * PAGE_POOLS)
     }
 
     /// The first of three steps that do what [`Pools::find`] does. Taking each step for many pools lets their cache
@@ -214,7 +277,8 @@ impl Pools {
 
     pub fn find_at(&self, probe: Probe, digest: &PoolDigest) -> Option<u32> {
         let mut candidates = self.numbers.candidates(probe).map(|number| number as u32);
-        candidates.find(|&number| self.get(number).digest == *digest)
+        let is_gone = |number| self.get(number).is_retired() && self.is_pruned(number);
+        candidates.find(|&number| self.get(number).digest == *digest && !is_gone(number))
     }
 
     pub fn find_or_create(&mut self, name: &str) -> u32 {
@@ -241,6 +305,7 @@ impl Pools {
             changes.get(index + AHEAD).filter(|next| next.0 < count).inspect(|next| self.prefetch(next.0));
             let among = |set: Cow<UnitSet>| set.intersection(&run.into()).len();
             let is_possible = pool < count
+                && !self.is_pruned(pool)
                 && match change {
                     Change::Take => among(self.free(pool)) == run.size(),
                     Change::Leave => among(self.free(pool)).min(among(self.present(pool))) == run.size(),
@@ -368,6 +433,8 @@ impl Pools {
 
     pub fn rewind(&mut self, to: PoolsMark) -> PoolsStash {
         let effects = self.effects(to.journal..self.mark().journal).copied().collect();
+        let pruned = self.pruned.since(to.pruned);
+        self.pruned.unmark_down_to(to.pruned);
         self.undo_to(to.journal);
         let mut created = Vec::new();
         for number in (to.count..self.mark().count).rev() {
@@ -375,7 +442,7 @@ impl Pools {
             created.push(self.names.pop());
         }
         self.table.truncate(to.count);
-        PoolsStash { created, effects }
+        PoolsStash { created, effects, pruned }
     }
 
     pub fn replay(&mut self, stash: PoolsStash) {
@@ -383,6 +450,42 @@ impl Pools {
             self.find_or_create(&String::from_utf8_lossy(name));
         }
         stash.effects.into_iter().for_each(|effect| self.change_run(effect.pool, effect.change, effect.run));
+        stash.pruned.into_iter().for_each(|page| self.prune(page));
+    }
+
+    /// The pages below this can be pruned.
+    pub fn full_pages(&self) -> u32 {
+        self.names.full_pages()
+    }
+
+    /// Nothing may change the page's pools after this.
+    pub fn prune(&mut self, page: u32) {
+        let runs = pools_of(page).map(|pool| self.fragments(pool) + self.table.present.spilled_runs_of(pool));
+        self.pruned.mark(page, self.names.bytes_of(pools_of(page)) + runs.sum::<usize>() * RUN_BYTES);
+    }
+
+    /// Prunes pages on another's word, as far as they are all retired. Returns whether all were.
+    pub fn try_pruning(&mut self, pages: &[u32]) -> bool {
+        pages.iter().all(|&page| {
+            let is_past = |pool| self.get(pool).is_retired();
+            let is_possible = page < self.full_pages() && !self.pruned.has(page) && pools_of(page).all(is_past);
+            is_possible.then(|| self.prune(page)).is_some()
+        })
+    }
+
+    pub fn pruned_since(&self, mark: PoolsMark) -> Vec<u32> {
+        self.pruned.since(mark.pruned)
+    }
+
+    /// Frees the memory of the pages that were pruned up to `root`. `forget` sees each of their pools first.
+    pub fn release(&mut self, root: PoolsMark, mut forget: impl FnMut(&Pools, u32)) {
+        let pages = self.pruned.take_held(root.pruned);
+        for number in pages.iter().flat_map(|&page| pools_of(page)) {
+            forget(self, number);
+            self.numbers.remove(self.numbers.probe(&self.get(number).digest.0), number.into());
+        }
+        pages.iter().for_each(|&page| self.table.blank(page));
+        self.names.remove(&pages);
     }
 
     /// Drops the journal before `position`.
@@ -393,14 +496,14 @@ impl Pools {
 
     /// Returns what encodes the pools. Until that has run, a booking copies the pages that it touches.
     pub fn freeze(&mut self) -> impl FnOnce() -> Pieces + Send + use<> {
-        let (table, names) = (self.table.freeze(), self.names.freeze());
+        let held: Vec<_> = self.pruned.held().collect();
+        let (table, names, pruned) = (self.table.freeze(), self.names.freeze(&held), self.pruned.freeze());
         move || {
-            let count = table.pools.len();
-            let rows = |first: u32| {
-                let numbers = first..count.min(first + CHUNK_ITEMS as u32);
-                Blob::build(0, |bytes| numbers.for_each(|number| append(bytes, &table.row(number))))
+            let rows = |numbers| {
+                Blob::build(0, |bytes| unpruned(&pruned, numbers).for_each(|number| append(bytes, &table.row(number))))
             };
-            let blobs: Vec<_> = (0..count).step_by(CHUNK_ITEMS as usize).map(rows).collect();
+            let rows = stretches(&pruned, table.pools.len()).into_iter().map(rows);
+            let blobs: Vec<_> = [Blob::of(&pruned.bits())].into_iter().chain(rows).collect();
             Box::new(names.chain(blobs.into_iter().flat_map(Blob::pieces).map(Piece::from)))
         }
     }
@@ -408,23 +511,40 @@ impl Pools {
     /// Fills pools that are still empty.
     pub fn restore(&mut self, reader: &mut BlobReader) -> Result<(), String> {
         self.names.restore(reader)?;
-        let count = u64::from(self.names.len());
+        self.pruned = PrunedPages::of(reader.since(Rules::V2)?);
+        if self.pruned.bits().len() as u32 * u64::BITS > self.full_pages() {
+            return Err("the snapshot prunes pools that it doesn't have".into());
+        }
+        let stretches = stretches(&self.pruned, self.names.len());
         let open = |position: u64, blob: Blob| {
             let mut rest = blob.contents();
-            let pool = |number: u64| {
-                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.names.get(number as u32)));
+            let pool = |number: u32| {
+                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.names.get(number)));
                 let row = Row::deserialize(&mut rest).map_err(|error| error.to_string())?;
                 Ok((digest, self.numbers.probe(&digest.0), row))
             };
-            (position * CHUNK_ITEMS..count.min((position + 1) * CHUNK_ITEMS)).map(pool).collect()
+            unpruned(&self.pruned, stretches[position as usize].clone()).map(pool).collect()
         };
-        let mut entries = Entries::default();
-        reader.blobs(count.div_ceil(CHUNK_ITEMS), open, |pools: Vec<_>| {
+        let (mut entries, table) = (Entries::default(), &mut self.table);
+        let skip_pruned = |table: &mut Table| {
+            while self.pruned.has(table.pools.len() / PAGE_POOLS) {
+                table.blank(table.pools.len() / PAGE_POOLS);
+            }
+        };
+        skip_pruned(table);
+        reader.blobs(stretches.len() as u64, open, |pools: Vec<_>| {
             for (digest, probe, row) in pools {
-                entries.push(probe, self.table.push(digest, row).into());
+                entries.push(probe, table.push(digest, row).into());
+                skip_pruned(table);
             }
         })?;
         self.numbers.load(entries, reader.workers);
         Ok(())
     }
+}
+
+/// The numbers that each blob of a snapshot covers. There is none for pools that are all pruned.
+fn stretches(pruned: &PrunedPages, count: u32) -> Vec<Range<u32>> {
+    let all = (0..count).step_by(CHUNK_ITEMS as usize).map(|first| first..count.min(first + CHUNK_ITEMS as u32));
+    all.filter(|numbers| unpruned(pruned, numbers.clone()).next().is_some()).collect()
 }

@@ -38,11 +38,10 @@ pub fn number_of(pools: &Pools, reference: &PoolRef) -> u32 {
 }
 
 /// Whether every pool that the commands give by number exists.
-pub fn numbers_exist(commands: &mut [Command], count: impl Fn(LedgerId) -> u32) -> bool {
+pub fn numbers_exist(commands: &mut [Command], has: impl Fn(LedgerId, u32) -> bool) -> bool {
     let mut exist = true;
     for_each_option(commands, |ledger, pools| {
-        let count = count(ledger);
-        exist &= pools.iter().all(|pool| !matches!(*pool, PoolRef::Number(number) if number >= count));
+        exist &= pools.iter().all(|pool| !matches!(*pool, PoolRef::Number(number) if !has(ledger, number)));
     });
     exist
 }
@@ -74,8 +73,9 @@ impl Inventory {
         }
         sought.iter().for_each(|(pools, probe, ..)| pools.go_on_finding(*probe));
         for (pools, probe, digest, decided, reference) in sought {
-            *reference =
-                pools.find_at(probe, &digest).filter(|&number| number < decided).map_or(*reference, PoolRef::Number);
+            // A batch must never outlive a number that it has.
+            let is_lasting = |&number: &u32| number < decided && !pools.get(number).is_retired();
+            *reference = pools.find_at(probe, &digest).filter(is_lasting).map_or(*reference, PoolRef::Number);
         }
     }
 

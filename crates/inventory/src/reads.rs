@@ -10,6 +10,7 @@ use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Place, PoolCounts, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
+use memchr::memmem::Finder;
 
 use crate::policies::Policy;
 use crate::side::{Side, SideMark};
@@ -17,6 +18,8 @@ use crate::track::Track;
 use crate::{Inventory, PoolView, Receipts, validators};
 
 /// One page of a search or a feed looks at no more pools or records than this, and so may be short.
+/// A page of a search for a text looks at this many names, which takes a few milliseconds.
+const NAMES_SCAN_MAX: u32 = 1 << 18;
 pub const PAGE_SCAN_MAX: usize = 16_384;
 /// A page of a search also ends once its pools have had this many runs of units, which take a few milliseconds to count.
 const PAGE_RUNS_MAX: usize = 1 << 18;
@@ -94,7 +97,7 @@ impl Inventory {
 
     pub fn pool_number(&self, ledger: LedgerId, digest: &PoolDigest) -> Option<u32> {
         let side = self.side(ledger)?;
-        side.state.pools.find(digest).filter(|&number| number < side.decided().pools.count)
+        side.state.pools.find_before(side.decided().pools, digest)
     }
 
     /// The account for which every ledger of the partition accepts this key.
@@ -150,7 +153,7 @@ impl Inventory {
         let Some(side) = self.side(ledger) else { return PoolView::default() };
         let Moment { view, now_ms } = at.into();
         let mark = self.mark(view, side);
-        let number = side.state.pools.find(digest).filter(|&number| number < mark.pools.count);
+        let number = side.state.pools.find_before(mark.pools, digest);
         number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, now_ms))
     }
 
@@ -198,12 +201,22 @@ impl Inventory {
             return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(at, ledger, name)))), limit);
         };
         let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
-        let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
-        let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
         let found = |number| {
             let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at.now_ms));
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
+        if let Some(text) = &search.containing {
+            let (mut next, text) = (cursor.parse().unwrap_or(0), Finder::new(text));
+            let (end, mut seen) = (pools.end_of(next, NAMES_SCAN_MAX).min(mark.pools.count), Vec::new());
+            let matching = std::iter::from_fn(|| pools.find_containing(next..end, &text).inspect(|at| next = at + 1));
+            let matching = matching.filter(|&number| pools.name(number).starts_with(prefix.as_bytes()));
+            let mut page = page(matching.inspect(|&number| seen.push(number)).map(found), limit);
+            // A page that is full has looked at one pool too many.
+            let rest = page.next.take().and(seen.pop()).or((end < mark.pools.count).then_some(end));
+            return SearchPage { next: rest.map(|number| number.to_string()), ..page };
+        }
+        let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
+        let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
         page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
     }
 }

@@ -239,6 +239,8 @@ pub struct RecordsStash {
     /// Oldest first.
     pub appended: Vec<Vec<u8>>,
     swaps: Vec<(usize, Chunk)>,
+    /// When each chunk that those filled became full.
+    filled_ms: Vec<u64>,
 }
 
 pub struct Records {
@@ -344,8 +346,9 @@ impl Records {
     ) -> Ordinal {
         let number = range.start / CHUNK_ITEMS;
         let end = range.end.min(self.len()).min(number.saturating_add(1).saturating_mul(CHUNK_ITEMS));
-        // A chunk that is on the disk is read once.
-        let full = (number < self.full_chunks().len() as u64).then(|| self.load_chunk(number as usize));
+        // Much of a chunk that is on the disk is read at once.
+        let is_much = end.saturating_sub(range.start) >= CHUNK_ITEMS / 4;
+        let full = (is_much && number < self.full_chunks().len() as u64).then(|| self.load_chunk(number as usize));
         for ordinal in range.start..end {
             let slot = (ordinal % CHUNK_ITEMS) as usize;
             let record = full.as_ref().map_or_else(|| self.chunks.get(ordinal), |chunk| chunk.get(slot).into());
@@ -488,24 +491,34 @@ impl Records {
         }
     }
 
+    /// Fills the open chunk up with empty records, unless it has none. It then counts as full since `time_ms`.
+    pub fn close_chunk(&mut self, time_ms: u64) {
+        while !self.len().is_multiple_of(CHUNK_ITEMS) {
+            self.chunks.push(time_ms, |_| {});
+        }
+    }
+
     pub fn rewind(&mut self, to: RecordsMark) -> RecordsStash {
+        let mut swaps = self.swaps.split_off((to.swaps - self.swaps_forgotten) as usize);
+        swaps.iter_mut().rev().for_each(|(number, chunk)| self.swap_chunk(*number, chunk));
+        let filled_ms = self.full_chunks()[(to.end / CHUNK_ITEMS) as usize..].iter().map(|full| full.time_ms).collect();
         let mut appended = Vec::new();
         while self.len() > to.end {
             self.unindex(self.len() - 1);
             appended.push(self.chunks.pop());
         }
         appended.reverse();
-        let mut swaps = self.swaps.split_off((to.swaps - self.swaps_forgotten) as usize);
-        swaps.iter_mut().rev().for_each(|(number, chunk)| self.swap_chunk(*number, chunk));
-        RecordsStash { appended, swaps }
+        RecordsStash { appended, swaps, filled_ms }
     }
 
-    pub fn replay(&mut self, stash: RecordsStash, time_ms: u64) {
-        stash.swaps.into_iter().for_each(|(number, chunk)| self.replace_chunk(number, chunk));
+    pub fn replay(&mut self, stash: RecordsStash) {
+        let first = self.full_chunks().len();
         for record in stash.appended {
+            let time_ms = stash.filled_ms.get(self.full_chunks().len() - first).copied().unwrap_or(0);
             self.chunks.push(time_ms, |bytes| bytes.extend(record));
             self.reindex(self.len() - 1);
         }
+        stash.swaps.into_iter().for_each(|(number, chunk)| self.replace_chunk(number, chunk));
     }
 
     /// They will never be rewound beyond `root`.
@@ -543,7 +556,11 @@ impl Records {
     fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
         let own = self.chunks.load(number);
         for (slot, ordinal) in (0..CHUNK_ITEMS as usize).zip(number as u64 * CHUNK_ITEMS..) {
-            match (head_of(own.get(slot)), head_of(other.get(slot))) {
+            let (old, new) = (own.get(slot), other.get(slot));
+            if old.is_empty() == new.is_empty() {
+                continue;
+            }
+            match (head_of(old), head_of(new)) {
                 (Some(head), None) => self.index.remove(self.probe_of(&head), ordinal),
                 (None, Some(head)) => self.index.insert(self.probe_of(&head), ordinal),
                 _ => {}

@@ -10,14 +10,17 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rule
 use crate::Config;
 use crate::channel::{Channel, Item, OpenTransfer};
 use crate::disclosure::{PrivatePools, Seals};
+use crate::fences::Fences;
 use crate::lapses::Lapses;
 use crate::policies::Policies;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
+use crate::pruning::Clearing;
 use crate::pulls::{Departures, Pulls};
 use crate::quotas::Quotas;
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::revoking::Orders;
-use crate::sweep::{Pruned, Sweep};
+use crate::storage::{ColdReader, Tombstones};
+use crate::sweep::{Pass, Pruned, Sweep};
 use crate::track::Rewind;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,6 +61,9 @@ pub struct SideV2 {
     pub approved: Option<(PartitionId, Hash)>,
     /// Of the operator's keys.
     pub pruned: Pruned,
+    pub pass: Pass,
+    pub clearing: Clearing,
+    pub fences: Fences,
     /// The pools that a recovery has taken off sale.
     pub withheld: Arc<std::collections::BTreeSet<u32>>,
     /// A digest of every entry so far, from which extracts get their salts. Only validators know it.
@@ -86,6 +92,8 @@ pub struct SideSummary {
     /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
     pub solo_work: u64,
     pub lapses: Lapses,
+    /// On a base chain, of the pools that are pruned.
+    pub tombstones: Tombstones,
     /// Only a mirror has any.
     pub departures: Departures,
 }
@@ -109,6 +117,8 @@ pub struct Side {
     pub summary: SideSummary,
     pub pools: Pools,
     pub keys: Records,
+    /// Reads the tombstones.
+    pub cold: Option<ColdReader>,
     /// What the block being executed has yet to put in the outboxes.
     pub sending: BTreeMap<PartitionId, OpenTransfer>,
 }
@@ -162,6 +172,7 @@ impl Side {
             sweep: Sweep::default(),
             solo_work: 0,
             lapses: Lapses::default(),
+            tombstones: Tombstones::default(),
             departures: Departures::default(),
         };
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
@@ -174,6 +185,7 @@ impl Side {
             summary,
             pools,
             keys,
+            cold: config.cold.clone().map(ColdReader::new),
             sending: BTreeMap::new(),
         }
     }
@@ -258,7 +270,7 @@ impl Rewind for Side {
         self.summary = to.summary.clone();
         self.pools.time_ms = to.time_ms;
         self.pools.replay(pools);
-        self.keys.replay(keys, to.time_ms);
+        self.keys.replay(keys);
     }
 
     fn forget(&mut self, root: &SideMark) {

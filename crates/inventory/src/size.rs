@@ -13,6 +13,8 @@ use crate::side::{Side, SideSummary, SideV2, Unsettled};
 
 /// About 25 million pools before stock waits.
 pub const SIDE_BYTES_DEFAULT: u64 = 4 << 30;
+/// No number is used twice. At 15 million pools a year these last for 280 years.
+const POOL_NUMBERS_MAX: u32 = u32::MAX - (1 << 24);
 const ACCOUNT_BYTES: usize = 256;
 const HANDOVER_BYTES: usize = 4 * size_of::<Hash>();
 
@@ -21,8 +23,8 @@ impl Side {
     fn bytes(&self) -> u64 {
         let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
         let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
-        let SideV2 { policies, orders, pulls, quotas, .. } = &self.summary.v2;
-        let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes();
+        let SideV2 { policies, orders, pulls, quotas, fences, .. } = &self.summary.v2;
+        let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes() + fences.bytes();
         (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + trees
     }
 
@@ -54,7 +56,8 @@ impl SideSummary {
 impl Inventory {
     /// Whether batches and imports have no effect on a side.
     pub(crate) fn is_full(&self, side: &Side) -> bool {
-        self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max
+        side.pools.mark().count >= POOL_NUMBERS_MAX
+            || (self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max)
     }
 
     /// Whether a side has only the room left that its units need to leave.

@@ -15,7 +15,7 @@ use crate::channel::{ChannelHead, Transfer};
 use crate::opening::Added;
 use crate::pools::Change;
 use crate::side::{Authority, Side, Unsettled};
-use crate::storage::{Blob, BlobReader, Digester, Pieces};
+use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Digester, Pieces, Tombstones};
 use crate::sweep::Sweep;
 use crate::views::{MIRROR_FORMAT, PublicState, Section, digests_of};
 
@@ -72,16 +72,17 @@ struct SavedSide {
 impl Inventory {
     /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
     fn work_between_snapshots(&self) -> u64 {
-        let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.mark().count)).sum();
+        let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.len())).sum();
         let book = &self.book.state;
         let size = 2 * pools + (book.records.len() - book.summary.sweep.pruned) / 64;
         self.config.snapshot_work.max(size)
     }
 
-    /// Counts a joint block's work, and its request if it has one. Returns whether a snapshot is due.
-    pub(crate) fn count_toward_snapshot(&mut self, work: u64, requested: bool) -> bool {
+    /// Counts a joint block's work, and its share of a request, where [`CHUNK_ITEMS`] is a whole one. Returns whether a
+    /// snapshot is due.
+    pub(crate) fn count_toward_snapshot(&mut self, work: u64, request: u64) -> bool {
         let between = self.work_between_snapshots();
-        let work = work + u64::from(requested) * between.div_ceil(REQUESTS_PER_SNAPSHOT);
+        let work = work + between.div_ceil(REQUESTS_PER_SNAPSHOT).saturating_mul(request) / CHUNK_ITEMS;
         let done = &mut self.book.state.summary.work_since_snapshot;
         *done = done.saturating_add(work);
         *done >= between
@@ -158,6 +159,7 @@ impl Side {
         parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
         let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
         let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
+        let rest = rest.chain([part(summary.tombstones.freeze())]);
         parts.extend(rest.map(|part| (Section::Validators, part)));
     }
 
@@ -188,6 +190,9 @@ impl Side {
             for handover in reader.value::<Vec<Arc<Handover>>>()? {
                 channel.peer_sets = channel.after(&handover).ok_or("the snapshot has a bad handover")?;
             }
+        }
+        if reader.rules.prunes_pools() {
+            self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use chimera_ops::{Run, Units};
 
 use crate::packed::{Column, Packed, Spill};
 use crate::pools::Change;
+use crate::pruned::PAGE_POOLS;
 use crate::storage::{Paged, Sparse};
 use crate::unit_set::UnitSet;
 
@@ -26,6 +27,8 @@ pub struct Pool {
 }
 
 impl Pool {
+    pub const PRUNED: Pool = Pool { digest: PoolDigest([0; 16]), free: Packed::EMPTY, marks: RETIRED };
+
     #[inline]
     pub fn is_retired(&self) -> bool {
         self.marks & RETIRED != 0
@@ -97,7 +100,7 @@ impl Table {
             free: self.free(pool).to_units(),
             present: self.present.get(pool).to_units(),
             issued: self.issued.as_ref().map(|issued| issued.get(pool).to_units()).unwrap_or_default(),
-            retired_ms: self.pools[pool].is_retired().then(|| self.retired_ms.get(pool).copied()).flatten(),
+            retired_ms: self.pools[pool].is_retired().then(|| self.retired_ms.get(pool)).flatten(),
         }
     }
 
@@ -110,6 +113,17 @@ impl Table {
         }
         row.retired_ms.into_iter().for_each(|time_ms| self.retire(pool, time_ms));
         pool
+    }
+
+    /// Gives a page's memory back, or appends such a page. Its pools are then retired and empty, and have no digest.
+    pub fn blank(&mut self, page: u32) {
+        for pool in page * PAGE_POOLS..self.pools.len().min((page + 1) * PAGE_POOLS) {
+            self.pools[pool].free.release(&mut self.free);
+            self.retired_ms.remove(pool);
+        }
+        self.retired_ms.shrink_around(page * PAGE_POOLS);
+        self.pools.blank(page, Pool::PRUNED);
+        self.issued.iter_mut().chain([&mut self.present]).for_each(|column| column.blank(page));
     }
 
     /// The pools that are dropped must be as they were made.

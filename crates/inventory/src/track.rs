@@ -53,6 +53,10 @@ impl<S: Rewind> Track<S> {
         self.nodes.get(block).map(|node| node.height)
     }
 
+    pub fn is_applied(&self, block: &Hash) -> bool {
+        self.nodes.get(block).is_some_and(|node| node.stash.is_none())
+    }
+
     pub fn decided(&self) -> &S::Mark {
         &self.nodes[&self.decided].mark
     }

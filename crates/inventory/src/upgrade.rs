@@ -39,6 +39,10 @@ impl Side {
             // Any of them may have been retired.
             self.summary.v2.retired_ms = 1;
         }
+        if rules.prunes_pools() && !old.prunes_pools() && self.pools.mark().count > 0 && self.partition != self.base {
+            // No fence has followed those retirements, so they wait for the next.
+            self.summary.v2.fences.note(0, None);
+        }
         Ok(())
     }
 }

@@ -122,7 +122,10 @@ impl Side {
         let runs = match body {
             Body::Stock { pools, units, .. } => pools.len() * units.runs().len(),
             Body::Move { .. } | Body::MoveAll { .. } | Body::Withdraw { .. } => {
-                let known = self.named_pools(body).into_iter().filter(|&pool| pool != UNKNOWN_POOL);
+                let known = self
+                    .named_pools(body)
+                    .into_iter()
+                    .filter(|&pool| pool != UNKNOWN_POOL && !self.pools.is_pruned(pool));
                 crate::release::most_runs(body, known.map(|pool| self.pools.fragments(pool)))
             }
             _ => 0,

@@ -60,7 +60,7 @@ fn alternatives(op: &str) -> Vec<Value> {
         ],
         "retire" | "close" | "reopen" | "set_rules" | "list_bookings" => vec![given(&["pools"], &[])],
         "set_validators" => ["validators", "min_margin", "require_overlap"].map(|one| given(&[one], &[])).into(),
-        "search" => vec![given(&["pools"], &["prefix"]), given(&["prefix"], &["pools", "same_units"])],
+        "search" => vec![given(&["pools"], &["prefix", "containing"]), given(&["prefix"], &["pools", "same_units"])],
         _ => Vec::new(),
     }
 }
@@ -87,7 +87,7 @@ fn limits(parent: &str, field: &str) -> Value {
     match (parent, field) {
         (_, "key" | "traveler" | "replaces" | "booking" | "account") => text(KEY),
         (_, "pool") | ("search", "cursor") => text(POOL_NAME),
-        (_, "prefix") => text(PREFIX),
+        (_, "prefix" | "containing") => text(PREFIX),
         (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
         (_, "reason") => text(REASON),
         (_, "min_pools") => between(OPTION_POOLS),

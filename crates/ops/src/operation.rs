@@ -391,6 +391,9 @@ bodies! {
         pub pools: Vec<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub prefix: Option<String>,
+        /// With `prefix`: only names that have this text. They come in the order in which they were stocked.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub containing: Option<String>,
         /// With `pools`: the answer's `free` also says how many units are free in all of them.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub same_units: bool,
@@ -521,15 +524,16 @@ impl Operation {
         }
     }
 
-    /// Visits every pool name in the operation, and a search's prefix.
+    /// Visits every pool name in the operation, and a search's texts.
     pub(crate) fn for_each_pool_name(&mut self, mut visit: impl FnMut(&mut String)) {
         fn of_leg(leg: &mut Leg) -> impl Iterator<Item = &mut String> {
             leg.pools.iter_mut().chain(leg.any_of.iter_mut().flat_map(|option| &mut option.pools))
         }
         match self {
             Operation::Book(book) => book.legs.iter_mut().flat_map(of_leg).for_each(visit),
-            Operation::Stock(Stock { pool: one, pools, .. }) | Operation::Search(Search { prefix: one, pools, .. }) => {
-                one.iter_mut().chain(pools).for_each(visit)
+            Operation::Stock(Stock { pool, pools, .. }) => pool.iter_mut().chain(pools).for_each(visit),
+            Operation::Search(Search { prefix, containing, pools, .. }) => {
+                prefix.iter_mut().chain(containing).chain(pools).for_each(visit)
             }
             Operation::Move(Move { pools, .. })
             | Operation::Withdraw(Withdraw { pools, .. })

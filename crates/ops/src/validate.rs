@@ -81,7 +81,16 @@ impl Operation {
                     Some(prefix) => within("prefix", prefix.len(), PREFIX),
                     None => pool_names(&search.pools, POOLS),
                 }?;
-                search.cursor.as_ref().map_or(Ok(()), |cursor| pool_name("cursor", cursor))?;
+                match (&search.containing, &search.cursor) {
+                    (Some(_), _) if search.prefix.is_none() => {
+                        Err(OpError::invalid("containing", "goes only with prefix"))
+                    }
+                    (Some(_), Some(cursor)) if cursor.parse::<u32>().is_err() => {
+                        Err(OpError::invalid("cursor", "is not from a search with containing"))
+                    }
+                    (Some(text), _) => within("containing", text.len(), PREFIX),
+                    (None, cursor) => cursor.as_ref().map_or(Ok(()), |cursor| pool_name("cursor", cursor)),
+                }?;
                 page_size(search.limit)
             }
             Operation::Feed(feed) => feed.start().and(page_size(feed.limit)),

@@ -115,6 +115,12 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether retired pools are pruned, and passes go in small steps. `V1` made each retired pool in every partition,
+    /// kept it for ever, and pruned a whole chunk of records in a block.
+    pub fn prunes_pools(self) -> bool {
+        self >= Rules::V2
+    }
+
     /// Whether the work that depends on the state, and what each account stores, are counted and bounded. Under `V1`
     /// only an operation's size counted.
     pub fn meters_work(self) -> bool {

@@ -26,6 +26,14 @@ impl Knowledge {
         py.detach(|| self.0.adopt(sets)).map_err(raise)
     }
 
+    fn trust(&self, py: Python, checkpoint: &str) -> PyResult<()> {
+        py.detach(|| self.0.trust(checkpoint)).map_err(raise)
+    }
+
+    fn checkpoint(&self) -> PyResult<String> {
+        self.0.checkpoint().map_err(raise)
+    }
+
     fn verify(&self, py: Python, outcome: &str, op: Option<&str>, account: Option<&str>) -> PyResult<String> {
         py.detach(|| self.0.verify(outcome, op, account)).map_err(raise)
     }

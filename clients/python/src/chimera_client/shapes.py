@@ -212,6 +212,7 @@ class Search(_Paged):
     ledger: str
     pools: NotRequired[list[str]]
     prefix: NotRequired[str]
+    containing: NotRequired[str]
     same_units: NotRequired[bool]
 
 

@@ -19,6 +19,17 @@ class Verifier:
         with translated():
             self._knowledge.adopt(json.dumps(sets))
 
+    def trust(self, checkpoint: Json) -> None:
+        """Starts from the validator sets in a checkpoint. Nothing verifies them, so its source must be trusted."""
+        with translated():
+            self._knowledge.trust(json.dumps(checkpoint))
+
+    def checkpoint(self) -> Json:
+        """The latest validator sets that are known, for a later verifier to `trust`."""
+        with translated():
+            checkpoint: Json = json.loads(self._knowledge.checkpoint())
+        return checkpoint
+
     def verify(self, outcome: Outcome, op: Operation | None = None, account: str | None = None) -> None:
         """Raises `VerifyError` unless the certificate proves exactly this outcome, of `op` and `account` if given."""
         with translated():

@@ -27,6 +27,16 @@ impl Knowledge {
     }
 
     #[napi(catch_unwind)]
+    pub fn trust(&self, checkpoint: String) -> Result<()> {
+        self.inner.trust(&checkpoint).map_err(throw)
+    }
+
+    #[napi(catch_unwind)]
+    pub fn checkpoint(&self) -> Result<String> {
+        self.inner.checkpoint().map_err(throw)
+    }
+
+    #[napi(catch_unwind)]
     pub fn verify(&self, outcome: String, op: Option<String>, account: Option<String>) -> Result<String> {
         self.inner.verify(&outcome, op.as_deref(), account.as_deref()).map_err(throw)
     }

@@ -6,8 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{
-    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status,
-    UnitList, nfc,
+    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status, UnitList,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -104,14 +103,15 @@ impl Selected {
 
 /// The base chain lists every pool that isn't retired. Only the first page asks a quorum: the rest follow its token.
 async fn matching(connection: &Connection, ledger: &str, prefix: String, part: &str) -> Result<Vec<String>> {
-    let (prefix, limit, part) = (Some(prefix), Some(PAGE_MAX), nfc(part));
-    let mut search = Search { partition: ledger.into(), ledger: ledger.into(), prefix, limit, ..Search::default() };
+    let (prefix, limit, containing) = (Some(prefix), Some(PAGE_MAX), (!part.is_empty()).then(|| part.into()));
+    let mut search =
+        Search { partition: ledger.into(), ledger: ledger.into(), prefix, containing, limit, ..Search::default() };
     let mut pools = Vec::new();
     loop {
         let consistency = search.cursor.is_some().then_some(Consistency::Local);
         let request = Request { consistency, ..Operation::Search(search.clone()).into() };
         let page = succeeded(connection.send(request).await?)?;
-        pools.extend(page.pools.into_iter().flatten().map(|counts| counts.pool).filter(|pool| pool.contains(&*part)));
+        pools.extend(page.pools.into_iter().flatten().map(|counts| counts.pool));
         search.cursor = page.next;
         if search.cursor.is_none() {
             return Ok(pools);

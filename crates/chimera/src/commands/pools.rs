@@ -76,6 +76,9 @@ pub struct SearchArgs {
     partition: String,
     #[arg(long)]
     prefix: Option<String>,
+    /// Only pools whose name has this in it, in the order in which they were stocked
+    #[arg(long, conflicts_with = "pools", value_name = "TEXT")]
+    containing: Option<String>,
     /// Also says how many units are free in all of the listed pools
     #[arg(long, requires = "pools")]
     same_units: bool,
@@ -90,12 +93,16 @@ pub struct SearchArgs {
 }
 
 pub async fn search(args: SearchArgs) -> Result<ExitCode> {
-    let SearchArgs { pools, ledger, partition, prefix, same_units, limit, cursor, target } = args;
+    let SearchArgs { pools, ledger, partition, prefix, containing, same_units, limit, cursor, target } = args;
     let connection = target.connect().await?;
     let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
     let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
-    let search = Search { partition, ledger, pools, prefix, same_units, cursor, limit: Some(limit) };
-    let outcome = connection.send(Operation::Search(search)).await?;
+    let mut search = Search { partition, ledger, pools, prefix, containing, same_units, cursor, limit: Some(limit) };
+    let mut outcome = connection.send(Operation::Search(search.clone())).await?;
+    while outcome.next.is_some() && outcome.pools.as_ref().is_some_and(Vec::is_empty) {
+        search.cursor = outcome.next;
+        outcome = connection.send(Operation::Search(search.clone())).await?;
+    }
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
     let row = |PoolCounts { pool, free, booked, pending, closed, shared, elsewhere }: &PoolCounts| {
         let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);

@@ -37,7 +37,7 @@ impl Market<'_> {
 
 fn snuggest(pools: &mut Pools, numbers: &[u32], around: [Option<u32>; 2], count: usize) -> Option<Units> {
     let free = pools.lowest_in_all(numbers, COMPARED_MAX);
-    let known = around.map(|pool| pool.filter(|&pool| pool < pools.mark().count));
+    let known = around.map(|pool| pool.filter(|&pool| pool < pools.mark().count && !pools.is_pruned(pool)));
     let [before, after] = known.map(|pool| pool.map(|pool| pools.free(pool).intersection(&free)).unwrap_or_default());
     let lookups: u64 = numbers.iter().map(|&pool| lookup_work(pools.fragments(pool))).sum();
     pools.work += lookups + (free.runs().len() / RUNS_PER_WORK) as u64;

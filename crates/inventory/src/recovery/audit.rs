@@ -64,7 +64,7 @@ impl Inventory {
                 set: side.summary.set.clone(),
                 operators: side.summary.authority.operators.clone(),
                 channels: side.summary.channels.clone(),
-                pools: (0..side.pools.mark().count).map(holding).collect(),
+                pools: side.pools.numbers().map(holding).collect(),
             }
         });
         track.rest();

@@ -109,14 +109,14 @@ impl Side {
             }
         }
         for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
-            let pool = self.pools.find_or_create(pool);
+            let Some(pool) = self.pool_for(pool) else { continue };
             let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
             self.pools.change(pool, Change::Issue, &units.without(&known));
         }
         repair.revoke.iter().for_each(|lot| self.receive(Item::Withdrawn(lot.clone())));
         repair.retire.iter().for_each(|name| self.receive(Item::Retire(name.clone())));
         for name in &repair.withhold {
-            let pool = self.pools.find_or_create(name);
+            let Some(pool) = self.pool_for(name) else { continue };
             Arc::make_mut(&mut self.summary.v2.withheld).insert(pool);
         }
         if repair.withdraw_all {

@@ -12,6 +12,9 @@ pub const GROUP_ITEMS: usize = 16;
 /// Where the table of groups starts in the whole blob.
 pub(super) const GROUPS_AT: usize = PREFIX_BYTES + size_of::<u64>() + WORD_BYTES;
 pub(super) const WORD_BYTES: usize = size_of::<u32>();
+/// What a chunk with all its items takes besides those.
+pub(super) const FULL_CHUNK_OVERHEAD_BYTES: usize =
+    GROUPS_AT + WORD_BYTES * (CHUNK_ITEMS as usize + 2 * CHUNK_ITEMS as usize / GROUP_ITEMS + 1);
 
 #[derive(Clone)]
 pub struct Chunk(pub(super) Blob);

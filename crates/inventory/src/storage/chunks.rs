@@ -3,11 +3,16 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use chimera_types::{Hash, Piece};
+use chimera_types::{Hash, Piece, Rules};
 
 use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk};
+
+const NO_READER: &str = "a chunk becomes cold only if there is a reader";
+
+/// Stands for every chunk that has lost all its items, which then takes no room in a snapshot.
+static EMPTY: LazyLock<Full> = LazyLock::new(|| Chunk::new(0, 0, |_| &[]).into());
 
 /// The hashes of what each of some readers is shown of a chunk.
 pub type Digests = Vec<(u64, Vec<Hash>)>;
@@ -65,7 +70,27 @@ impl Full {
         }
     }
 
-    fn pieces(self) -> Vec<Piece> {
+    pub(super) fn item(&self, slot: usize, cold: Option<&ColdReader>) -> Cow<'_, [u8]> {
+        match &self.place {
+            Place::Hot(chunk, _) => chunk.get(slot).into(),
+            Place::Cold(address) => cold.expect(NO_READER).item(address, slot).into(),
+        }
+    }
+
+    pub(super) fn load(&self, cold: Option<&ColdReader>) -> Chunk {
+        match &self.place {
+            Place::Hot(chunk, _) => chunk.clone(),
+            Place::Cold(address) => cold.expect(NO_READER).chunk(address),
+        }
+    }
+
+    /// A piece that was just downloaded may still wait to be written.
+    pub(super) fn chill_if_shelved(&mut self, cold: &ColdReader) {
+        self.address();
+        self.chill(|piece| cold.storage.shelf.has(piece));
+    }
+
+    pub(super) fn pieces(self) -> Vec<Piece> {
         let mut bytes = if let Place::Hot(chunk, _) = &self.place { Some(chunk.0.clone().pieces()) } else { None };
         self.address()
             .pieces
@@ -75,7 +100,7 @@ impl Full {
     }
 
     /// Drops the bytes if all their pieces are stored. Empty chunks can be alike, so a piece needn't be their own.
-    fn chill(&mut self, is_stored: impl Fn(&Hash) -> bool) {
+    pub(super) fn chill(&mut self, is_stored: impl Fn(&Hash) -> bool) {
         if let Place::Hot(_, address) = &self.place
             && let Some(address) =
                 address.get().filter(|address| self.count > 0 && address.pieces.iter().all(is_stored))
@@ -162,15 +187,12 @@ impl Chunks {
     }
 
     fn reader(&self) -> &ColdReader {
-        self.cold.as_ref().expect("a chunk becomes cold only if there is a reader")
+        self.cold.as_ref().expect(NO_READER)
     }
 
     /// A full chunk, in memory.
     pub fn load(&self, number: usize) -> Chunk {
-        match &self.full[number].place {
-            Place::Hot(chunk, _) => chunk.clone(),
-            Place::Cold(address) => self.reader().chunk(address),
-        }
+        self.full[number].load(self.cold.as_ref())
     }
 
     /// Returns the size of the item.
@@ -206,6 +228,13 @@ impl Chunks {
         self.full[number] = chunk.into();
     }
 
+    /// A copy that shares the full chunks.
+    pub fn copy(&self) -> Chunks {
+        let mut copy = Chunks { full: self.full.clone(), ..Chunks::default() };
+        copy.reopen(&self.open_chunk(0).load(None));
+        copy
+    }
+
     /// Drops from memory the old chunks that the newest snapshot on disk has.
     ///
     /// Every later snapshot has such a chunk too, until it is replaced here, so its pieces are kept for that long.
@@ -222,8 +251,12 @@ impl Chunks {
     /// Also returns the chunks, the open one last.
     pub fn freeze_with(&self, digester: Option<Digester>) -> (impl Iterator<Item = Piece> + Send + use<>, Vec<Full>) {
         let chunks: Vec<_> = self.full.iter().cloned().chain([self.open_chunk(0)]).collect();
-        let count = Blob::of(&(self.full.len() as u64)).pieces().map(Piece::from);
-        let pieces = (0..).zip(chunks.clone()).flat_map(move |(number, full)| {
+        let (count, has_items) = (self.full.len() as u64, |(_, full): &(u64, &Full)| full.count > 0);
+        let mut runs: Vec<Range<u64>> = (0..).zip(&self.full).filter(has_items).map(|(at, _)| at..at + 1).collect();
+        runs.dedup_by(|next, run| (run.end == next.start).then(|| run.end = next.end).is_some());
+        let written = (0..).zip(chunks.clone()).filter(move |(number, full)| full.count > 0 || *number == count);
+        let count = Blob::of(&(count, runs)).pieces().map(Piece::from);
+        let pieces = written.flat_map(move |(number, full)| {
             full.digest(number, digester.as_ref());
             full.pieces()
         });
@@ -239,24 +272,29 @@ impl Chunks {
         study: impl Fn(&Chunk, u64) -> Result<R, String> + Sync,
         mut learn: impl FnMut(R),
     ) -> Result<(), String> {
-        let count: u64 = reader.value()?;
-        let open = |number: u64, blob| {
-            let chunk = Chunk(blob);
-            let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS)?, Full::from(chunk));
-            // A piece that was just downloaded may still wait to be written.
-            if let Some(ColdReader { storage, .. }) = &self.cold
-                && count - number > storage.hot_chunks as u64
-            {
-                full.digest(number, digester);
-                full.address();
-                full.chill(|piece| storage.shelf.has(piece));
-            }
-            Ok((full, findings))
+        let (count, runs): (u64, Vec<Range<u64>>) = match reader.rules {
+            Rules::V1 => reader.value().map(|count| (count, std::iter::once(0..count).collect()))?,
+            _ => reader.value()?,
         };
-        reader.blobs(count, open, |(full, findings)| {
-            self.full.push(full);
-            learn(findings);
-        })?;
+        for run in runs.into_iter().chain(std::iter::once(count..count)) {
+            if run.start < self.full.len() as u64 || run.end > count {
+                return Err("the snapshot's chunks are out of order".into());
+            }
+            self.full.resize(run.start as usize, EMPTY.clone());
+            let open = |position: u64, blob| {
+                let (number, chunk) = (run.start + position, Chunk(blob));
+                let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS)?, Full::from(chunk));
+                if let Some(cold) = self.cold.as_ref().filter(|cold| count - number > cold.storage.hot_chunks as u64) {
+                    full.digest(number, digester);
+                    full.chill_if_shelved(cold);
+                }
+                Ok((full, findings))
+            };
+            reader.blobs(run.end.saturating_sub(run.start), open, |(full, findings)| {
+                self.full.push(full);
+                learn(findings);
+            })?;
+        }
         let open = Chunk(reader.blob()?);
         learn(study(&open, self.len())?);
         self.reopen(&open);

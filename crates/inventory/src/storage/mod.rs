@@ -9,6 +9,7 @@ mod names;
 mod open;
 mod paged;
 mod sparse;
+mod tombstones;
 mod tree;
 
 pub use blob::*;
@@ -20,4 +21,5 @@ pub use names::*;
 use open::OpenChunk;
 pub use paged::*;
 pub use sparse::*;
+pub use tombstones::*;
 pub use tree::*;

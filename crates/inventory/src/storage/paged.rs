@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 /// The blocks that follow a freeze copy a page for nearly every pool that they touch, so pages are small.
-const PAGE_ITEMS: usize = 128;
+pub const PAGE_ITEMS: usize = 128;
 
 /// It stays in its box when it is shared, which then copies nothing.
 type Items<T> = Box<[T; PAGE_ITEMS]>;
@@ -28,11 +28,13 @@ pub struct Paged<T> {
     /// Items beyond `len` mean nothing.
     pages: Vec<Page<T>>,
     len: u32,
+    /// The one page that stands for all that were given back.
+    blank: Option<Arc<Items<T>>>,
 }
 
 impl<T> Default for Paged<T> {
     fn default() -> Self {
-        Paged { pages: Vec::new(), len: 0 }
+        Paged { pages: Vec::new(), len: 0, blank: None }
     }
 }
 
@@ -59,6 +61,16 @@ impl<T: Clone> Paged<T> {
         self.pages.swap(number, last);
     }
 
+    /// Gives a page's memory back, or appends one that takes none. Its items are then `item`, which must always be the same.
+    pub fn blank(&mut self, page: u32, item: T) {
+        let blank = self.blank.get_or_insert_with(|| Arc::new(Box::new(std::array::from_fn(|_| item.clone()))));
+        match self.pages.get_mut(page as usize) {
+            Some(own) => *own = Page::Shared(blank.clone()),
+            None => self.pages.push(Page::Shared(blank.clone())),
+        }
+        self.len = self.len.max((page + 1) * PAGE_ITEMS as u32);
+    }
+
     pub fn truncate(&mut self, len: u32) {
         self.len = self.len.min(len);
     }
@@ -67,7 +79,7 @@ impl<T: Clone> Paged<T> {
         let both = |page| (Page::Shared(Arc::clone(&page)), Page::Shared(page));
         let pages;
         (self.pages, pages) = self.pages.drain(..).map(Page::share).map(both).unzip();
-        Paged { pages, len: self.len }
+        Paged { pages, len: self.len, blank: None }
     }
 }
 

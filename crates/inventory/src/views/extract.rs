@@ -58,6 +58,8 @@ pub struct SideNews {
     pub policies: Vec<(u32, Policy)>,
     /// How many orders to revoke the side has had.
     pub orders: Var,
+    /// The pages of pools that the block has pruned.
+    pub pruned: Vec<u32>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -182,6 +182,7 @@ impl Side {
             lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),
+            pruned: self.pools.pruned_since(before.pools),
         }
     }
 
@@ -213,7 +214,7 @@ impl Inventory {
             let side = &mut self.sides[part.slot];
             side.state.summary.v2.secret = secret;
             let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
-            let PoolsMark { count, journal } = side.state.pools.mark();
+            let PoolsMark { count, journal, .. } = side.state.pools.mark();
             let effects = self.history.packer.pack(side.state.pools.effects(part.journal..journal), count);
             news.push(side.state.news(side.start(), effects, next_set));
             sides.push(side.state.source(side.start()));

@@ -99,6 +99,9 @@ impl Mirror {
 
 impl Side {
     fn mirror(&mut self, news: SideNews) -> Result<(), String> {
+        if !self.pools.try_pruning(&news.pruned) {
+            return Err("the extract prunes pools that aren't retired".into());
+        }
         if !news.new_pools.iter().all(|name| self.pools.create(name)) {
             return Err("the extract has a pool that is too long or not new".into());
         }

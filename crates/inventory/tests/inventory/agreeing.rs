@@ -55,7 +55,8 @@ fn a_block_has_the_same_results_after_another_branch_has_pruned_its_records() {
     }
     let chain = world.main();
     chain.time_ms += 2 * RETENTION_MS;
-    let last = chain.joint(vec![]);
+    // The first only closes the open chunk.
+    let last = [(); 2].map(|()| chain.joint(vec![]))[1];
     chain.decide(&ledgers, last);
     assert_eq!(chain.state("0-0"), BookingState::Unknown);
 

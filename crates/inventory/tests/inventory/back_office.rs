@@ -103,7 +103,8 @@ fn units_of_retired_pools_stop_counting_once_and_also_after_an_upgrade() {
         world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["room"]}));
         world.set_rules(Rules::V2);
         assert_eq!(world.send(suites("c", 2)).reason, None);
-        assert_eq!((rooms_counted(&mut world), world.main().app.due_ms()), (3, None));
+        assert_eq!(rooms_counted(&mut world), 3);
+        assert!(world.main().app.due_ms() > Some(world.main().time_ms + 3_600_000), "only the daily pruning is due");
         assert_eq!(world.send(with(suites("d", 2), "replaces", "past")).reason, Some(Reason::AccountLimit));
         world.send(amend("cancel", "n", "past"));
         assert_eq!(rooms_counted(&mut world), 3);
@@ -125,10 +126,11 @@ fn a_long_recount_and_cancels_on_either_side_of_it_agree() {
     let chain = world.main();
     chain.commit(imports);
     chain.commit(vec![chain.batch(&[amend("cancel", "first", "0"), amend("cancel", "last", "19999")])]);
+    assert_eq!(rooms_counted(&mut world), 20_000 - 1_024 - 1);
+    world.main().time_ms += 50;
+    world.main().commit(vec![]);
     assert_eq!(rooms_counted(&mut world), 20_000 - 8_192 - 1);
-    world.main().commit(vec![]);
-    assert_eq!(rooms_counted(&mut world), 20_000 - 2 * 8_192 - 1);
-    world.main().commit(vec![]);
+    crate::retention::wait(world.main(), 0);
     assert_eq!((rooms_counted(&mut world), world.main().app.read_account(RAIL, ACCOUNT).unwrap().units), (0, 19_998));
 }
 

@@ -13,17 +13,17 @@ use crate::harness::*;
 use crate::retention::{busy_world, next_snapshot, retire, wait};
 
 /// Keeps no full chunk in memory once a snapshot has it, and no pieces but those of its last snapshot.
-struct Frugal {
-    app: Inventory,
+pub struct Frugal {
+    pub app: Inventory,
     directory: MemoryDirectory,
     store: Store,
     height: Height,
     /// The pieces that the last snapshot left to the disk.
-    cold: Vec<Hash>,
+    pub cold: Vec<Hash>,
 }
 
 impl Frugal {
-    fn new(chain: &Chain) -> Frugal {
+    pub fn new(chain: &Chain) -> Frugal {
         let directory = MemoryDirectory::default();
         let store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap();
         let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: 0 });
@@ -41,7 +41,7 @@ impl Frugal {
         self.store.take_job().map(|job| job.run()).transpose().unwrap();
     }
 
-    fn restore(&mut self, chain: &Chain, root: Hash, written: bool) {
+    pub fn restore(&mut self, chain: &Chain, root: Hash, written: bool) {
         chain.snapshots[&root].iter().for_each(|piece| self.store.put_piece(Hash::of_bulk(piece), piece.clone()));
         if written {
             self.write();
@@ -51,7 +51,7 @@ impl Frugal {
     }
 
     /// Executes the chain's new blocks, and compares their results and snapshots.
-    fn follow(&mut self, chain: &Chain) {
+    pub fn follow(&mut self, chain: &Chain) {
         let mut blocks: Vec<_> = chain.blocks.iter().filter(|(hash, _)| chain.height(hash) > self.height).collect();
         blocks.sort_by_key(|(hash, _)| chain.height(hash));
         for (hash, Block { header, entries }) in blocks {

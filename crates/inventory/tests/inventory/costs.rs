@@ -159,6 +159,9 @@ fn large_records_fill_a_chunk_sooner() {
         chain.commit(vec![signer.seal(0, [&command]).0]);
     }
     world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": nights}));
-    wait(world.chain("hotel"), 2 * RETENTION_MS);
+    // The open chunk is as young as its last record.
+    wait(world.chain("hotel"), RETENTION_MS / 2);
+    world.send(at_hotel("late", vec![json!({"pools": nights, "count": 1})]));
+    wait(world.chain("hotel"), RETENTION_MS - 60_000);
     assert_eq!(["0", "279"].map(|key| world.chain("hotel").state(key)), [BookingState::Unknown, BookingState::Refused]);
 }

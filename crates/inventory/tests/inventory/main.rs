@@ -26,5 +26,6 @@ mod replacing;
 mod retention;
 mod room;
 mod suppliers;
+mod tombstones;
 mod upgrading;
 mod validators;

@@ -53,8 +53,8 @@ fn a_cursor_older_than_the_pruning_is_refused_and_a_new_reader_is_told_of_the_ga
     assert!(pruned_ms.is_some_and(|ms| ms <= sold_ms) && pruned_ms == chain.app.pruned_ms());
     let (left, told, _) = follow(chain, None).unwrap();
     assert_eq!((&*left[0].booking, told), ("lasting", pruned_ms));
-    assert!(left.len() < 1_000 && left.last() == all.last());
-    assert_eq!(follow(chain, Some(end.clone())), Ok((Vec::new(), None, end)));
+    assert_eq!(left.len(), 1);
+    assert!(follow(chain, Some(end)).is_ok_and(|(changes, told, _)| changes.is_empty() && told.is_none()));
 }
 
 #[test]
@@ -108,7 +108,9 @@ fn what_0_1_0_pruned_is_not_passed_over_in_silence() {
     let mut world = World::stocked_under(Rules::V1);
     fill(world.main(), "");
     retire_both(&mut world);
-    wait(world.main(), 2 * RETENTION_MS);
+    world.main().time_ms += 2 * RETENTION_MS;
+    world.main().commit(vec![]);
+    assert_eq!(world.main().state("0-0"), BookingState::Unknown);
     world.set_rules(Rules::V2);
     assert!(world.send(trip("0-0", 1)).pruned_ms.is_some());
     assert!(follow(world.main(), Some("3".into())).is_err());

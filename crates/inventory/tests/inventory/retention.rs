@@ -11,10 +11,12 @@ pub fn retire(world: &mut World, ledger: &str, pool: &str) -> Outcome {
     world.send(json!({"op": "retire", "key": pool, "ledger": ledger, "pools": [pool]}))
 }
 
-/// Lets time pass, and commits blocks for as long as the inventory asks for them.
+/// Lets time pass, and commits blocks for as long as the inventory asks for them without a long pause.
 pub fn wait(chain: &mut Chain, ms: u64) {
     chain.time_ms += ms;
-    while chain.app.due_ms().is_some_and(|due| due <= chain.time_ms && (due > 0 || chain.rules > Rules::V1)) {
+    let is_next = |chain: &Chain, due| due <= chain.time_ms + 100 && (due > 0 || chain.rules > Rules::V1);
+    while let Some(due) = chain.app.due_ms().filter(|&due| is_next(chain, due)) {
+        chain.time_ms = chain.time_ms.max(due);
         chain.commit(vec![]);
     }
 }

@@ -1,0 +1,170 @@
+//! Pruning retired pools, and what is left of them.
+
+use chimera_inventory::{RETENTION_MS, View};
+use chimera_ops::*;
+use chimera_types::{Application, Entry};
+use serde_json::{Value, json};
+
+use crate::cold::Frugal;
+use crate::harness::*;
+use crate::retention::{next_snapshot, retire, wait};
+
+const DAY_MS: u64 = RETENTION_MS / 7;
+const PARTITIONS: [&str; 3] = ["hotel", "hotel+rail", "air+hotel"];
+
+/// Nine thousands fill a chunk of names, and only such pools are pruned.
+fn thousand(number: usize) -> Vec<String> {
+    (0..1_000).map(|pool| format!("h{pool}/day-{number}")).collect()
+}
+
+fn stock(number: usize) -> Value {
+    let (key, pools) = (format!("stock-{number}"), thousand(number));
+    json!({"op": "stock", "key": key, "ledger": "hotel", "pools": pools, "units": "0-9", "partition": "hotel+rail"})
+}
+
+fn stay(key: &str, pools: &[&str]) -> Value {
+    let mut op = trip(key, 1);
+    op["legs"][0]["pools"] = json!(pools);
+    op
+}
+
+/// Also returns the batch that stocked the first thousand.
+fn stocked() -> (World, Entry) {
+    let mut world = World::new(1);
+    let first = world.chain("hotel").batch(&[stock(0)]);
+    world.chain("hotel").commit(vec![first.clone()]);
+    (1..9).for_each(|number| _ = world.send(stock(number)));
+    world.stock("hotel", "lasting", "0-9", "hotel+rail");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    (world, first)
+}
+
+fn order_retirement(world: &mut World) {
+    for number in 0..9 {
+        world.order(
+            json!({"op": "retire", "key": format!("retire-{number}"), "ledger": "hotel", "pools": thousand(number)}),
+        );
+    }
+}
+
+fn pass_days(world: &mut World, days: u64) {
+    PARTITIONS.iter().for_each(|name| wait(world.chain(name), days * DAY_MS));
+}
+
+fn has(world: &mut World, partition: &str, pool: &str) -> bool {
+    world.chain(partition).app.pool_number(HOTEL, &wire::PoolDigest::of(pool)).is_some()
+}
+
+fn snapshot_bytes(chain: &mut Chain) -> usize {
+    let block = next_snapshot(chain);
+    chain.snapshots[&block].iter().map(|piece| piece.len()).sum()
+}
+
+#[test]
+fn a_pruned_pool_leaves_a_small_tombstone_and_no_old_batch_brings_it_back() {
+    let (mut world, old_stocking) = stocked();
+    let old_booking = world.main().batch(&[stay("a", &["h1/day-0"])]);
+    world.main().commit(vec![old_booking.clone()]);
+    let (on_sale, elsewhere) = (snapshot_bytes(world.main()), snapshot_bytes(world.chain("air+hotel")));
+    order_retirement(&mut world);
+    retire(&mut world, "rail", "seat");
+    assert!(snapshot_bytes(world.chain("air+hotel")) < elsewhere + 500, "it never had them");
+    pass_days(&mut world, 6);
+    assert!(has(&mut world, "hotel", "h1/day-0") && world.main().state("a") == BookingState::Booked);
+
+    pass_days(&mut world, 2);
+    assert!(PARTITIONS.iter().all(|partition| !has(&mut world, partition, "h1/day-0")));
+    assert!(snapshot_bytes(world.main()) * 5 < on_sale);
+    // The 809 pools beyond the chunk stay, in under 50 bytes each.
+    assert!(snapshot_bytes(world.chain("hotel")) < 8_192 * 32 + 809 * 50);
+    let search = Search { prefix: Some(String::new()), ..Search::default() };
+    assert_eq!(world.main().app.search(View::Decided, HOTEL, &search).pools.len(), 1);
+
+    assert_eq!(world.chain("hotel").send_batch(old_stocking, &stock(0)).reason, Some(Reason::Retired));
+    assert_eq!(world.stock("hotel", "h999/day-7", "50", "hotel").reason, Some(Reason::Retired));
+    assert!(world.main().app.admit(&old_booking).is_err());
+    world.main().commit(vec![old_booking]);
+    assert_eq!(world.main().state("a"), BookingState::Unknown);
+    assert_eq!(world.send(stay("b", &["h1/day-0"])).reason, Some(Reason::UnknownPool));
+    let again = json!({"op": "retire", "key": "again", "ledger": "hotel", "pools": ["h1/day-0"]});
+    assert_eq!(world.send(again).status, Status::Committed);
+    assert_eq!(world.stock("hotel", "h1/day-9", "0", "hotel+rail").status, Status::Committed);
+}
+
+#[test]
+fn a_pool_stays_for_as_long_as_a_booking_that_holds_it() {
+    let (mut world, _) = stocked();
+    let booked = world.send(stay("long", &["h1/day-3", "lasting"]));
+    order_retirement(&mut world);
+    world.carry();
+    pass_days(&mut world, 30);
+    assert!(has(&mut world, "hotel+rail", "h1/day-3") && !has(&mut world, "hotel+rail", "h1/day-2"));
+    assert_eq!(world.send(stay("long", &["h1/day-3", "lasting"])).holds, booked.holds);
+
+    [("hotel", "lasting"), ("rail", "seat")]
+        .into_iter()
+        .for_each(|(ledger, pool)| _ = retire(&mut world, ledger, pool));
+    pass_days(&mut world, 8);
+    assert!(!has(&mut world, "hotel+rail", "h1/day-3"));
+}
+
+#[test]
+fn units_that_are_held_up_for_a_month_find_their_pool_still_retired() {
+    let (mut world, _) = stocked();
+    let away = |key: &str, pool: &str, from: &str, to: &str| json!({"op": "move", "key": key, "ledger": "hotel", "pools": [pool], "count": 2, "from": from, "to": to});
+    world.send(away("there", "h1/day-0", "hotel+rail", "air+hotel"));
+    world.order(away("back", "h1/day-0", "air+hotel", "hotel+rail"));
+    world.order(away("new", "h2/day-0", "hotel+rail", "air+hotel"));
+    order_retirement(&mut world);
+    for partition in ["hotel+rail", "air+hotel"] {
+        for entry in world.imports(HOTEL, "hotel", partition) {
+            world.chain(partition).commit(vec![entry]);
+        }
+    }
+    pass_days(&mut world, 30);
+    assert!(!has(&mut world, "hotel", "h1/day-0") && has(&mut world, "hotel+rail", "h1/day-0"));
+    world.carry();
+    assert_eq!(world.main().pool(HOTEL, "h1/day-0"), ["", "", ""]);
+    assert_eq!(world.chain("air+hotel").pool(HOTEL, "h2/day-0"), ["", "", ""]);
+    pass_days(&mut world, 2);
+    assert!(!has(&mut world, "hotel+rail", "h1/day-0"));
+}
+
+#[test]
+fn a_replica_that_undoes_every_block_and_reads_its_disk_prunes_alike() {
+    let (mut world, _) = stocked();
+    let mut frugal = ["hotel", "hotel+rail"].map(|name| (name, Frugal::new(world.chain(name))));
+    world.send(stay("long", &["h1/day-3", "lasting"]));
+    order_retirement(&mut world);
+    world.carry();
+    pass_days(&mut world, 8);
+    for (name, replica) in &mut frugal {
+        let root = next_snapshot(world.chain(name));
+        replica.follow(world.chain(name));
+        *replica = Frugal::new(world.chain(name));
+        replica.restore(world.chain(name), root, true);
+    }
+    assert_eq!(world.stock("hotel", "h5/day-5", "50", "hotel").reason, Some(Reason::Retired));
+    world.send(stock(9));
+    world.send(amend("cancel", "undo", "long"));
+    for (name, replica) in &mut frugal {
+        next_snapshot(world.chain(name));
+        replica.follow(world.chain(name));
+    }
+    assert_eq!(frugal[0].1.cold.len(), 2, "the tombstones are on the disk alone, like the old keys");
+}
+
+#[test]
+fn a_search_finds_the_names_that_have_a_text_unless_they_are_retired() {
+    let (mut world, _) = stocked();
+    world.send(json!({"op": "retire", "key": "one", "ledger": "hotel", "pools": ["h10/day-4"]}));
+    let (prefix, containing) = (Some("h1".into()), Some("0/day-4".into()));
+    let (mut search, mut found) = (Search { prefix, containing, limit: Some(4), ..Search::default() }, Vec::new());
+    loop {
+        let page = world.chain("hotel").app.search(View::Decided, HOTEL, &search);
+        found.extend(page.pools.into_iter().map(|counts| counts.pool));
+        let Some(next) = page.next else { break };
+        search.cursor = Some(next);
+    }
+    assert_eq!(found, Vec::from_iter((10..20).map(|tens| format!("h{tens}0/day-4"))));
+}
