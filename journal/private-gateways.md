@@ -36,8 +36,13 @@ So gateways get cheaper only where there are several accounts, and validators pa
 - The simulator's adversaries made up chains by copying one header's results, which are now different in every block. Their
   chains were silently invalid, and only the count of paths showed it. They now execute each block.
 
+## Test networks
+
+`localnet up --marketplaces` and `deploy/generate.sh` first gave every gateway every operator's key, and all of them one token, so each
+rival stored the others' legs and could read at their gateways. Now each marketplace gets only its own key and token, and each operator
+a gateway. A network with one marketplace keeps the old layout: it has no rival, and programs send operators' tokens to its gateways.
+
 ## What is left
 
-- A shared partition is still told of accounts, caps and pools that it has no use for.
 - Every gateway of an account gets all of its outcomes with their paths. Sending them only to the sender would halve those extracts.
 - Nothing has been measured with many accounts. Each costs a validator one salted leaf in every joint block, and one extract.
