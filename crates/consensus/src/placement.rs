@@ -17,6 +17,8 @@ const SPARE_PART: u64 = 12;
 
 /// A region's foremost members have at least this part of its first one's weight.
 const FOREMOST_PART: u64 = 4;
+/// With this part, a member may still begin a partition that would otherwise share a host with another.
+const CAPABLE_PART: u64 = 16;
 
 /// Which region leads, by its rank, over a cycle of ballots. Mostly the best, so that a failed leader's successor is
 /// as well placed; never thrice in a row, so that losing that region costs two ballots at most. `None` is the turn of
@@ -43,9 +45,16 @@ pub(crate) struct Placement {
     pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
 }
 
+/// A partition's place when hosts are dealt out. Bundles are the bulk of the load, and most join two ledgers.
+fn place_in_deal(network: &Network, partition: PartitionId) -> usize {
+    let ledgers = |partition| network.ledgers_of(partition).len();
+    let key = |partition| (ledgers(partition) == 1, ledgers(partition), Reverse(partition));
+    network.partitions().filter(|&other| key(other) < key(partition)).count()
+}
+
 /// Those in the most ledgers come first, and then the heaviest, since weight is the only sign of a machine's size. Each
-/// partition begins at another of the foremost, so that one of them doesn't lead all.
-fn in_turn(partition: PartitionId, mut members: Vec<&Member>) -> Vec<Identity> {
+/// partition begins on another host, since every vote of every block comes to the first.
+fn in_turn(network: &Network, partition: PartitionId, on_one_host: bool, mut members: Vec<&Member>) -> Vec<Identity> {
     let standing = |member: &Member| {
         let weights = member.weights.iter().filter(|&&weight| weight > 0).map(|&weight| u64::from(weight));
         (weights.clone().count(), weights.sum::<u64>())
@@ -54,16 +63,29 @@ fn in_turn(partition: PartitionId, mut members: Vec<&Member>) -> Vec<Identity> {
     let lot = |member: &Member| Hash::of("chimera/1/placement", &(partition, &member.card.name));
     members.sort_by_cached_key(|member| (Reverse(standing(member)), lot(member)));
     let (ledgers, weight) = standing(members[0]);
-    let foremost = members.partition_point(|member| standing(member) >= (ledgers, weight / FOREMOST_PART));
-    let mut by_name: Vec<_> = (0..foremost).collect();
-    by_name.sort_by_key(|&place| &members[place].card.name);
-    members[..foremost].rotate_left(by_name[usize::from(partition) % foremost]);
+    let within = |part| members.partition_point(|member| standing(member) >= (ledgers, weight / part));
+    let foremost = within(FOREMOST_PART);
+    let (mut hands, mut hosts): (Vec<_>, _) = ((0..within(CAPABLE_PART)).collect(), BTreeSet::new());
+    hands.sort_by_key(|&place| (Reverse(standing(members[place])), &members[place].card.name));
+    hands.retain(|&place| on_one_host || hosts.insert(host_of(&members[place].card)));
+    // The deal turns back at the last host, so that the last partitions share with each other.
+    let mut deal = hands.iter().chain(hands.iter().rev()).cycle();
+    let first = deal.nth(place_in_deal(network, partition)).copied().unwrap_or(0);
+    if first < foremost {
+        members[..foremost].rotate_left(first);
+    } else {
+        members[..=first].rotate_right(1);
+    }
     members.iter().map(|member| member.card.identity).collect()
+}
+
+fn host_of(card: &Card) -> Option<&str> {
+    card.address.rsplit_once(':').map(|(host, _)| host)
 }
 
 /// Whether all have the same host in their address.
 pub(crate) fn on_one_host<'a>(cards: impl Iterator<Item = &'a Card>) -> bool {
-    cards.map(|card| card.address.rsplit_once(':').map(|(host, _)| host)).collect::<BTreeSet<_>>().len() == 1
+    cards.map(host_of).collect::<BTreeSet<_>>().len() == 1
 }
 
 impl Placement {
@@ -72,10 +94,11 @@ impl Placement {
         for member in committee.members() {
             by_name.entry(&member.card.region).or_default().push(member);
         }
+        let on_one_host = on_one_host(committee.members().iter().map(|member| &member.card));
         let seats = |members: &[Identity]| members.iter().filter_map(|member| committee.index_of(member)).collect();
         let mut regions: Vec<_> = by_name
             .into_iter()
-            .map(|(name, members)| (name, in_turn(partition, members)))
+            .map(|(name, members)| (name, in_turn(network, partition, on_one_host, members)))
             .map(|(name, members)| Region { name: name.into(), seats: seats(&members), members })
             .collect();
         // A leader adds the way from a client to it, and from it to the voters. Far places weigh most, as in a p99.
@@ -86,7 +109,6 @@ impl Placement {
         let unplaced = |region: &Region| !network.genesis().round_trips_ms.contains_key(&region.name);
         regions.sort_by_cached_key(|region| (unplaced(region), remoteness(region), Reverse(region.members.len())));
         let standbys = Standbys::new(network, &committee, &regions);
-        let on_one_host = on_one_host(committee.members().iter().map(|member| &member.card));
         let rank_of = |member: &Member| regions.iter().take_while(|region| region.name != member.card.region).count();
         let ranks = committee.members().iter().map(rank_of).collect();
         Placement { on_one_host, standbys, committee, regions, ranks, seal_keys: OnceLock::new() }
@@ -146,5 +168,25 @@ impl Placement {
     /// The rank of a member's region.
     pub fn region_of(&self, member: &Identity) -> Option<usize> {
         self.committee.index_of(member).map(|seat| self.ranks[seat])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{JOINT, NETWORK, secret, set};
+
+    #[test]
+    fn partitions_begin_on_different_hosts_and_shared_ones_with_the_heaviest() {
+        let mut set = Arc::unwrap_or_clone(set(0, 0, 0..4));
+        for (validator, (host, weight)) in set.validators.iter_mut().zip([("x", 100), ("x", 90), ("y", 20), ("z", 1)]) {
+            (validator.card.address, validator.weight) = (format!("{host}:{weight}"), weight);
+        }
+        let committee = Committee::new(chimera_types::Scheme::Simulated, vec![Arc::new(set)]);
+        let order = |partition| {
+            let order = in_turn(&NETWORK, partition, false, committee.members().iter().collect());
+            Vec::from_iter(order.iter().flat_map(|&identity| (0..4).find(|&n| secret(n).identity() == identity)))
+        };
+        assert_eq!([JOINT, 0, 1].map(order), [[0, 1, 2, 3], [2, 0, 1, 3], [2, 0, 1, 3]]);
     }
 }
