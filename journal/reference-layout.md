@@ -49,10 +49,10 @@ and 32.9% of each ledger cut off 343/1,147/1,559. `rush` gave 286/479/559. Nothi
 
 ## The critical path
 
-[A patch](../experiments/README.md) logs when each replica of `hotel+rail` receives, makes and sends each message. For each block, a script
-starts at the far gateway's decision, goes back through the last vote that each aggregator needed, and ends at the leader. Clocks are
+A temporary build logged when each replica of `hotel+rail` received, made and sent each message. For each block, a script
+started at the far gateway's decision, went back through the last vote that each aggregator needed, and ended at the leader. Clocks were
 aligned by the fastest messages in each direction. Cells are means in ms, beyond the genesis's round trips, over 560 to 800 blocks of one
-run each with 0.1% loss. Columns 1 and 2 are from one set of machines, and 3 and 4 from another.
+run each with 0.1% loss. Columns 1 and 2 are from one set of machines, and 3 and 4 from another, with cheaper extracts.
 
 | Stage | Before | Syncs into written pages | The same | And a host for each partition |
 |---|--:|--:|--:|--:|
@@ -98,11 +98,21 @@ after. They don't show it, because of the next cause, and because a leader chang
 
 The trace ends at the gateway, and left about 10 ms unexplained. One region had a p99 of 340 to 416 ms over a floor of 206, and only on
 its slower machine. Five partitions decide 350 blocks a second, the client's stream checked each block's proof on its own thread, and that
-thread was 64 to 90% busy. It now hands them to others.
+thread was 64 to 90% busy. It now hands them to others. On the next set of machines, the generators' p99 from due to sent was 1.5 to 1.8 ms, where it
+had been 2.0 to 4.6, and no region stood out.
+
+### Giving way
+
+The three base chains carry 8% of the bookings, and made a block every 19 ms, so they caused over a third of all votes and syncs. With
+their blocks about 25 ms apart, three pairs of runs gave 256/322, 250/318 and 250/326, for 258/330, 259/369 and 251/338. The validators used
+3 to 7 fewer cores, and one-ledger bookings waited up to 9 ms longer.
+
+The first rule stretched the gap after any small block. It failed the scenarios that bound a lightly loaded network's waits, and rightly: there
+nothing is gained. Now a partition gives way only while another in its leader's process is busy.
 
 ### What gained nothing
 
-One run each, of 15 s, beside 256/322 and 250/318.
+One run each, of 15 s and with the base chains giving way, beside 256/322 and 250/318.
 
 | Change | Runs | |
 |---|---|---|
