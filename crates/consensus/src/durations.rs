@@ -64,6 +64,13 @@ pub const GONE_AFTER: Duration = ms(500);
 pub const HEAD_START: Duration = ms(25);
 /// An aggregator that fails this soon after its trial doubles the next one's.
 pub const RELAPSE_WITHIN: Duration = ms(5_000);
+/// Between a busy leader's probes of each aggregator and its neighbours.
+pub const SURVEY_INTERVAL: Duration = ms(250);
+/// An aggregator that usually answers this much later than a neighbour is replaced, and standbys make up for a voter whose
+/// votes usually come this much later than its region's.
+pub const SLUGGISH_BY: Duration = ms(7);
+/// How long such an aggregator's successor stays at least. It doubles each time, since the work may be what makes it slow.
+pub const AGGREGATOR_TENURE_MIN: Duration = ms(4_000);
 /// How long every standby votes after a stall.
 pub const ALL_VOTE_FOR: Duration = ms(1_000);
 /// How long an aggregator may hold back a standby's blocks. Waking for each block costs more than executing it.

@@ -67,6 +67,12 @@ fn a_surge_on_noisy_machines_deposes_nobody() {
 }
 
 #[test]
+fn an_aggregator_on_a_slow_machine_is_replaced() {
+    let scenario = Scenario { noisy: true, seconds: 5, settle_seconds: 4, ..Scenario::default() };
+    holds(scenario, Fault::AggregatorQuarterSpeed, 0, 550, 345);
+}
+
+#[test]
 fn disks_that_hang_together_depose_nobody_and_starved_threads_few() {
     let (validators, hardware) = (Validators::Small, Hardware::OneHost);
     let starved = Scenario { validators, hardware, rate: 1_000, seconds: 30, stall_ms: 2_000, ..Scenario::default() };

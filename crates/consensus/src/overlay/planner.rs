@@ -10,7 +10,10 @@ use std::time::Duration;
 use chimera_types::{Height, Identity, Kind, Signers, Statement};
 
 use crate::context::Context;
-use crate::durations::{ALL_VOTE_FOR, HEAD_START, HEARTBEAT, PRESENT_AT_START, RELAPSE_WITHIN, STANDBY_SILENCE};
+use crate::durations::{
+    AGGREGATOR_TENURE_MIN, ALL_VOTE_FOR, HEAD_START, HEARTBEAT, PRESENT_AT_START, RELAPSE_WITHIN, SLUGGISH_BY,
+    STANDBY_SILENCE, SURVEY_INTERVAL,
+};
 use crate::peers::FailureDetector;
 use crate::placement::{AGGREGATORS_MAX, Placement, Region};
 use crate::{Lack, Route, WINDOW};
@@ -20,6 +23,10 @@ use crate::{Lack, Route, WINDOW};
 const TRIAL_TRIPS: u32 = 5;
 /// The trial doubles while aggregators keep failing. The region is then probably catching up, which each change upsets.
 const TRIAL_DOUBLINGS_MAX: u32 = 3;
+const TENURE_DOUBLINGS_MAX: u32 = 8;
+/// How many of an aggregator's successors it is compared with, since the first may share its machine.
+const RIVALS: usize = 3;
+const VOTES_PER_AVERAGE: u32 = 32;
 const SENT_MAX: usize = 2 * WINDOW as usize;
 
 #[derive(Clone, Copy, Default)]
@@ -29,6 +36,9 @@ struct Member {
     voted: Height,
     /// How long its last 1b took beyond the round trip.
     lag: Duration,
+    /// The moving average of that, and whether it is well above its region's.
+    usual_lag: Duration,
+    sluggish: bool,
     /// When it last voted or acknowledged a heartbeat.
     answered_at: Option<Duration>,
     /// Since when it has been present, unless it is absent.
@@ -48,6 +58,8 @@ struct Aggregator {
     trial_end: Duration,
     /// How many before it failed in quick succession.
     relapses: u32,
+    /// Until when it stays although it is sluggish, and how many before it were replaced for that.
+    tenure: (Duration, u32),
 }
 
 pub(crate) struct Planner {
@@ -60,6 +72,7 @@ pub(crate) struct Planner {
     /// The latest proposals, and when they went out.
     sent: VecDeque<(Height, Duration)>,
     all_vote_until: Duration,
+    surveyed_at: Duration,
 }
 
 /// What the planner needs to know of the moment.
@@ -76,7 +89,8 @@ impl Planner {
         let (now, own) = (cx.now.monotonic, placement.region_of(&cx.me));
         let inherited = last.aggregators.iter().skip(1).filter_map(|&identity| {
             let (rank, seat) = (placement.region_of(&identity)?, placement.committee.index_of(&identity)?);
-            (Some(rank) != own).then_some((rank, Aggregator { identity, seat, trial_end: now, relapses: 0 }))
+            (Some(rank) != own)
+                .then_some((rank, Aggregator { identity, seat, trial_end: now, relapses: 0, tenure: (now, 0) }))
         });
         Planner {
             aggregators: inherited.collect(),
@@ -85,6 +99,7 @@ impl Planner {
             started_at: now,
             sent: VecDeque::new(),
             all_vote_until: Duration::ZERO,
+            surveyed_at: now,
         }
     }
 
@@ -102,7 +117,12 @@ impl Planner {
         let sent = self.sent.iter().rev().find(|&&(sent, _)| sent == height).filter(|_| statement.kind == Kind::OneB);
         let lag = sent.map(|&(_, at)| now.saturating_sub(at + cx.round_trip_to(voter)));
         if let Some(member) = self.member(voter) {
-            member.lag = lag.filter(|_| height > member.voted).unwrap_or(member.lag);
+            if let Some(lag) = lag.filter(|_| height > member.voted) {
+                // No vote counts for much more than the average, so that one stall doesn't.
+                let counted = lag.min(member.usual_lag + 4 * SLUGGISH_BY);
+                member.usual_lag = (member.usual_lag * (VOTES_PER_AVERAGE - 1) + counted) / VOTES_PER_AVERAGE;
+                member.lag = lag;
+            }
             (member.voted, member.answered_at) = (member.voted.max(height), Some(now));
         }
     }
@@ -181,6 +201,42 @@ impl Planner {
         (0..self.placement.committee.sets().len()).map(radius).max().unwrap_or(farthest)
     }
 
+    /// Whom to probe now, so that a slow machine shows. On one host all are alike.
+    pub fn survey(&mut self, now: Duration) -> Vec<Identity> {
+        if self.placement.on_one_host || now < self.surveyed_at + SURVEY_INTERVAL {
+            return Vec::new();
+        }
+        self.surveyed_at = now;
+        for region in &self.placement.regions {
+            let voters = region.seats.iter().filter(|&&seat| self.members[seat].asked_from.is_some());
+            let mut lags: Vec<_> = voters.map(|&seat| self.members[seat].usual_lag).collect();
+            lags.sort_unstable();
+            let median = lags.get(lags.len() / 2).copied().unwrap_or_default();
+            for &seat in &region.seats {
+                let member = &mut self.members[seat];
+                member.sluggish = member.asked_from.is_some() && member.usual_lag >= median + SLUGGISH_BY;
+            }
+        }
+        let compared = |(&rank, old): (_, &Aggregator)| self.rivals(rank, old.seat).chain([old.seat]);
+        self.aggregators.iter().flat_map(compared).map(|seat| self.placement.member(seat)).collect()
+    }
+
+    /// The next members of an aggregator's region who are present.
+    fn rivals(&self, rank: usize, aggregator: usize) -> impl Iterator<Item = usize> {
+        let seats = &self.placement.regions[rank].seats;
+        let others =
+            seats.iter().copied().cycle().skip_while(move |&seat| seat != aggregator).take(seats.len()).skip(1);
+        others.filter(|&seat| self.members[seat].present_since.is_some()).take(RIVALS)
+    }
+
+    /// The first neighbour that answers much sooner than a working aggregator, once that has had its time. Their
+    /// answers must hardly overlap, or a crowded leader would take its own delays for theirs.
+    fn quicker_than(&self, cx: &Context, detector: &FailureDetector, rank: usize, old: &Aggregator) -> Option<usize> {
+        let lateness = |seat| detector.usual_lateness(cx, &self.placement.member(seat));
+        let [own, _] = (cx.now.monotonic >= old.tenure.0).then(|| lateness(old.seat))??;
+        self.rivals(rank, old.seat).find(|&seat| lateness(seat).is_some_and(|[_, other]| own >= other + SLUGGISH_BY))
+    }
+
     /// The route for the proposals from `height` on.
     pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, outlook: &Outlook) -> Route {
         let (placement, own) = (self.placement.clone(), self.placement.region_of(&cx.me));
@@ -196,7 +252,8 @@ impl Planner {
         let absent = self.members.iter().enumerate().filter(|(_, member)| member.present_since.is_none());
         absent.for_each(|(seat, _)| route.absent.insert(seat));
         if outlook.may_rest && cx.now.monotonic >= self.all_vote_until {
-            let missing = |seat: usize| self.members[seat].late || route.absent.contains(seat);
+            let missing =
+                |seat: usize| self.members[seat].late || self.members[seat].sluggish || route.absent.contains(seat);
             route.resting = placement.standbys.choose(&placement.committee, missing);
         }
         for (seat, member) in self.members.iter_mut().enumerate() {
@@ -229,7 +286,7 @@ impl Planner {
         }
     }
 
-    /// Replaces an aggregator that is absent, or of which most of its region has complained for a round trip.
+    /// Replaces an aggregator that is absent or sluggish, or of which most of its region has complained for a round trip.
     fn choose_aggregator(&mut self, cx: &Context, detector: &FailureDetector, rank: usize, margin: Duration) {
         let (region, now) = (&self.placement.regions[rank], cx.now.monotonic);
         let (old, round_trip) = (self.aggregators.get(&rank).copied(), cx.round_trip_to_region(&region.name));
@@ -240,7 +297,17 @@ impl Planner {
         let voters = region.seats.iter().map(|&seat| &self.members[seat]);
         let voters = voters.filter(|member| member.present_since.is_some() && member.asked_from.is_some());
         let failed = 2 * voters.clone().filter(complains).count() >= voters.count().saturating_sub(1).max(1);
-        if old.is_some_and(|old| self.members[old.seat].present_since.is_some() && (!failed || now < old.trial_end)) {
+        let trial = TRIAL_TRIPS * round_trip + margin;
+        if let Some(old) =
+            old.filter(|old| self.members[old.seat].present_since.is_some() && (!failed || now < old.trial_end))
+        {
+            if let Some(seat) = self.quicker_than(cx, detector, rank, &old) {
+                let tenure =
+                    (now + AGGREGATOR_TENURE_MIN * (1 << old.tenure.1.min(TENURE_DOUBLINGS_MAX)), old.tenure.1 + 1);
+                let identity = self.placement.member(seat);
+                self.aggregators
+                    .insert(rank, Aggregator { identity, seat, trial_end: now + trial, relapses: 0, tenure });
+            }
             return;
         }
         let next =
@@ -259,7 +326,9 @@ impl Planner {
         };
         let relapsed = old.filter(|old| failed && now < old.trial_end + RELAPSE_WITHIN);
         let relapses = relapsed.map_or(0, |old| (old.relapses + 1).min(TRIAL_DOUBLINGS_MAX));
-        let trial_end = now + (TRIAL_TRIPS * round_trip + margin) * (1 << relapses);
-        self.aggregators.insert(rank, Aggregator { identity: self.placement.member(seat), seat, trial_end, relapses });
+        let trial_end = now + trial * (1 << relapses);
+        let (identity, tenure) =
+            (self.placement.member(seat), (now + AGGREGATOR_TENURE_MIN, old.map_or(0, |old| old.tenure.1)));
+        self.aggregators.insert(rank, Aggregator { identity, seat, trial_end, relapses, tenure });
     }
 }

@@ -1,7 +1,7 @@
 use chimera_types::{Genesis, Hash, Kind, Network, Scheme, Signature, Statement, ValidatorSet};
 
 use super::*;
-use crate::durations::{HEARTBEAT, MARGIN_MIN};
+use crate::durations::{HEARTBEAT, MARGIN_MIN, SURVEY_INTERVAL};
 use crate::testing::{A, Forest, JOINT, NETWORK, context, secret, set};
 use crate::{Config, WINDOW};
 
@@ -37,13 +37,16 @@ struct Leader {
     height: Height,
     gone: Vec<Identity>,
     unserved: Vec<Identity>,
+    /// These vote on each block only after the next two have been proposed.
+    lagging: Vec<Identity>,
 }
 
 impl Leader {
     fn new() -> Leader {
         let cx = placed(0);
         let planner = Planner::new(&cx, cx.members.everyone().clone(), &Route::default());
-        Leader { cx, detector: FailureDetector::default(), planner, height: 0, gone: Vec::new(), unserved: Vec::new() }
+        let (detector, gone, unserved, lagging) = Default::default();
+        Leader { cx, detector, planner, height: 0, gone, unserved, lagging }
     }
 
     fn run(&mut self, time: Duration) -> Route {
@@ -63,7 +66,10 @@ impl Leader {
                 self.detector.on_message(&self.cx, member);
                 match self.unserved.contains(&member) {
                     true => self.planner.on_ack(&member, Lack::Polka, MARGIN_MIN, self.cx.now.monotonic),
-                    false => self.planner.on_vote(&self.cx, &member, &vote),
+                    false => {
+                        let height = self.height - 2 * u64::from(self.lagging.contains(&member));
+                        self.planner.on_vote(&self.cx, &member, &Statement { height, ..vote.clone() });
+                    }
                 }
             }
         }
@@ -99,6 +105,35 @@ fn an_aggregator_that_votes_and_serves_nobody_is_replaced_but_not_for_a_few_comp
     assert_eq!(leader.run(Duration::from_secs(1)).aggregators[1], aggregator);
     leader.unserved = far().filter(|member| *member != aggregator).collect();
     assert_ne!(leader.run(ROUND_TRIP + 2 * MARGIN_MIN).aggregators[1], aggregator);
+}
+
+#[test]
+fn an_aggregator_that_answers_later_than_its_neighbours_is_replaced_and_its_successor_stays_for_a_while() {
+    let mut leader = Leader::new();
+    let mut aggregators = vec![leader.run(Duration::from_secs(1)).aggregators[1]];
+    // The work makes whoever does it slow.
+    for _ in 0..4 * 12 {
+        let (now, current) = (leader.cx.now.monotonic, aggregators[aggregators.len() - 1]);
+        for peer in leader.planner.survey(now) {
+            let sent = now - ROUND_TRIP - Duration::from_millis(if peer == current { 10 } else { 1 });
+            leader.detector.on_pong(&leader.cx, peer, sent.as_micros() as u64);
+        }
+        aggregators.push(leader.run(SURVEY_INTERVAL).aggregators[1]);
+    }
+    let spells: Vec<_> = aggregators.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
+    assert_eq!(spells, [13, 16, 20]);
+}
+
+#[test]
+fn standbys_make_up_for_a_voter_that_is_always_a_little_late() {
+    let mut leader = Leader::new();
+    let resting = leader.run(Duration::from_secs(1)).resting;
+    let everyone = leader.cx.members.everyone().clone();
+    let voter = everyone.regions[0].seats.iter().rfind(|&&seat| !resting.contains(seat)).unwrap();
+    leader.lagging = vec![everyone.member(*voter)];
+    leader.run(Duration::from_secs(1));
+    leader.planner.survey(leader.cx.now.monotonic);
+    assert!(leader.run(HEARTBEAT).resting.iter().count() < resting.iter().count());
 }
 
 #[test]

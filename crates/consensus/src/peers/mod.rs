@@ -26,6 +26,7 @@ const DELAYS_PER_MARGIN: u32 = 3;
 const STALLS_PER_MARGIN: u32 = 2;
 /// The round trips to a peer's first answer, with the connection to make.
 const COLD_TRIPS: u32 = 3;
+const ANSWERS_KEPT: usize = 8;
 const SLOW_ANSWERS: u32 = 3;
 
 #[derive(Default)]
@@ -44,6 +45,8 @@ struct Peer {
     leads: bool,
     /// Its slow answers in a row since it began to lead, and when the last came.
     slow_answers: (u32, Duration),
+    /// How late its last few answers were, and when each came.
+    answers: VecDeque<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -202,6 +205,8 @@ impl FailureDetector {
         }
         let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
         let slow = lateness > SLOW_BY + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(own_margin);
+        peer.answers.truncate(ANSWERS_KEPT - 1);
+        peer.answers.push_front((lateness, now));
         // One stall delays the answers to all the probes that were sent during it.
         if sent >= peer.slow_answers.1 {
             peer.slow_answers = if slow { (peer.slow_answers.0 + 1, now) } else { (0, sent) };
@@ -283,6 +288,14 @@ impl FailureDetector {
     /// Whether the peer has answered its last few probes much later than others.
     pub fn is_slow(&self, peer: &Identity) -> bool {
         self.peers.get(peer).is_some_and(|peer| peer.slow_answers.0 >= SLOW_ANSWERS)
+    }
+
+    /// The lower and upper quartile of how late a peer has answered, if it has often enough lately.
+    pub fn usual_lateness(&self, cx: &Context, peer: &Identity) -> Option<[Duration; 2]> {
+        let recent = self.peers.get(peer)?.answers.iter().filter(|(_, at)| cx.now.monotonic < *at + SAMPLE_LIFETIME);
+        let mut delays: Vec<_> = recent.map(|&(lateness, _)| lateness).collect();
+        delays.sort_unstable();
+        (delays.len() == ANSWERS_KEPT).then(|| [delays[ANSWERS_KEPT / 4], delays[ANSWERS_KEPT * 3 / 4]])
     }
 
     /// When a peer was last heard, unless its connection has broken since.

@@ -32,6 +32,9 @@ impl Proposer {
             traffic.detector.on_announced_margin(cx, margin);
         }
         let (tip, more) = (lead.last.map(|last| last.height), lead.has_promised_more());
+        if more {
+            traffic.detector.probe(cx, traffic.outbox, lead.planner.survey(cx.now.monotonic));
+        }
         let route = self.plan_route(traffic, &ballot, tip.unwrap_or(0), more);
         let handoff = self.handoff(cx, traffic.detector, traffic.pacemaker, &ballot);
         ballot.ledgers().for_each(|ledger| traffic.pacemaker.on_heartbeat(cx, ledger, handoff));
