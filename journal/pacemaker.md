@@ -57,7 +57,7 @@ The 952 had another leader, whose successor lay in another region, and the last 
 - **I had tested the leader and the third apart.** Together they took 838, 2,052, 1,570, 2,398, 2,635 and 2,057. The survivors lacked the
   dead leader's last blocks and its last verdict, which no repair of the new ballot brings, and asked dead peers for them at 750 ms each.
   A fetch now ends on suspicion and avoids the absent, and an inherited block brings the verdict: 835, 1,164, 910, 1,179, 1,523 and 1,327.
-  Letting the new leader send the old one's proposals again should take off a few hundred more, and isn't built.
+  The rest is under [later stalls](#later-stalls).
 - **Overload woke the standbys.** With half the cores of one host taken away, everyone was late, so everyone was made to vote and blocks
   were sent twice. p99 was 878 against the old code's 517. The leader now adds the votes' median lateness to its margin, which a failure
   doesn't move and overload does at once: 570. Three times the rate gave 914, and then 627, against 599. So overload on one host is
@@ -68,7 +68,7 @@ The 952 had another leader, whose successor lay in another region, and the last 
   for those that couldn't yet, who joined them. Those now cast no timeout vote, and the deadline is fourfold until a first block.
 - **Handing off for crowding** at 4 ms of lateness, after a second and to any region, fired up to three times in a run on rented machines, and
   each time cost 430 to 710 ms for a second. It now takes 7 ms and ten seconds, and stays in the region. Where a host takes the core in one
-  turn of five, it brought the later p99 from 392 to 327. A crowded aggregator is not replaced unless its region complains.
+  turn of five, it brought the later p99 from 392 to 327.
 - **Stalls of 2 s counted toward patience,** so a partner that flapped held up own business for 2.5 s. Only those under a second count.
   That went too far: on a starved machine, where threads lagged 1 to 1.7 s, the margin never grew, every leader was called silent, and
   `chimera faults` stalled for 30 s where 0.1.0 passed. Long stalls now count once two leaders of a validator's own ledgers have had one.
@@ -89,6 +89,43 @@ tenth more CPU: with 1%, one slow machine makes a region's quorum wait for Tokyo
 **Tenure** of a minute left p99 at 323 on noisy machines, the same as without a handoff. p99.9 was 349, and the longest wait 497.
 
 **Not built:** sending a block before executing it. The header has the outcomes' root, and at this pace execution takes half a millisecond.
+
+## Later stalls
+
+**A partner's old votes.** A partner that is cut off passes over up to six silent leaders, and its quorum for the last stands for all. If it
+then goes dark again, this ledger's votes alone certify one term after another, and each doubled the deadline. The test of a flapping
+partner passed only by its order of leaders. Over all 70 ways to split eight validators and three rhythms, own business waited up to 12.6 s.
+
+| Change | Runs of 210 over 2.3 s | Longest |
+|---|--:|--:|
+| None | 46 | 12.6 s |
+| No back-off for a term whose leader calls the partner absent, and two such terms are enough to go solo | 46 | 3.8 s |
+| In place of the count, the wait for going solo runs on across such terms | 9 | 2.4 s |
+| No doubling for a merge either (dropped) | 9 | 2.4 s |
+
+I didn't let old quorums expire, since a faulty partner can always send them again.
+
+**The leader with a third.** The slowest survivor lacked the dead leader's last blocks. It asked its relay, which lacked them too, and then a
+validator on another continent over a new connection, which took 570 ms. It now asks its aggregator and then the leader. Over twelve seeds
+with `--noisy` and 0.1% loss, the worst p99.9 went from 1,725 to 1,437, and the median from 1,320 to 1,245.
+
+## Slow machines
+
+With `--noisy`, datagrams and 0.1% loss, this is p99 from 10 to 20 s after the fault, where a healthy run has 328.
+
+| The machine | Before | Aggregators are compared, and standbys wake for slow voters |
+|---|--:|--:|
+| under the leader has a quarter of its speed | 329 | 330 |
+| under the leader sends 10 ms late | 339 | 340 |
+| under the leader takes 45 ms over a sync | 356 | 332 |
+| under an aggregator has a quarter of its speed | 398 | 329 |
+| under an aggregator sends 10 ms late | 338 | 329 |
+| under the leader loses its core for up to 40 ms in one turn of five | 417 | 434 |
+
+A region's votes can't show a slow aggregator: they all come through it, and the genesis's round trips are off by more than it adds. Probes
+of its neighbours take the same way. Comparing medians, a crowded leader replaced all four aggregators for its own delays, so the
+quartiles must not overlap. The last row isn't mended. The leader hands off, but its machine also has the heaviest validator, and a quorum
+without that one needs Tokyo.
 
 ## Narrow links
 
