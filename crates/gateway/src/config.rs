@@ -37,7 +37,7 @@ pub struct GatewayConfig {
 pub struct ApiConfig {
     #[serde(default = "loopback")]
     pub listen: SocketAddr,
-    /// A file of [`Tokens`](crate::Tokens), which other users may not read.
+    /// A file of tokens, which other users may not read.
     pub tokens: PathBuf,
     /// The account that the account tokens stand for. By default it is the one that the genesis names: a gateway's by
     /// its key, and on a validator the only one.

@@ -1,6 +1,7 @@
 //! The HTTP side: it parses requests and writes answers, so that the partitions' threads do neither.
 
 pub mod api;
+mod caller;
 mod console;
 mod counts;
 mod intake;

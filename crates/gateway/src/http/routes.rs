@@ -1,13 +1,12 @@
 //! The routes. The OpenAPI document is generated from them.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{FromRequestParts, Query, State};
-use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::extract::{Query, State};
+use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
@@ -20,19 +19,16 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
+use super::caller::{Caller, Failure, error_json, respond};
 use super::intake::{Intake, Scratch};
 use super::metrics::exposition;
 use super::render::Renderer;
-use super::seats::Seat;
-use super::tokens::{Credential, Roles};
 use super::{console, sets, status, stream};
-use crate::errors::unauthorized;
 use crate::reply::{Class, Mailbox};
 use crate::status::{Status, TroubleKind};
 use crate::troubles::troubles;
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
-const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -62,69 +58,6 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
 pub fn router(api: Arc<Api>) -> Router {
     let missing = async || respond(404, error_json(OpError::new(ErrorCode::Invalid, "there is no such route")));
     Router::from(documented()).fallback(missing).with_state(api).merge(console::router())
-}
-
-/// A request that failed before it became an operation.
-pub(super) struct Failure(OpError);
-
-impl From<OpError> for Failure {
-    fn from(error: OpError) -> Failure {
-        Failure(error)
-    }
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        respond(self.0.code.http_status(), error_json(self.0))
-    }
-}
-
-impl From<QueryRejection> for Failure {
-    fn from(rejection: QueryRejection) -> Failure {
-        Failure(OpError::invalid("query", rejection.body_text()))
-    }
-}
-
-fn error_json(error: OpError) -> Vec<u8> {
-    serde_json::to_vec(&Outcome::error(None, error)).expect("an outcome has a JSON form")
-}
-
-fn respond(status: u16, json: Vec<u8>) -> Response {
-    let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-    let mut response = (status, [(header::CONTENT_TYPE, HeaderValue::from_static(JSON))], json).into_response();
-    let (name, value) = match status {
-        StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
-        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
-        _ => return response,
-    };
-    response.headers_mut().insert(name, HeaderValue::from_static(value));
-    response
-}
-
-/// A client whose token this process knows.
-pub(super) struct Caller {
-    credential: Credential,
-    roles: Roles,
-}
-
-impl FromRequestParts<Arc<Api>> for Caller {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Caller, Failure> {
-        let caller = || {
-            let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-            let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
-            Some(Caller { roles: api.keyring.roles(&credential)?, credential })
-        };
-        let advice = "send a token of this node as `Authorization: Bearer TOKEN`";
-        let caller = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
-        // Each new connection would make the process wait a little longer.
-        api.shared.drain.admit().map_err(Failure)?;
-        match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).is_some_and(|seat| seat.admit_client()) {
-            true => Ok(caller),
-            false => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
-        }
-    }
 }
 
 /// Runs one operation.

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
 use super::api::Api;
-use super::routes::{Caller, Failure};
+use super::caller::{Caller, Failure};
 use crate::errors;
 
 /// An answer takes no further handover of a partition beyond these, as they are encoded for the disk.
