@@ -16,6 +16,7 @@ mod execute;
 mod feed;
 mod fences;
 mod import;
+mod key_index;
 mod lapses;
 mod lifecycle;
 mod live;
@@ -73,6 +74,7 @@ use crate::disputes::Disputes;
 use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
 pub use crate::import::Export;
+use crate::key_index::KeyIndex;
 pub use crate::lapses::LAPSE_WAIT_MS;
 use crate::overdue::Overdue;
 pub use crate::pools::PoolView;
@@ -139,6 +141,7 @@ pub struct Inventory {
     screened: BTreeSet<Hash>,
     disputes: Disputes,
     signatures: Signatures,
+    key_index: KeyIndex,
     /// The batch decoded last.
     commands: Commands,
     scratch: Scratch,
@@ -200,6 +203,7 @@ impl Inventory {
             after_merge: false,
             screened: BTreeSet::new(),
             disputes: Disputes::default(),
+            key_index: KeyIndex::default(),
             signatures: Signatures::default(),
             commands: Commands::default(),
             scratch: Scratch::default(),

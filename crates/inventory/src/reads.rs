@@ -102,8 +102,8 @@ impl Inventory {
 
     /// The account for which every ledger of the partition accepts this key.
     pub fn account_of(&self, identity: &Identity) -> Option<&str> {
-        let admitted = |name: &&String| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
-        self.sides[0].decided().summary.authority.accounts.keys().find(admitted).map(String::as_str)
+        let admitted = |name: &str| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
+        self.key_index.find(&self.sides[0].decided().summary.authority, identity, admitted)
     }
 
     pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {
