@@ -21,7 +21,7 @@ START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
 THROTTLE_TIMEOUT_S = 15
 FAULTS = ["kill-leader", "stop-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
-FAULTS += ["half-the-cores", "restart-other", "restart-all", "damage-other"]
+FAULTS += ["half-the-cores", "restart-other", "restart-all", "damage-other", "replace-hotel"]
 SIGNALS = {"stop-leader": signal.SIGTERM, "pause-leader": signal.SIGSTOP}
 HALVED_FOR_S = 10
 PAGE_BYTES = 4096
@@ -58,6 +58,8 @@ class Localnet:
         """Injects a fault, which mostly lasts for the rest of the run, and says whom it hit."""
         if fault == "half-the-cores":
             return self.halve_the_cores()
+        if fault == "replace-hotel":
+            return self.replace_validators("hotel")
         leaders = self.leaders()
         validators = self.manifest()["validators"]
         if fault.endswith("-other"):
@@ -90,6 +92,15 @@ class Localnet:
                         os.sched_setaffinity(int(thread.name), allowed)
             time.sleep(seconds)
         return f"all, {sum(before[name] != leader for name, leader in self.leaders().items())} leaders changed"
+
+    def replace_validators(self, ledger: str) -> str:
+        """Gives the weight of each of a ledger's validators to a new one, in one change."""
+        old = {v["name"]: v["weights"][ledger] for v in self.manifest()["validators"] if ledger in v["weights"]}
+        weights = [change for name, weight in old.items() for change in (f"{name}=0", f"new-{name}={weight}")]
+        command: list[str | Path] = [self.chimera, "validators", "set", "--dir", self.directory, "--ledger", ledger]
+        began = time.monotonic()
+        subprocess.run([*command, *weights], check=True, capture_output=True)
+        return f"{len(old)}, in a command of {time.monotonic() - began:.1f}s"
 
     def throttle(self, victim: Json) -> str:
         """Lets a leader run for a tenth of the time, in spells too short for any timeout, until it is replaced."""
