@@ -1,14 +1,14 @@
 //! The least that a real replica needs around it: keys, a genesis, an application and a disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_consensus::{Config, Message, Now, Record, Replica, SideStatus, Standing, Status, Timing};
+use chimera_types::testing::MemoryDisk;
 use chimera_types::{
-    Admission, Application, Card, Disk, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity,
-    Ledger, LedgerId, Network, PartitionId, Party, Position, Rejection, Results, Scheme, Secret, SetId, Validator,
-    ValidatorSet,
+    Admission, Application, Card, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity, Ledger,
+    LedgerId, Network, PartitionId, Party, Rejection, Results, Scheme, Secret, SetId, Validator, ValidatorSet,
 };
 
 /// The partition of all the ledgers, in a network from [`network`].
@@ -45,7 +45,7 @@ pub fn network(sets: Vec<Arc<ValidatorSet>>) -> Arc<Network> {
 }
 
 /// A validator at its very first start.
-pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Inert, Log> {
+pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Inert, MemoryDisk> {
     let config = Config {
         network: network.clone(),
         partition: PARTITION,
@@ -57,13 +57,13 @@ pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica
         history: Default::default(),
         timing: Timing::default(),
     };
-    let mut log = Log::default();
+    let mut log = MemoryDisk::default();
     Record::Born.append_to(&mut log);
     Replica::open(config, Inert, log, Now::default()).expect("the log is new")
 }
 
 /// Tells a replica that all its peers are starting too, so that it trusts its log.
-pub fn start_together<'a>(replica: &mut Replica<Inert, Log>, peers: impl Iterator<Item = &'a Identity>) {
+pub fn start_together<'a>(replica: &mut Replica<Inert, MemoryDisk>, peers: impl Iterator<Item = &'a Identity>) {
     let side = |&ledger: &LedgerId| SideStatus {
         set: replica.sets().latest(ledger).id,
         line: replica.sets().line(replica.sets().latest(ledger).id).unwrap_or(Hash::ZERO),
@@ -121,37 +121,4 @@ impl Application for Inert {
     fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
         Err("this application makes no snapshots".into())
     }
-}
-
-/// A log in memory. It holds no pieces, since [`Inert`] makes none.
-#[derive(Default)]
-pub struct Log(Vec<Bytes>);
-
-impl Disk for Log {
-    fn recovered(&mut self) -> Vec<Position> {
-        (0..self.0.len() as Position).collect()
-    }
-
-    fn append(&mut self, record: Bytes) -> Position {
-        self.0.push(record);
-        self.0.len() as Position - 1
-    }
-
-    fn read(&mut self, position: Position) -> Option<Bytes> {
-        self.0.get(position as usize).cloned()
-    }
-
-    fn drop_before(&mut self, _: Position) {}
-
-    fn put_piece(&mut self, _: Hash, _: Bytes) {}
-
-    fn has_piece(&mut self, _: &Hash) -> bool {
-        false
-    }
-
-    fn piece(&mut self, _: &Hash) -> Option<Bytes> {
-        None
-    }
-
-    fn keep_pieces(&mut self, _: BTreeSet<Hash>) {}
 }

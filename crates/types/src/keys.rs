@@ -1,12 +1,12 @@
 //! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
 
-use std::cell::Cell;
-
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
+#[cfg(feature = "testing")]
+use crate::testing::signatures as simulated;
 use crate::{Hash, byte_string};
 
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -52,22 +52,14 @@ impl Identity {
     }
 }
 
-/// How votes are signed. No file or message can select anything but `Bls`.
+/// How votes are signed. The program is built without the `testing` feature, and so has only `Bls`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Scheme {
     Bls,
     /// A forgeable checksum that adds up like BLS, so that simulations aren't spent on pairings.
+    #[cfg(feature = "testing")]
     Simulated,
 }
-
-/// The costly operations that [`Scheme::Simulated`] has stood in for, so that a simulation can charge their time.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct SimulatedWork {
-    pub shares: u64,
-    pub pairings: u64,
-}
-
-thread_local!(static SIMULATED_WORK: Cell<SimulatedWork> = Cell::default());
 
 /// The private keys that one 32-byte seed gives.
 #[derive(Clone)]
@@ -118,10 +110,8 @@ impl Secret {
     pub fn share(&self, scheme: Scheme, digest: &Hash) -> Share {
         match scheme {
             Scheme::Bls => Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize()),
-            Scheme::Simulated => {
-                SIMULATED_WORK.with(|cell| cell.update(|work| SimulatedWork { shares: work.shares + 1, ..work }));
-                Share(padded(checksum(&self.vote_key.0, digest)))
-            }
+            #[cfg(feature = "testing")]
+            Scheme::Simulated => simulated::share(&self.vote_key, digest),
         }
     }
 }
@@ -130,33 +120,31 @@ impl Secret {
 #[derive(Debug, Clone)]
 pub(crate) enum DecodedKey {
     Bls(Box<bls::PublicKey>),
+    #[cfg(feature = "testing")]
     Simulated(VoteKey),
 }
 
 impl Scheme {
-    /// What this thread has done since it last asked.
-    pub fn take_simulated_work() -> SimulatedWork {
-        SIMULATED_WORK.take()
-    }
-
     /// [`Secret::sign`], for what every replica checks of every block.
     pub fn sign(self, secret: &Secret, digest: &Hash) -> Signature {
         match self {
             Scheme::Bls => secret.sign(digest),
-            Scheme::Simulated => Signature(padded(checksum(&secret.identity.0, digest))),
+            #[cfg(feature = "testing")]
+            Scheme::Simulated => simulated::signature(&secret.identity, digest),
         }
     }
 
     pub fn signed(self, signer: &Identity, digest: &Hash, signature: &Signature) -> bool {
         match self {
             Scheme::Bls => signer.signed(digest, signature),
-            Scheme::Simulated => signature.0 == padded(checksum(&signer.0, digest)),
+            #[cfg(feature = "testing")]
+            Scheme::Simulated => *signature == simulated::signature(signer, digest),
         }
     }
 
     /// Whether each of the signatures passes [`Scheme::signed`]. Several of one signer cost little more than one.
     pub fn all_signed(self, claims: &[(Identity, Hash, Signature)]) -> bool {
-        if self == Scheme::Simulated || claims.len() < 2 {
+        if self != Scheme::Bls || claims.len() < 2 {
             return claims.iter().all(|(signer, digest, signature)| self.signed(signer, digest, signature));
         }
         let mut verifier = ed25519_zebra::batch::Verifier::new();
@@ -169,7 +157,7 @@ impl Scheme {
 
     /// Whether `key` is a valid point whose owner made `proof`. Sums of keys are sound only after this check.
     pub fn possessed(self, key: &VoteKey, proof: &Aggregate) -> bool {
-        self == Scheme::Simulated
+        self != Scheme::Bls
             || bls::PublicKey::uncompress(&key.0).ok().zip(bls::Signature::uncompress(&proof.0).ok()).is_some_and(
                 |(point, proof)| proof.verify(true, &key.0, POSSESSION_TAG, &[], &point, true) == BLST_SUCCESS,
             )
@@ -177,9 +165,9 @@ impl Scheme {
 
     /// Adds shares without checking them. Fails if there are none, or one is no point of the curve.
     pub fn aggregate<'a>(self, shares: impl Iterator<Item = &'a Share>) -> Option<Aggregate> {
+        #[cfg(feature = "testing")]
         if self == Scheme::Simulated {
-            let values = shares.map(|share| u128::from_le_bytes(std::array::from_fn(|i| share.0[i])));
-            return Some(Aggregate(padded(values.fold(0, u128::wrapping_add))));
+            return Some(simulated::sum(shares));
         }
         let points: Vec<_> = shares.map(|share| bls::Signature::deserialize(&share.0).ok()).collect::<Option<_>>()?;
         let sum = bls::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
@@ -189,36 +177,30 @@ impl Scheme {
     pub(crate) fn decode(self, key: &VoteKey) -> Option<DecodedKey> {
         match self {
             Scheme::Bls => bls::PublicKey::uncompress(&key.0).ok().map(|point| DecodedKey::Bls(Box::new(point))),
+            #[cfg(feature = "testing")]
             Scheme::Simulated => Some(DecodedKey::Simulated(*key)),
         }
     }
 
     pub(crate) fn verify(self, keys: &[&DecodedKey], digest: &Hash, signature: &Aggregate) -> bool {
-        let (mut points, mut sum) = (Vec::with_capacity(keys.len()), 0u128);
-        for key in keys {
-            match key {
-                DecodedKey::Bls(point) => points.push(&**point),
-                DecodedKey::Simulated(key) => sum = sum.wrapping_add(checksum(&key.0, digest)),
-            }
-        }
         match self {
-            Scheme::Bls => bls::Signature::uncompress(&signature.0)
-                .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS),
-            Scheme::Simulated => {
-                SIMULATED_WORK.with(|cell| cell.update(|work| SimulatedWork { pairings: work.pairings + 1, ..work }));
-                !keys.is_empty() && signature.0 == padded(sum)
+            Scheme::Bls => {
+                let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
+                bls::Signature::uncompress(&signature.0)
+                    .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS)
             }
+            #[cfg(feature = "testing")]
+            Scheme::Simulated => simulated::verify(keys, digest, signature),
         }
     }
 }
 
-fn checksum(key: &[u8], digest: &Hash) -> u128 {
-    let hash = Hash::of("simulated", &(&key[..16], digest));
-    u128::from_le_bytes(std::array::from_fn(|i| hash.0[i]))
-}
-
-fn padded<const N: usize>(value: u128) -> [u8; N] {
-    let mut bytes = [0; N];
-    bytes[..16].copy_from_slice(&value.to_le_bytes());
-    bytes
+impl DecodedKey {
+    fn point(&self) -> Option<&bls::PublicKey> {
+        match self {
+            DecodedKey::Bls(point) => Some(point),
+            #[cfg(feature = "testing")]
+            DecodedKey::Simulated(_) => None,
+        }
+    }
 }

@@ -17,6 +17,8 @@ mod proof;
 mod rules;
 mod seal;
 mod sets;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod validators;
 mod views;
 mod vote;

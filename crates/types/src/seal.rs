@@ -40,6 +40,7 @@ impl SealKeys {
                 let point = CompressedEdwardsY(peer.0).decompress().filter(|point| !point.is_small_order())?;
                 point.to_montgomery().mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes()
             }
+            #[cfg(feature = "testing")]
             Scheme::Simulated => [0; 32],
         };
         let key = |from: &Identity, to: &Identity| Hash::of("chimera/1/seal", &(shared, from, to));

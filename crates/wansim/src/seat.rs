@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use chimera_consensus::{Message, Note, Now, Output, Replica};
-use chimera_types::{Identity, PartitionId, Scheme};
+use chimera_types::testing::take_simulated_work;
+use chimera_types::{Identity, PartitionId};
 
 use crate::fakes::{Counter, Log};
 use crate::stalls::Stalls;
@@ -118,7 +119,7 @@ impl World {
         let steal = self.machines[machine].steal.filter(|&(one_in, _)| self.draw(one_in) == 0);
         let stolen = steal.map_or(0, |(_, longest)| self.draw(longest));
         let mut watch = Stopwatch { started_at: free_at.max(now) + stolen, spent_ns: WAKING_NS, slowness };
-        Scheme::take_simulated_work();
+        take_simulated_work();
 
         let (state, started) = (&mut self.seats[seat], clock(watch.now()));
         for input in state.inbox.drain(..state.inbox.len().min(INPUTS_PER_TURN_MAX)) {
@@ -148,7 +149,7 @@ impl World {
     }
 
     fn handle_outputs(&mut self, seat: SeatId, watch: &mut Stopwatch) {
-        let (work, replica) = (Scheme::take_simulated_work(), &mut self.seats[seat].replica);
+        let (work, replica) = (take_simulated_work(), &mut self.seats[seat].replica);
         watch.spent_ns += work.pairings * PAIRING_NS + work.shares * SHARE_NS;
         watch.spent_ns += std::mem::take(&mut replica.app_mut().spent_ns);
         let appended = replica.disk_mut().appended_bytes;

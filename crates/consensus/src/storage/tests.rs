@@ -1,4 +1,4 @@
-use chimera_types::{Damage, Hash};
+use chimera_types::Hash;
 
 use super::*;
 use crate::testing::{Forest, Modules};
@@ -23,11 +23,11 @@ fn a_damaged_block_that_memory_has_is_logged_again_and_the_repair_is_reported() 
     let (mut modules, [block]) = Modules::with_blocks(0);
     let record = Record::Block(modules.chain.tree().get(&block).unwrap().block.clone());
     let position = modules.storage.log(record.clone());
-    modules.storage.disk_mut().damage = Damage { gaps: Vec::from([(position..position + 1); 1]), pieces: Vec::new() };
+    modules.storage.disk_mut().lose_record(position);
     modules.with_storage(Storage::look_for_damage);
     assert_eq!(modules.storage.repairs().gaps, 1);
     let moved_to = modules.chain.tree().get(&block).unwrap().position;
-    assert!(moved_to > position && modules.records()[moved_to as usize] == record);
+    assert!(moved_to > position && Record::read(modules.storage.disk_mut(), moved_to) == Some(record));
 
     modules.outbox.take();
     modules.with_storage(Storage::advance_repair);

@@ -1,9 +1,7 @@
 //! A validator's modules with nothing to route between them, for the tests of those that read or change several.
 
-use std::collections::BTreeSet;
-
-use bytes::Bytes;
-use chimera_types::{Damage, Disk, Hash, Position};
+use chimera_types::testing::MemoryDisk;
+use chimera_types::{Disk, Hash};
 
 use super::{A, B, Forest, Stub, context};
 use crate::acceptor::Acceptor;
@@ -28,46 +26,6 @@ use crate::sync::{Ancestry, Fetcher};
 use crate::wal::Survey;
 use crate::{Record, Standing};
 
-/// A disk that keeps only records.
-#[derive(Default)]
-pub(crate) struct Log {
-    records: Vec<Bytes>,
-    pub damage: Damage,
-}
-
-impl Disk for Log {
-    fn recovered(&mut self) -> Vec<Position> {
-        (0..self.records.len() as Position).collect()
-    }
-
-    fn take_damage(&mut self) -> Damage {
-        std::mem::take(&mut self.damage)
-    }
-
-    fn append(&mut self, record: Bytes) -> Position {
-        self.records.push(record);
-        self.records.len() as Position - 1
-    }
-
-    fn read(&mut self, position: Position) -> Option<Bytes> {
-        self.records.get(position as usize).cloned()
-    }
-
-    fn drop_before(&mut self, _: Position) {}
-
-    fn put_piece(&mut self, _: Hash, _: Bytes) {}
-
-    fn has_piece(&mut self, _: &Hash) -> bool {
-        false
-    }
-
-    fn piece(&mut self, _: &Hash) -> Option<Bytes> {
-        None
-    }
-
-    fn keep_pieces(&mut self, _: BTreeSet<Hash>) {}
-}
-
 pub(crate) struct Modules {
     pub cx: Context,
     pub outbox: Outbox,
@@ -87,7 +45,7 @@ pub(crate) struct Modules {
     pub penalties: Penalties,
     pub quota: Quota,
     pub rejoin: Rejoin,
-    pub storage: Storage<Log>,
+    pub storage: Storage<MemoryDisk>,
     pub voter: Voter,
 }
 
@@ -100,7 +58,7 @@ impl Modules {
             tip = forest.joint(tip, cx.now.wall_ms);
             tip
         });
-        let mut storage = Storage::new(Log::default(), &Survey::default());
+        let mut storage = Storage::new(MemoryDisk::default(), &Survey::default());
         storage.end_replay();
         let modules = Modules {
             outbox: Outbox::default(),
@@ -132,7 +90,7 @@ impl Modules {
         disk.recovered().into_iter().filter_map(|position| Record::read(disk, position)).collect()
     }
 
-    pub fn with_storage(&mut self, step: impl FnOnce(&mut Storage<Log>, &mut Surroundings)) {
+    pub fn with_storage(&mut self, step: impl FnOnce(&mut Storage<MemoryDisk>, &mut Surroundings)) {
         let Modules { storage, cx, voter, rejoin, pacemaker, detector, outbox, app, chain, fetcher, .. } = self;
         let (ancestry, penalties, has_started) = (&mut self.ancestry, &mut self.penalties, true);
         #[rustfmt::skip]

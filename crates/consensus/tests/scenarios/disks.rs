@@ -4,7 +4,7 @@ use chimera_consensus::{Message, Note, OpenError, Record, Repairs};
 use chimera_types::{Disk, Hash, Height, Kind};
 
 use crate::cluster::{A, Cluster, GATEWAY, set};
-use crate::fakes::{Command, Flaw, MemoryDisk};
+use crate::fakes::{Command, Flaw, MemoryDisk, Records};
 use crate::is_ready;
 
 /// Both ledgers have the same four validators.

@@ -1,84 +1,28 @@
-//! A disk in memory, and an application that only lists what it has executed.
+//! An application that only lists what it has executed, and ways to look into a disk.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_consensus::Record;
+pub use chimera_types::testing::MemoryDisk;
 use chimera_types::*;
 
-#[derive(Default, Clone)]
-pub struct Stored {
-    records: Vec<Bytes>,
-    first: Position,
-    pieces: BTreeMap<Hash, Bytes>,
-    unreadable: BTreeSet<Position>,
-    unreported: Damage,
+pub trait Records {
+    fn find(&mut self, is_it: impl Fn(&Record) -> bool) -> Vec<Position>;
+
+    fn lose_records(&mut self, is_it: impl Fn(&Record) -> bool);
 }
 
-#[derive(Default, Clone)]
-pub struct MemoryDisk(pub Rc<RefCell<Stored>>);
-
-impl MemoryDisk {
-    pub fn copy(&self) -> MemoryDisk {
-        MemoryDisk(Rc::new(self.0.borrow().clone().into()))
-    }
-
-    pub fn lose_piece(&self, hash: &Hash) {
-        self.0.borrow_mut().pieces.remove(hash);
-    }
-
-    pub fn find(&mut self, is_it: impl Fn(&Record) -> bool) -> Vec<Position> {
+impl Records for MemoryDisk {
+    fn find(&mut self, is_it: impl Fn(&Record) -> bool) -> Vec<Position> {
         self.recovered().into_iter().filter(|&at| Record::read(self, at).is_some_and(|record| is_it(&record))).collect()
     }
 
-    /// The damage is reported once, as by a scrub.
-    pub fn lose_records(&mut self, is_it: impl Fn(&Record) -> bool) {
+    fn lose_records(&mut self, is_it: impl Fn(&Record) -> bool) {
         let hit = self.find(is_it);
         assert!(!hit.is_empty());
-        let mut stored = self.0.borrow_mut();
-        stored.unreported.gaps.extend(hit.iter().map(|&at| at..at + 1));
-        stored.unreadable.extend(hit);
-    }
-
-    pub fn bytes(&self) -> usize {
-        let stored = self.0.borrow();
-        stored.records[stored.first as usize..].iter().map(Bytes::len).sum()
-    }
-}
-
-impl Disk for MemoryDisk {
-    fn recovered(&mut self) -> Vec<Position> {
-        (self.0.borrow().first..self.0.borrow().records.len() as Position).collect()
-    }
-    fn take_damage(&mut self) -> Damage {
-        std::mem::take(&mut self.0.borrow_mut().unreported)
-    }
-    fn append(&mut self, record: Bytes) -> Position {
-        self.0.borrow_mut().records.push(record);
-        self.0.borrow().records.len() as Position - 1
-    }
-    fn read(&mut self, position: Position) -> Option<Bytes> {
-        let Stored { records, first, unreadable, .. } = &*self.0.borrow();
-        records.get(position as usize).filter(|_| position >= *first && !unreadable.contains(&position)).cloned()
-    }
-    fn drop_before(&mut self, position: Position) {
-        self.0.borrow_mut().first = position;
-    }
-    fn put_piece(&mut self, hash: Hash, piece: Bytes) {
-        self.0.borrow_mut().pieces.insert(hash, piece);
-    }
-    fn has_piece(&mut self, hash: &Hash) -> bool {
-        self.0.borrow().pieces.contains_key(hash)
-    }
-    fn piece(&mut self, hash: &Hash) -> Option<Bytes> {
-        self.0.borrow().pieces.get(hash).cloned()
-    }
-    fn keep_pieces(&mut self, keep: BTreeSet<Hash>) {
-        self.0.borrow_mut().pieces.retain(|hash, _| keep.contains(hash));
+        hit.into_iter().for_each(|position| self.lose_record(position));
     }
 }
 

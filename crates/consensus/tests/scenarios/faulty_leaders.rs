@@ -10,7 +10,7 @@ use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
 use crate::disjoint;
-use crate::fakes::{Command, Tape};
+use crate::fakes::{Command, Records, Tape};
 
 const TOLERANCE: i64 = CLOCK_TOLERANCE_MS as i64;
 const HOUR_MS: i64 = 3_600_000;

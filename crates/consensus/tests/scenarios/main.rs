@@ -216,10 +216,10 @@ fn a_restarted_validator_waits_for_fewer_slow_blocks_than_it_sits_out() {
 #[test]
 fn an_old_disk_is_noticed_and_never_trusted() {
     let mut cluster = disjoint();
-    let copy = cluster.disks[1].0.borrow().clone();
+    let copy = cluster.disks[1].copy();
     cluster.load(300, |_, _| {});
     [1, 2].into_iter().for_each(|index| cluster.kill(index));
-    *cluster.disks[1].0.borrow_mut() = copy;
+    cluster.disks[1].roll_back_to(&copy);
     cluster.start(1);
     cluster.run(8_000);
     assert!(cluster.notes.contains(&(1, Note::RolledBack)));
