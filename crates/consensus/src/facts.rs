@@ -154,7 +154,7 @@ impl Facts<'_> {
             rests: self.overlay.rests(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
-            too_old_since: self.offers.too_old_since(&ballot),
+            refusing_since: self.offers.refusing_since(&ballot),
             restarted: is_ready && self.voter.is_spent(ledger, &ballot),
             lag: self.lag(ledger),
             shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),

@@ -99,10 +99,13 @@ impl Offers {
         }
     }
 
-    /// Since when a ballot's blocks have been refused because they, or an undecided ancestor, came too late.
-    pub fn too_old_since(&self, ballot: &Ballot) -> Option<Duration> {
+    /// Since when a ballot's blocks have been refused for a reason that waiting won't mend: they or an undecided
+    /// ancestor came too late, or they fork from what is decided.
+    pub fn refusing_since(&self, ballot: &Ballot) -> Option<Duration> {
         let refusals = self.sides[&ballot.sets[0].ledger].waiting.iter().filter_map(|o| self.refused.get(&o.block));
-        refusals.filter(|(reason, _)| *reason == VoteRefusal::TimeBehind).map(|&(_, since)| since).min()
+        let lasting =
+            refusals.filter(|(reason, _)| matches!(reason, VoteRefusal::TimeBehind | VoteRefusal::ForksFromDecided));
+        lasting.map(|&(_, since)| since).min()
     }
 
     pub fn sweep_refusals(&mut self) {

@@ -149,8 +149,8 @@ pub enum TimeoutReason {
     NoProgress,
     #[error("an entry is ignored")]
     EntryOmitted,
-    #[error("the leader's blocks are too old to vote for")]
-    BlocksTooOld,
+    #[error("the leader's blocks are too old, or on a dead fork")]
+    BlocksRefused,
     #[error("a partner has no quorum present")]
     PartnerAbsent,
     #[error("a partner has left the ballot")]

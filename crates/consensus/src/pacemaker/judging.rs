@@ -100,10 +100,10 @@ impl Pacemaker {
             ),
             // Unless others have made a polka of them, only a new leader's blocks will do, however slow everyone is.
             (
-                situation.too_old_since.is_some_and(|since| {
+                situation.refusing_since.is_some_and(|since| {
                     now >= since.max(pace.history.progressed_at) + progress_deadline(cx.config.timing.timeout)
                 }),
-                TimeoutReason::BlocksTooOld,
+                TimeoutReason::BlocksRefused,
             ),
             (self.has_lost_partner(cx, detector, ledger), TimeoutReason::PartnerAbsent),
             (apart, TimeoutReason::PartnerLeft),

@@ -50,8 +50,8 @@ pub(crate) struct Situation {
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
-    /// Since when this validator has refused the leader's blocks, because a stall has made them too old.
-    pub too_old_since: Option<Duration>,
+    /// Since when this validator has refused the leader's blocks as too old, or as on a dead fork.
+    pub refusing_since: Option<Duration>,
     /// This validator has come back on the strength of its log, and may not vote again in the view.
     pub restarted: bool,
     /// How late this validator is sent blocks, as a standby.

@@ -156,14 +156,14 @@ fn a_validator_that_could_not_vote_in_a_term_does_not_ask_for_one() {
 
 #[test]
 fn its_own_stall_is_not_held_against_the_leader_unless_it_has_made_the_blocks_too_old() {
-    for (is_too_old, reasons) in [(false, &[][..]), (true, &[TimeoutReason::BlocksTooOld])] {
+    for (is_too_old, reasons) in [(false, &[][..]), (true, &[TimeoutReason::BlocksRefused])] {
         let mut bench = Bench::new();
         bench.situation.undecided = true;
         bench.run(10);
         bench.detector.expect_turn(&bench.cx, bench.cx.now.monotonic);
         bench.cx.now.monotonic += Duration::from_secs(6);
         bench.detector.on_clock(&bench.cx);
-        bench.situation.too_old_since = is_too_old.then_some(bench.cx.now.monotonic);
+        bench.situation.refusing_since = is_too_old.then_some(bench.cx.now.monotonic);
         bench.run(800);
         assert_eq!(bench.reasons, reasons);
     }
