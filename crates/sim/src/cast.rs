@@ -9,6 +9,7 @@ use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::dice::Dice;
+use crate::joining::Newcomer;
 use crate::theme::Theme;
 
 /// A validator's position in the cast, and that of its first process in the world.
@@ -79,6 +80,8 @@ pub struct Cast {
     pub adversaries: BTreeMap<ValidatorId, Adversary>,
     /// A ledger whose quorum is Byzantine. Nothing is promised about it, and P6 to the others.
     pub rogue: Option<LedgerId>,
+    /// A ledger that has yet to join.
+    pub newcomer: Option<Newcomer>,
 }
 
 enum Villainy {
@@ -88,8 +91,8 @@ enum Villainy {
 }
 
 impl Cast {
-    pub fn draw(dice: &mut Dice, theme: Theme) -> Cast {
-        let ledgers = if dice.percent(82) { 2 } else { 3 };
+    pub fn draw(dice: &mut Dice, theme: Theme, has_newcomer: bool) -> Cast {
+        let ledgers = if !has_newcomer && dice.percent(82) { 2 } else { 3 };
         // A ledger can be wholly Byzantine only if it shares little.
         let (villainy, shared) = match (theme, dice.below(100)) {
             (Theme::Sabotage { .. }, _) => (Villainy::Ledger, &[0, 0, 1][..]),
@@ -103,14 +106,17 @@ impl Cast {
         let weights = draw_weights(dice, ledgers, shared, skewed);
         let regions = 1 + dice.below(REGIONS.len());
         let cards: Vec<_> = (0..weights[0].len()).map(|id| KEYS.cards[id][dice.below(regions)].clone()).collect();
-        let genesis = genesis(dice, &cards, &weights);
+        let mut genesis = genesis(dice, &cards, &weights);
+        let newcomer = genesis.ledgers.pop_if(|_| has_newcomer);
+        genesis.partitions.retain(|members| members.iter().all(|&ledger| usize::from(ledger) < genesis.ledgers.len()));
         let network = Network::with_scheme(genesis, Scheme::Simulated).expect("the drawn genesis is well formed");
-        let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None };
+        let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None, newcomer: None };
         match villainy {
             Villainy::None => {}
             Villainy::WithinBounds => cast.corrupt_within_bounds(dice, theme),
-            Villainy::Ledger => cast.corrupt_a_ledger(dice, theme),
+            Villainy::Ledger => cast.corrupt_a_ledger(dice, theme, has_newcomer),
         }
+        cast.newcomer = newcomer.and_then(|ledger| Some(Newcomer { ledger, weights: cast.weights.pop()? }));
         cast
     }
 
@@ -156,8 +162,8 @@ impl Cast {
         }
     }
 
-    fn corrupt_a_ledger(&mut self, dice: &mut Dice, theme: Theme) {
-        let rogue = dice.below(self.weights.len());
+    fn corrupt_a_ledger(&mut self, dice: &mut Dice, theme: Theme, is_last: bool) {
+        let rogue = if is_last { self.weights.len() - 1 } else { dice.below(self.weights.len()) };
         let adversary = dice.pick(&[Adversary::Twin, Adversary::Equivocator]);
         let adversary = if theme != Theme::Chance || dice.percent(40) { Adversary::Saboteur } else { adversary };
         let mut candidates: Vec<_> = (0..self.cards.len()).filter(|&id| self.weights[rogue][id] > 0).collect();

@@ -52,19 +52,31 @@ pub struct Chains {
 
 impl Chains {
     pub fn new(cast: &Cast) -> Chains {
-        let network = &cast.network;
-        let origin = |partition| Chain { tip: (0, network.origin(partition)), epoch: 0, seen: 0 };
-        let sides = network.partitions().flat_map(|p| network.ledgers_of(p).iter().map(move |&ledger| (p, ledger)));
-        Chains {
+        let mut chains = Chains {
             blocks: BTreeMap::new(),
             wrong_blocks: BTreeSet::new(),
-            chains: sides.map(|side| (side, origin(side.0))).collect(),
-            weights: cast.ledgers().map(|ledger| SetId { ledger, epoch: 0 }).zip(cast.weights.clone()).collect(),
-            latest: cast.ledgers().map(|ledger| network.ledger(ledger).set.clone()).collect(),
+            chains: BTreeMap::new(),
+            weights: BTreeMap::new(),
+            latest: Vec::new(),
             one_bs: BTreeMap::new(),
             two_as: BTreeMap::new(),
             assured: BTreeSet::new(),
             snapshots: BTreeMap::new(),
+        };
+        cast.network.partitions().for_each(|partition| chains.add(cast, partition));
+        chains
+    }
+
+    /// Begins a partition's chains, and takes in the ledgers that are new.
+    pub fn add(&mut self, cast: &Cast, partition: PartitionId) {
+        let network = &cast.network;
+        for &ledger in network.ledgers_of(partition) {
+            let epoch = network.first_set(partition, ledger).id.epoch;
+            self.chains.insert((partition, ledger), Chain { tip: (0, network.origin(partition)), epoch, seen: 0 });
+        }
+        for ledger in &network.ledgers()[self.latest.len()..] {
+            self.weights.insert(ledger.set.id, cast.weights_of(&ledger.set));
+            self.latest.push(ledger.set.clone());
         }
     }
 

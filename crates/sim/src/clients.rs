@@ -1,11 +1,15 @@
 //! Sends operations through the gateways until each has a verified answer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Command};
-use chimera_ops::{Advice, Assurance, Author, BatchSigner, Move, Operation, Place, Reason, Receipt, Withdraw};
-use chimera_types::{Entry, Hash, LedgerId, PartitionId};
+use chimera_ops::{
+    Advice, Assurance, Author, BatchSigner, Move, Operation, Outcome, Place, ProvenBlock, Reason, Receipt, VerifyError,
+    Withdraw,
+};
+use chimera_types::{Entry, Handover, Hash, LedgerId, Network, PartitionId, Sets};
 
 use crate::ageing::BALLAST;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
@@ -33,6 +37,8 @@ pub struct Clients {
     signers: BTreeMap<(Seat, String, usize), BatchSigner>,
     /// For each partition, the key that was answered last and the place in its token.
     pub tokens: BTreeMap<PartitionId, (String, Place)>,
+    /// By key, each approval's outcome and the handovers that its gateway knew.
+    pub approvals: BTreeMap<String, (Outcome, Vec<Arc<Handover>>)>,
     /// The last batch that each partition's gateway refused to send, for a Byzantine leader to order.
     pub refused: BTreeMap<PartitionId, Entry>,
 }
@@ -42,6 +48,12 @@ pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Re
     let all = (0..).map_while(move |command| receipts.receipt(entry, command));
     all.take_while(|receipt| !receipt.leaf.key.to_string().starts_with(BALLAST))
         .filter(|receipt| !receipt.leaf.is_put_off() && !is_pull(&receipt.leaf))
+}
+
+/// `sets` may be from before the network grew.
+fn verify(network: &Network, outcome: &Outcome, operation: &Operation, sets: &Sets) -> Result<(), VerifyError> {
+    let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
+    ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check_in(network, outcome, Some(operation).into())
 }
 
 impl Clients {
@@ -209,9 +221,12 @@ impl World {
             ensure!(decided.contains(leaf), "P1: {key} got {leaf:?}, and the ledgers decided {decided:?}");
             let proof = replica.proof(&hash).map(Into::into);
             let outcome = receipt.outcome(&self.network, &order.operation, None, Assurance::Full, proof);
-            chimera_ops::verify(&outcome, Some(&order.operation), replica.sets())
+            verify(&self.network, &outcome, &order.operation, replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
             (order.answered, order.is_unsettled) = (true, false);
+            if matches!(order.operation, Operation::Approve(_)) {
+                self.clients.approvals.insert(key.clone(), (outcome.clone(), replica.sets().history()));
+            }
             let places = outcome.token.and_then(|token| token.places(&self.network).ok());
             let place = places.and_then(|places| places.first().copied()).ok_or("P4: an answer has no valid token")?;
             self.clients.tokens.insert(seat.partition, (key, place));

@@ -73,7 +73,7 @@ pub struct Storm {
     /// The same for the next burst of a flooder.
     pub flood_at: Micros,
     /// A process's disks at some earlier time, and whether they had been tampered with.
-    backups: Vec<(ProcessId, Vec<MemoryDirectory>, bool)>,
+    pub backups: Vec<(ProcessId, Vec<MemoryDirectory>, bool)>,
 }
 
 impl Storm {

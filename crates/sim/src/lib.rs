@@ -17,6 +17,7 @@ mod faults;
 mod flood;
 mod forgery;
 mod gluttony;
+mod joining;
 mod meddling;
 mod privacy;
 mod process;
@@ -37,6 +38,7 @@ mod workload;
 mod world;
 
 pub use coverage::{Coverage, Path};
+pub use joining::JOINING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
 
 /// A broken promise, in words.

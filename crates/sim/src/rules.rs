@@ -76,6 +76,7 @@ pub struct Deed {
     pub confirms: Vec<Unit>,
 }
 
+#[derive(Default)]
 pub struct Rules {
     /// For each ledger, oldest first.
     versions: Vec<Vec<Version>>,
@@ -89,7 +90,14 @@ pub struct Rules {
 
 impl Rules {
     pub fn new(network: &Network) -> Rules {
-        let ledgers = &network.genesis().ledgers;
+        let mut rules = Rules::default();
+        rules.add_ledgers(network);
+        rules
+    }
+
+    /// Takes in the ledgers that are new.
+    pub fn add_ledgers(&mut self, network: &Network) {
+        let ledgers = &network.ledgers()[self.versions.len()..];
         let account = |identity| Account { identities: vec![identity], ..Account::default() };
         let first = |ledger: &chimera_types::Ledger| Version {
             operators: vec![ledger.operator],
@@ -100,12 +108,8 @@ impl Rules {
             shares: false,
             sent: Vec::new(),
         };
-        Rules {
-            versions: ledgers.iter().map(|ledger| vec![first(ledger)]).collect(),
-            policies: ledgers.iter().map(|l| (l.set.id, (l.set.min_margin, l.set.require_overlap))).collect(),
-            arrivals: BTreeMap::new(),
-            deeds: Vec::new(),
-        }
+        self.versions.extend(ledgers.iter().map(|ledger| vec![first(ledger)]));
+        self.policies.extend(ledgers.iter().map(|l| (l.set.id, (l.set.min_margin, l.set.require_overlap))));
     }
 
     fn latest(&self, ledger: LedgerId) -> &Version {

@@ -26,6 +26,9 @@ impl World {
         self.order_stock();
         self.rage(10 * SECOND)?;
         self.heal()?;
+        if let Some(newcomer) = self.cast.newcomer.take() {
+            self.admit_the_newcomer(newcomer)?;
+        }
         if self.cast.rogue.is_some() || self.dice.percent(30) {
             self.survive_an_outage()?;
             self.heal()?;
@@ -151,7 +154,7 @@ impl World {
         self.await_whole_disks(&Vec::from_iter(seats))
     }
 
-    fn rage(&mut self, longest: Micros) -> Verdict {
+    pub fn rage(&mut self, longest: Micros) -> Verdict {
         self.storm.begin(self.now, self.dice.within(2 * SECOND..longest));
         let order_gap = self.dice.pick(&[40 * MS, 100 * MS, 300 * MS]);
         let mut strike_at = self.now + self.dice.within(0..SECOND);

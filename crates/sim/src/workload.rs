@@ -45,12 +45,14 @@ impl World {
     pub fn order_stock(&mut self) {
         self.order_first_rules();
         for ledger in self.cast.ledgers() {
-            for partition in self.partitions_of(ledger) {
-                let units = format!("{}-{}", stock_of(partition).start(), stock_of(partition).end());
-                let ((key, ledger, partition), pools) = (self.names(ledger, partition), POOLS.map(String::from).into());
-                self.order(Operation::Stock(Stock { key, ledger, pool: None, pools, units, partition }));
-            }
+            self.partitions_of(ledger).into_iter().for_each(|partition| self.order_stock_in(ledger, partition));
         }
+    }
+
+    pub fn order_stock_in(&mut self, ledger: LedgerId, partition: PartitionId) {
+        let units = format!("{}-{}", stock_of(partition).start(), stock_of(partition).end());
+        let ((key, ledger, partition), pools) = (self.names(ledger, partition), POOLS.map(String::from).into());
+        self.order(Operation::Stock(Stock { key, ledger, pool: None, pools, units, partition }));
     }
 
     /// Shared partitions get most of the traffic.

@@ -93,7 +93,7 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
         let theme = Theme::of(seed);
-        let cast = Cast::draw(&mut dice, theme);
+        let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS);
         World {
             network: cast.network.clone(),
             timing: Timing {

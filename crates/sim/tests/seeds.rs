@@ -1,4 +1,4 @@
-use chimera_sim::{run, survey};
+use chimera_sim::{JOINING_SEEDS, Path, run, survey};
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
@@ -17,4 +17,12 @@ fn a_seed_gives_the_same_run_twice_and_another_seed_does_not() {
     let first = runs();
     assert_eq!(first, runs());
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+#[test]
+fn a_ledger_joins_and_the_others_keep_their_promises_even_if_it_is_byzantine() {
+    let survey = survey(JOINING_SEEDS..JOINING_SEEDS + 16, 2, |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(survey.coverage.count(Path::PartnerForked) + survey.coverage.count(Path::RivalSets) > 0);
 }
