@@ -1,6 +1,8 @@
 """Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
 
-python book.py DIR
+python book.py DIR [LEDGER]
+
+The seat is that ledger's, by default rail's. It may have joined since the genesis.
 """
 
 import json
@@ -15,9 +17,10 @@ localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
 genesis = json.loads(Path(localnet["genesis"]).read_bytes())
 gateways = [gateway["url"] for gateway in localnet["gateways"]]
 
-key, partition = str(uuid.uuid4()), "hotel+rail"
+carrier = sys.argv[2] if len(sys.argv) > 2 else "rail"
+key, partition = str(uuid.uuid4()), "+".join(sorted([carrier, "hotel"]))
 legs: list[Leg] = []
-for ledger, pool in [("rail", f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
+for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
     with Client(genesis, gateways, localnet["operator_tokens"][ledger]) as operator:
         operator.send(
             {"op": "stock", "key": key, "ledger": ledger, "pool": pool, "units": "0-9", "partition": partition}

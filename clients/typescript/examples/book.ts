@@ -1,6 +1,8 @@
 // Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
 //
-// npm run build && node dist/examples/book.js DIR
+// npm run build && node dist/examples/book.js DIR [LEDGER]
+//
+// The seat is that ledger's, by default rail's. It may have joined since the genesis.
 
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -10,9 +12,10 @@ const localnet = JSON.parse(readFileSync(`${process.argv[2]}/localnet.json`, "ut
 const genesis = JSON.parse(readFileSync(localnet.genesis, "utf8"));
 const gateways: string[] = localnet.gateways.map((gateway: { url: string }) => gateway.url);
 
-const [key, partition] = [randomUUID(), "hotel+rail"];
+const carrier = process.argv[3] ?? "rail";
+const [key, partition] = [randomUUID(), [carrier, "hotel"].sort().join("+")];
 const legs: Leg[] = [];
-for (const [ledger, pool] of Object.entries({ rail: `Wien-Graz/${key}`, hotel: `Graz/Double/${key}` })) {
+for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hotel: `Graz/Double/${key}` })) {
   const operator = new Client({ genesis, gateways, token: localnet.operator_tokens[ledger] });
   await operator.send({ op: "stock", key, ledger, pool, units: "0-9", partition });
   legs.push({ ledger, pools: [pool], count: 1 });

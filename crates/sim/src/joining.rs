@@ -100,6 +100,7 @@ impl World {
         }
         for process in &mut self.processes {
             grow(&mut process.disks, process.validator.is_some());
+            process.handovers.push(Arc::default());
             let began_with_it =
                 |ledger: &&_| network.first_set(partition, **ledger).weight_of(&process.secret.identity()) > 0;
             process.joined.extend(network.ledgers_of(partition).iter().filter(began_with_it));

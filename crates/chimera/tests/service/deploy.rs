@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -20,21 +21,43 @@ fn lists(yaml: &str, key: &str) -> Vec<Vec<String>> {
     lists.map(|list| list.split(", ").map(|word| word.trim_matches('"').into()).collect()).collect()
 }
 
+/// With its default settings, and its files in `home`.
+fn start_nginx(home: &Path, proxy: SocketAddr, gateway: &str) -> Guard {
+    let scratch =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path nginx-{kind};"));
+    let server = format!("server {{ listen {proxy}; location / {{ proxy_pass {gateway}; }} }}");
+    let process = "user root; daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}";
+    let config = format!("{process} http {{ access_log access.log; {} {server} }}", scratch.concat());
+    std::fs::write(home.join("nginx.conf"), config).unwrap();
+    let nginx = Command::new("nginx").arg("-p").arg(home).args(["-e", "nginx.log", "-c", "nginx.conf"]).spawn();
+    let nginx = Guard(nginx.unwrap());
+    eventually("nginx", || TcpStream::connect(proxy).ok());
+    nginx
+}
+
+#[test]
+#[ignore = "needs nginx"]
+fn the_load_generator_works_behind_nginx_with_its_defaults() {
+    let (net, [port]) = (Net::up(&[]), free_ports());
+    let (manifest, proxy) = (net.manifest(), SocketAddr::from(([127, 0, 0, 1], port)));
+    let _nginx = start_nginx(net.home.path(), proxy, &manifest.gateways[0].url);
+    let tokens: Vec<_> = manifest.operator_tokens.iter().map(|(ledger, token)| format!("{ledger}={token}")).collect();
+    let load = "bench --workload holiday --rate 300 --seconds 3 --history history --report report";
+    let network = format!("--gateway us-east=http://{proxy} --genesis net/genesis.json --token {}", manifest.token);
+    run(net.home.path(), format!("{load} {network} --operator-token {}", tokens.join(",")).split(' ')).ok();
+    run(net.home.path(), ["check", "history"]).ok();
+    let report: Value = serde_json::from_slice(&std::fs::read(net.path("report")).unwrap()).unwrap();
+    let tags = report["by_tag"].as_object().unwrap();
+    assert!(!tags.is_empty() && tags.values().all(|figures| figures["missed"] == 0), "{report}");
+    assert!(!std::fs::read_to_string(net.path("nginx.log")).unwrap().contains("[error]"));
+}
+
 #[test]
 #[ignore = "needs nginx"]
 fn every_command_works_behind_nginx_with_its_defaults() {
-    let mut site = Site::up(&["a"]);
-    let (proxy, gateway) = (SocketAddr::from((site.host, 18_080)), site.api(GATEWAY));
-    let scratch =
-        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path nginx-{kind};"));
-    let server = format!("server {{ listen {proxy}; location / {{ proxy_pass http://{gateway}; }} }}");
-    let process = "user root; daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}";
-    site.write("nginx.conf", format!("{process} http {{ access_log access.log; {} {server} }}", scratch.concat()));
-    site.spawn(
-        "nginx",
-        Command::new("nginx").arg("-p").arg(site.path("")).args(["-e", "nginx.log", "-c", "nginx.conf"]),
-    );
-    eventually("nginx", || TcpStream::connect(proxy).ok());
+    let site = Site::up(&["a"]);
+    let proxy = SocketAddr::from((site.host, 18_080));
+    let _nginx = start_nginx(&site.path(""), proxy, &format!("http://{}", site.api(GATEWAY)));
 
     // Several times the body that nginx takes.
     let name = |number: u32| format!("A hotel with a long name/a room with a long name/{number:05}");

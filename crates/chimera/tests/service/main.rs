@@ -7,6 +7,7 @@ mod deploy;
 mod first_start;
 mod handovers;
 mod health;
+mod joining;
 mod operators;
 mod processes;
 mod recovery;

@@ -1,0 +1,89 @@
+//! A ledger joins a network whose parties each use their own key, and pass files between them.
+
+use serde_json::Value;
+
+use crate::site::*;
+
+fn approve_by_all(site: &Site, file: &str, ledgers: &[&str], flags: &str) {
+    for ledger in ledgers {
+        site.run(ledger, &format!("directory approve {file} --ledger {ledger}{flags}")).ok();
+    }
+}
+
+fn install(site: &Site, files: &str) -> crate::common::Ran {
+    site.local(&format!("directory install {files} --genesis genesis.json"))
+}
+
+#[test]
+fn a_ledger_joins_once_every_ledger_has_approved() {
+    let mut site = Site::up(&["a"]);
+    site.local("keygen operator ferry").ok();
+    site.local("keygen operator bus").ok();
+    site.configure_validator("f", "ferry");
+    let propose = |site: &Site, ledger: &str, out: &str| {
+        let cards = format!("--cards f.card.json --cards {ledger}.operator.card.json");
+        site.run("account", &format!("ledger add {ledger} f=1 a=1 {cards} --out {out}")).ok();
+    };
+    site.run("account", "ledger add ferry f=1 --cards f.card.json").fails_with("no card for the operator of ferry");
+
+    // A proposal with retired validators is refused.
+    propose(&site, "ferry", "stale.json");
+    site.run("hotel", "validators set --ledger hotel a=2").ok();
+    assert!(site.run("hotel", "directory approve stale.json --ledger hotel").exits(3).out.contains("Make it anew"));
+
+    // Two ledgers try to join at once, and each gets one approval.
+    propose(&site, "ferry", "ferry.json");
+    propose(&site, "bus", "bus.json");
+    site.write("copy.json", site.read("ferry.json"));
+    approve_by_all(&site, "ferry.json", &["hotel"], "");
+    approve_by_all(&site, "bus.json", &["rail"], "");
+    site.run("hotel", "directory approve ferry.json --ledger rail").exits(1);
+    site.run("rail", "directory approve copy.json --ledger rail").exits(3);
+    install(&site, "ferry.json").fails_with("lacks the approval of rail");
+    install(&site, "ferry.json bus.json").fails_with("rival");
+    let [mut forged, bus] =
+        ["ferry.json", "bus.json"].map(|file| serde_json::from_str::<Value>(&site.read(file)).unwrap());
+    forged["approvals"]["rail"] = bus["approvals"]["rail"].clone();
+    site.write("forged.json", forged.to_string());
+    install(&site, "forged.json").fails_with("the approval of rail is not valid");
+    assert!(!site.path("directory.json").exists());
+
+    approve_by_all(&site, "copy.json", &["rail"], " --replace");
+    let config = site.read("gateway.gateway.toml");
+    site.write(
+        "gateway.gateway.toml",
+        config.replace("[operator_keys]", "[operator_keys]\nferry = 'ferry.operator.key'"),
+    );
+    install(&site, "ferry.json copy.json").ok();
+    site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
+    site.local("validator init --config f.validator.toml").ok();
+    site.start("f");
+    site.await_ready("f");
+
+    // The newcomer hasn't admitted the marketplace, whose gateway goes on serving.
+    site.await_log(GATEWAY, "ferry does not admit");
+    assert_eq!(site.get(GATEWAY, "/readyz").unwrap().0, 200);
+    site.book("meanwhile");
+    site.run("ferry", "account admit marketplace --ledger ferry --card ../keys/marketplace.account.card.json").ok();
+
+    site.run("ferry", "partition add ferry+hotel").ok();
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
+    install(&site, "ferry+hotel.proposal.json").ok();
+    site.await_log(GATEWAY, "ferry+hotel");
+    site.write("ferry.csv", "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel");
+    site.run("ferry", "stock import ferry.csv").ok();
+    site.run("hotel", "move --ledger hotel room --count 5 --from hotel+rail --to ferry+hotel").ok();
+    site.run("account", "book ferry:deck hotel:room").ok();
+
+    // A process never forgets an addition in silence, and a gateway can give the directory back.
+    site.kill("f");
+    std::fs::create_dir(site.path("elsewhere")).unwrap();
+    site.write("elsewhere/genesis.json", site.read("genesis.json"));
+    let fetch = format!("--url http://{} --token-file ../account.token", site.api(GATEWAY));
+    site.local(&format!("directory install --genesis elsewhere/genesis.json {fetch}")).ok();
+    assert_eq!(site.read("elsewhere/directory.json"), site.read("directory.json"));
+    site.kill("a");
+    site.write("tokens.toml", "");
+    std::fs::remove_file(site.path("directory.json")).unwrap();
+    site.local("validator --config a.validator.toml").fails_with("which directory.json beside the genesis lacks");
+}
