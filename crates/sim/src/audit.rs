@@ -199,7 +199,14 @@ impl World {
         for (pool, name) in POOLS.iter().enumerate() {
             let view = replica.app().read_pool(View::Decided, ledger, name);
             let retired = self.rules.retired_ms(ledger, pool).is_some();
-            ensure!(view.retired == retired, "{seat:?} shows ledger {ledger}'s {name} as retired: {}", view.retired);
+            // A partition isn't told of what was retired before it joined, and gets no unit of that.
+            let is_unheard_of = self.network.addition_of(seat.partition).is_some()
+                && [&view.free, &view.booked, &view.pending, &view.closed].iter().all(|units| units.is_empty());
+            ensure!(
+                view.retired == retired || (retired && is_unheard_of),
+                "{seat:?} shows ledger {ledger}'s {name} as retired: {}",
+                view.retired
+            );
             let shown: Units =
                 [view.free, view.booked, view.pending, view.closed].iter().flat_map(Units::iter).collect();
             let placed = self.books.places.range((ledger, pool, 0)..=(ledger, pool, u16::MAX));

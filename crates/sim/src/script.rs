@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_inventory::{LAPSE_WAIT_MS, View};
-use chimera_ops::{Book, Leg, Operation};
+use chimera_ops::{Author, Book, Leg, Operation};
 use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
 use crate::clients::Order;
@@ -337,8 +337,12 @@ impl World {
     /// The gateways and the ledger's correct validators.
     fn witnesses(&self, partition: PartitionId, ledger: LedgerId) -> Vec<Seat> {
         let weights = self.chains.latest_weights(ledger);
-        let counts =
-            |id: &usize| self.processes[*id].validator.is_none_or(|id| weights[id] > 0 && self.cast.is_correct(id));
+        // A Byzantine newcomer needn't admit any account.
+        let admits_accounts = self.network.addition_of(partition).is_none() || self.is_sound(partition);
+        let counts = |process: &usize| match self.processes[*process].validator {
+            Some(id) => weights[id] > 0 && self.cast.is_correct(id),
+            None => admits_accounts || self.acts_for(*process, &Author::Operator(ledger)),
+        };
         (0..self.processes.len()).filter(counts).map(|process| Seat { process, partition }).collect()
     }
 

@@ -131,7 +131,7 @@ impl World {
 
     fn order_units_out(&mut self, ledger: LedgerId, partition: PartitionId) {
         let others = self.partitions_of(ledger).into_iter().filter(|&other| other != partition);
-        let to = self.network.partition_name(self.dice.any(others).unwrap_or(0)).into();
+        let Some(to) = self.dice.any(others).map(|to| self.network.partition_name(to).into()) else { return };
         let (key, ledger, from) = self.names(ledger, partition);
         let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));
         let operation = match self.dice.percent(85) {
