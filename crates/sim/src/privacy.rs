@@ -42,8 +42,12 @@ impl World {
         let (covers, is_sound) = (replica.app().covers(author), self.is_sound(seat.partition));
         let has_started = self.network.ledgers_of(seat.partition).iter().all(|&ledger| replica.has_started(ledger));
         let is_about_to_refill = !has_started || chimera_node::must_start_afresh(replica);
+        // A partition that was added accepts no key until its base chains have sent them.
+        let awaits_keys = || KEYS.ring(author).iter().all(|key| !replica.app().may_sign(author, &key.identity()));
+        let is_new = || self.network.addition_of(seat.partition).is_some() && (is_about_to_refill || awaits_keys());
         let is_excused = || {
-            !self.acts_for(seat.process, author)
+            is_new()
+                || !self.acts_for(seat.process, author)
                 || !is_sound
                 || self.may_lack_a_key(seat, author, false)
                 || ((process.has_restored || self.may_lack_a_key(seat, author, true)) && is_about_to_refill)

@@ -113,6 +113,20 @@ impl Network {
         Ok(Arc::new(next))
     }
 
+    /// Without what was added after this partition, so that all of its replicas have the same.
+    pub fn as_of(self: &Arc<Network>, partition: PartitionId) -> Arc<Network> {
+        let count = self.genesis.partitions.len().max(usize::from(partition) + 1);
+        if count >= self.partitions.len() {
+            return self.clone();
+        }
+        let mut earlier = Network::clone(self);
+        let later = earlier.additions.split_off(count - self.genesis.partitions.len());
+        earlier.ledgers.truncate(self.ledgers.len() - later.iter().filter(|added| added.newcomer.is_some()).count());
+        earlier.partitions.truncate(count);
+        earlier.partition_names.truncate(count);
+        Arc::new(earlier)
+    }
+
     /// The hash of the last addition, or else of the genesis.
     pub fn head(&self) -> Hash {
         self.additions.last().map_or(self.id, |addition| addition.hash())
