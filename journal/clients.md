@@ -43,6 +43,12 @@ The first measurements, on a shared machine, showed 66 to 143 ms added, and the 
 benchmark also ran the generator before the client, so that it compared two different moments; it now runs beside it. It no longer
 compares medians, which with two partitions of unlike latency jump by 35 ms either way.
 
+## A stream behind a proxy
+
+The load generator's stream stalled behind nginx for the same reason. Finite requests for everyone would have changed what the
+benchmarks measure. So a stream writes nothing until its headers are back, and after 200 ms an empty request races it. If that wins, the
+lines go through the combiner. A wrong verdict costs only some CPU.
+
 ## What callers are told
 
 - **An error after a doubtful attempt becomes `pending`, or is raised.** `overloaded` says that this attempt changed nothing. A caller

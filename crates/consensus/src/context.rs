@@ -20,7 +20,9 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config, now: Now) -> Context {
+    pub fn new(mut config: Config, now: Now) -> Context {
+        // Replicas must agree on who leads, and they learn of later additions at different times.
+        config.network = config.network.as_of(config.partition);
         let me = config.secret.identity();
         Context { members: Membership::new(&config), me, now, config, mirrors: false, load_ratio: 1.0 }
     }
