@@ -205,6 +205,8 @@ impl Hook for Service {
     }
 
     fn collect(&mut self, replica: &mut Replica, now: Now) {
+        // Certificates leave before the replica goes on to its other work.
+        self.outbox.flush();
         self.network = self.router.shared().network();
         self.enter(replica, now).collect();
     }
