@@ -17,7 +17,7 @@ use chimera_types::{
     Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party, Rejection,
 };
 
-pub(crate) use self::queue::Picked;
+pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
 use self::tracked::{Role, Tracked};
 use crate::context::Context;
@@ -323,13 +323,13 @@ impl Mempool {
         cx: &Context,
         ballot: &Ballot,
         vital_only: bool,
-        bytes_aim: usize,
+        aim: Aim,
         ancestors: impl Iterator<Item = &'a Node>,
     ) -> Picked {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
-        self.queue.pick(ballot, vital_only, bytes_aim, cx.now.monotonic)
+        self.queue.pick(ballot, vital_only, aim, cx.now.monotonic)
     }
 
     /// A polka has formed, which shows a leader how well validators keep up.

@@ -13,8 +13,27 @@ use super::{Payer, Usage, cost_of};
 
 /// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
 pub(super) const BLOCK_WORK_AIM: u64 = 60_000;
+/// Where blocks are far apart, the aim is this much for each millisecond between them, up to the second figure. Otherwise
+/// a slower pace, which is meant to leave more time for bookings, would cap their rate.
+const WORK_PER_MS: u64 = 1_200;
+const SLOW_BLOCK_WORK_AIM: u64 = 150_000;
 /// The sender offers an entry again if it still matters.
 const LIFETIME: Duration = Duration::from_secs(5);
+
+/// A block takes no further entry beyond either.
+#[derive(Clone, Copy)]
+pub(crate) struct Aim {
+    bytes: usize,
+    work: u64,
+}
+
+impl Aim {
+    /// For a block that has waited this long for the pace.
+    pub fn new(bytes: usize, pause: Duration) -> Aim {
+        let work = (pause.as_millis() as u64).saturating_mul(WORK_PER_MS);
+        Aim { bytes, work: work.clamp(BLOCK_WORK_AIM, SLOW_BLOCK_WORK_AIM) }
+    }
+}
 
 /// Whose turns an entry takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -190,14 +209,14 @@ impl Queue {
     }
 
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
-    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, bytes_aim: usize, now: Duration) -> Picked {
+    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, aim: Aim, now: Duration) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
             let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
             queue.head_of(flow, ballot, vital_only).map(|head| (flow.served + head.cost(), id, head.hash))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
         let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
-        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < BLOCK_WORK_AIM && bytes < bytes_aim) {
+        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < aim.work && bytes < aim.bytes) {
             let next = &self.entries[&self.by_hash[&hash]];
             (bytes, work) = (bytes + next.bytes, work + next.admission.work);
             if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
@@ -243,7 +262,12 @@ mod tests {
 
     fn block(queue: &mut Queue) -> Vec<[u8; 2]> {
         let names = |entry: Entry| if let Entry::Application(bytes) = entry { [bytes[0], bytes[1]] } else { panic!() };
-        queue.pick(&joint_ballot(0), false, usize::MAX, Duration::ZERO).entries.into_iter().map(names).collect()
+        queue
+            .pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO)
+            .entries
+            .into_iter()
+            .map(names)
+            .collect()
     }
 
     #[test]
@@ -286,10 +310,20 @@ mod tests {
         queue.expedite(&hashes[4], Identity([9; 32]));
         assert!(!queue.has_work_for(&solo_ballot(A, 1), false, Duration::ZERO));
         assert_eq!(
-            queue.pick(&joint_ballot(0), false, usize::MAX, Duration::ZERO).hashes,
+            queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO).hashes,
             [4, 0, 1, 2].map(|index| hashes[index])
         );
         queue.sweep(LIFETIME, &[]);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
+    }
+
+    #[test]
+    fn a_slow_pace_makes_room_for_more_work_up_to_a_limit() {
+        let picked = [0, 50, 100, 10_000].map(|pause_ms| {
+            let (mut queue, aim) = (Queue::default(), Aim::new(usize::MAX, Duration::from_millis(pause_ms)));
+            (0..30).for_each(|_| _ = push(&mut queue, [1, 1], 10_000));
+            queue.pick(&joint_ballot(0), false, aim, Duration::ZERO).entries.len()
+        });
+        assert_eq!(picked, [6, 6, 12, 15]);
     }
 }

@@ -76,7 +76,10 @@ fn a_peers_early_entry_is_screened_once_and_a_full_queue_screens_nothing() {
     assert_eq!(bench.app.screenings, 1 + 100);
     bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, 0));
     assert_eq!(
-        bench.mempool.pick(&bench.cx, &joint_ballot(0), false, usize::MAX, [].into_iter()).entries[0],
+        bench
+            .mempool
+            .pick(&bench.cx, &joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), [].into_iter())
+            .entries[0],
         Stub::batch(2, 0, 100, 0)
     );
 }

@@ -11,7 +11,7 @@ use crate::acceptor::Chains;
 use crate::durations::progress_deadline;
 use crate::executor::Built;
 use crate::facts::{Facts, distinct};
-use crate::mempool::Mempool;
+use crate::mempool::{Aim, Mempool};
 use crate::safety::settling::settleable;
 use crate::safety::tree::Node;
 
@@ -149,10 +149,13 @@ impl Lead {
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
         let bare = content == Content::Nothing || draft.is_merge() || after_merge;
-        let (frugal, bytes_aim) = (self.is_frugal(facts, ballot), self.window.block_bytes());
+        // Between hosts a larger block only waits longer at each relay.
+        let is_crowded = cx.members.placement(ballot).on_one_host && self.has_promised_more();
+        let pause = if is_crowded { cx.now.monotonic.saturating_sub(self.built_at) } else { Duration::ZERO };
+        let (frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
         let mut picked = match bare || (ballot.is_joint() && facts.quota.must_settle(facts.snapshots.is_pending(cx))) {
             true => Default::default(),
-            false => mempool.pick(cx, ballot, frugal, bytes_aim, tree.chain(ledger, &parent.hash)),
+            false => mempool.pick(cx, ballot, frugal, aim, tree.chain(ledger, &parent.hash)),
         };
         if !bare && needs_snapshot(facts, ballot) {
             picked.add_if_room(Entry::SnapshotRequest);
