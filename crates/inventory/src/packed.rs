@@ -109,6 +109,11 @@ impl<const N: usize> Packed<N> {
         }
     }
 
+    #[inline]
+    pub fn may_start_at(&self, unit: u16) -> bool {
+        self.0[0].first == unit
+    }
+
     /// Removes and returns the lowest `count` units, if they are a run and the set isn't spilled, as is usual.
     #[inline]
     pub fn pop_run(&mut self, count: usize) -> Option<Run> {

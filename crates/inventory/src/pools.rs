@@ -303,9 +303,13 @@ impl Pools {
         let count = self.mark().count;
         changes.iter().enumerate().all(|(index, &(pool, change, run))| {
             changes.get(index + AHEAD).filter(|next| next.0 < count).inspect(|next| self.prefetch(next.0));
+            let exists = pool < count && !self.is_pruned(pool);
+            let takes_lowest = exists && change == Change::Take && self.get(pool).may_start_at(run.first);
+            if takes_lowest && self.take_lowest_run(pool, run.size()).is_some() {
+                return true;
+            }
             let among = |set: Cow<UnitSet>| set.intersection(&run.into()).len();
-            let is_possible = pool < count
-                && !self.is_pruned(pool)
+            let is_possible = exists
                 && match change {
                     Change::Take => among(self.free(pool)) == run.size(),
                     Change::Leave => among(self.free(pool)).min(among(self.present(pool))) == run.size(),

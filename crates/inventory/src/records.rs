@@ -27,6 +27,7 @@ const ORDINARY_BYTES: usize = 256;
 const DECODED_BYTES_PER_WORK: usize = 8;
 /// An ordinary group thus counts about 11 µs, which is what the disk takes for each when many reads overlap.
 const READ_BYTES_PER_WORK: usize = 32;
+const KEYS_PREFETCHED: usize = 32;
 
 /// A record's position among all that the partition's book, or one side, ever had.
 pub type Ordinal = u64;
@@ -452,16 +453,23 @@ impl Records {
             pruned.iter().for_each(|(ordinal, _)| kept[(ordinal % CHUNK_ITEMS) as usize] = false);
             self.replace_chunk(number, chunk.retaining(&kept));
         }
-        for (ordinal, record) in new {
-            let mut rest = &record[..];
-            let head = Head::deserialize(&mut rest).ok().filter(|_| *ordinal < end)?;
-            if head.role.has_answer() {
-                Answer::read(rest).ok()?;
+        // Nearly every key is a cache miss in the index, so those of several records overlap.
+        let (mut probes, mut answer) = (Vec::with_capacity(KEYS_PREFETCHED), Answer::default());
+        for group in new.chunks(KEYS_PREFETCHED) {
+            for (ordinal, record) in group {
+                let mut rest = &record[..];
+                let head = Head::deserialize(&mut rest).ok().filter(|_| *ordinal < end)?;
+                if head.role.has_answer() {
+                    answer.read_over(rest).ok()?;
+                }
+                (self.len()..*ordinal).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
+                visit(*ordinal, &head);
+                let probe = self.probe_of(&head);
+                self.index.prefetch(probe);
+                probes.push((probe, *ordinal));
+                self.chunks.push(time_ms, |bytes| bytes.extend_from_slice(record));
             }
-            (self.len()..*ordinal).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
-            visit(*ordinal, &head);
-            self.index.insert(self.probe_of(&head), *ordinal);
-            self.chunks.push(time_ms, |bytes| bytes.extend_from_slice(record));
+            probes.drain(..).for_each(|(probe, ordinal)| self.index.insert(probe, ordinal));
         }
         (self.len()..end).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
         Some(())

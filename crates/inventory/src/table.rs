@@ -46,6 +46,12 @@ impl Pool {
         std::mem::replace(&mut self.marks, marks) & STAMP_MASK
     }
 
+    /// Whether any run that [`Pool::pop_run`] returns starts at this unit.
+    #[inline]
+    pub fn may_start_at(&self, unit: u16) -> bool {
+        self.free.may_start_at(unit)
+    }
+
     #[inline]
     pub fn pop_run(&mut self, count: usize) -> Option<Run> {
         self.free.pop_run(count)

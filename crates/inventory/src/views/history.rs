@@ -124,6 +124,7 @@ fn tree(public: &[u8], parts: &[Part]) -> Tree {
 
 impl History {
     pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
+        self.recent.on_block(source.time_ms);
         self.blocks.entry(block).or_insert(Kept { source, made: Some(made), receipts });
     }
 

@@ -31,8 +31,12 @@ pub struct Recent {
 impl Recent {
     pub fn push(&mut self, block: Retired) {
         self.bytes += block.bytes;
-        self.newest_ms = self.newest_ms.max(block.time_ms);
         self.blocks.push_back(block);
+    }
+
+    /// A block of this time has been executed. It leaves the tree seconds later, so ages count from here.
+    pub fn on_block(&mut self, time_ms: u64) {
+        self.newest_ms = time_ms;
     }
 
     /// An extract of a block of this time has been made.
@@ -43,7 +47,8 @@ impl Recent {
     /// The oldest block, if it need not be kept.
     pub fn pop_excess(&mut self, budget: usize) -> Option<Retired> {
         let is_spare = self.bytes > budget / SPARE_SHARE && self.newest_ms >= self.feeds_until_ms.load(Relaxed);
-        let goes = self.bytes > budget || (is_spare && self.newest_ms - self.blocks.front()?.time_ms > SPARE_MS);
+        let goes =
+            self.bytes > budget || (is_spare && self.newest_ms.saturating_sub(self.blocks.front()?.time_ms) > SPARE_MS);
         let oldest = goes.then(|| self.blocks.pop_front())??;
         self.bytes -= oldest.bytes;
         Some(oldest)
@@ -57,7 +62,8 @@ mod tests {
     /// Adds a block every 100 ms, and returns how many are kept then.
     fn run(recent: &mut Recent, blocks: u64, bytes: usize) -> usize {
         for _ in 0..blocks {
-            recent.push(Retired { block: Hash::ZERO, time_ms: recent.newest_ms + 100, bytes });
+            recent.on_block(recent.newest_ms + 100);
+            recent.push(Retired { block: Hash::ZERO, time_ms: recent.newest_ms, bytes });
             while recent.pop_excess(16_000).is_some() {}
         }
         recent.blocks.len()
