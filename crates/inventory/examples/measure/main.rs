@@ -3,6 +3,7 @@
 //! `cargo run --release -p chimera-inventory --example measure -- [POOLS_PER_LEDGER] [BOOKINGS] [BOOKINGS_PER_BLOCK] [FLAG]...`
 //!
 //! With `--leader` each batch is admitted first. With `--warm` or `--brief` it stops after the bookings on warm or on cold caches.
+//! With `--holds` 40% of the bookings are holds, as in the workload `rush`.
 //! With `--gateways` two follow: that of the account which books, and one that has no part in the bookings.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
@@ -109,6 +110,7 @@ fn main() {
     let argument = |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));
     let (pools, bookings, per_block) = (argument(1, 200_000), argument(2, 1_000_000), argument(3, 250));
     let (mut joint, mut traffic) = (Replica::new(&network(), JOINT), Traffic::new(pools));
+    traffic.has_holds = has_flag("--holds");
     if has_flag("--gateways") {
         joint.gateways = [Some("market"), None].map(|account| Gateway::new(&joint.network, account)).into();
     }

@@ -1,11 +1,17 @@
 //! Skewed bookings and cancellations, in the form that a gateway sends.
 
+use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Choice, Command, Key, PoolRef, Want};
 
 /// After this many bookings other pools are the most wanted, so that none sells out.
 const SEASON_BOOKINGS: usize = 1_000_000;
+/// A block's time is its height, so this is a number of blocks.
+const HOLD_MS: u64 = 100;
+const CONFIRMED_AFTER_BOOKINGS: usize = 10_000;
 
 pub struct Traffic {
+    /// Whether two bookings in five are holds, of which three in four are confirmed.
+    pub has_holds: bool,
     state: u64,
     pools: usize,
     bookings: usize,
@@ -21,7 +27,7 @@ fn key(kind: u32, number: usize) -> Key {
 
 impl Traffic {
     pub fn new(pools: usize) -> Traffic {
-        Traffic { state: 1, pools, bookings: 0 }
+        Traffic { has_holds: false, state: 1, pools, bookings: 0 }
     }
 
     fn uniform(&mut self) -> f64 {
@@ -43,6 +49,11 @@ impl Traffic {
             bundle.choices.push(Choice { leg, ledger: leg, pools, want: Want::Lowest(count) });
             let first = self.pool();
             bundle.pools.extend((first..).take(pools.into()).map(|night| PoolRef::Number((night % self.pools) as u32)));
+        }
+        let is_held = |booking: usize| self.has_holds && booking % 5 < 2;
+        bundle.hold_ms = Var(if is_held(self.bookings) { HOLD_MS } else { 0 });
+        if let Some(hold) = self.bookings.checked_sub(CONFIRMED_AFTER_BOOKINGS).filter(|&n| is_held(n) && n % 4 > 0) {
+            commands.push(Command { key: key(2, self.bookings), body: Body::Confirm(key(0, hold)) });
         }
         commands.push(Command { key: key(0, self.bookings), body: Body::Book(bundle) });
         if self.uniform() < 0.12 {
