@@ -1,86 +1,233 @@
 //! When each held unit stops reading as booked. A mirror lacks others' holds, so it is told this unit by unit.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
+use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::codec::Var;
+use chimera_ops::codec::{Var, push_pair};
 use chimera_ops::{BookingState, Held, Units};
 use chimera_types::LedgerId;
-use rpds::RedBlackTreeMapSync;
 
 use crate::live::{Live, only_in};
 use crate::overdue::STEP_MS;
-use crate::records::{Ordinal, Records, Role};
+use crate::records::{Link, Ordinal, Records, Role};
 
-/// A ledger, a pool and a unit.
-type Unit = (LedgerId, Var, Var);
+/// A ledger, a pool and a unit, in one number that sorts like them.
+type Unit = u64;
+/// A deadline in steps of [`STEP_MS`], or 0 for none.
+type Step = u64;
 
-/// In order of unit, so that nothing shows which were booked together. The time is in steps, and 0 for no deadline.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Changes(Vec<(Unit, Var)>);
+/// In order of unit, so that nothing shows which were booked together.
+///
+/// It is encoded as the latest step, and then as bytes: for each unit its distance from the last, and 0 or else one more
+/// than its step's distance from the latest.
+#[derive(Default)]
+pub struct Changes(Vec<(Unit, Step)>);
 
-/// Every block keeps a copy, so the copies share their nodes.
+/// Every block keeps a copy, so each adds a layer of changes to those that it shares with its parent. A persistent tree
+/// took ten times as long. The pools are divided among several stacks, so that no block has very large layers to merge.
 #[derive(Clone, Default)]
-pub struct Deadlines(RedBlackTreeMapSync<Unit, Var>);
+pub struct Deadlines(Option<Arc<[Stack; STACKS]>>);
 
-fn set(changes: &mut BTreeMap<Unit, Var>, holds: &[Held<Var>], deadline_ms: u64) {
-    let units = holds.iter().flat_map(|held| held.units.iter().map(|unit| (held.ledger, held.pool, Var(unit.into()))));
-    changes.extend(units.map(|unit| (unit, Var(deadline_ms.div_ceil(STEP_MS)))));
+const STACKS: usize = 32;
+type Stack = Option<Arc<Layer>>;
+
+/// It has under half as many changes as the one below, which it overrides.
+struct Layer {
+    changes: Vec<(Unit, Step)>,
+    below: Stack,
+}
+
+fn unit_of(ledger: LedgerId, pool: u32, unit: u16) -> Unit {
+    u64::from(ledger) << 48 | u64::from(pool) << 16 | u64::from(unit)
+}
+
+fn stack_of(unit: Unit) -> usize {
+    (unit >> 16) as usize % STACKS
+}
+
+/// Sorts changes, and leaves only the last of each unit. Parts that are in order already are only merged.
+fn keep_last(changes: &mut Vec<(Unit, Step)>) {
+    changes.sort_by_key(|&(unit, _)| unit);
+    changes.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
 }
 
 impl Changes {
-    /// The deadlines of these holds, over the `earlier` changes. A unit that two bookings share has the later one's.
-    fn with(mut earlier: BTreeMap<Unit, Var>, records: &Records, holds: impl Iterator<Item = Ordinal>) -> Changes {
-        let open = holds.filter_map(|hold| Live::at(records, hold, Ordinal::MAX)).filter(|live| live.hold_until.0 > 0);
-        for hold in open {
-            let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
-            let partner = hold.partner(records, Ordinal::MAX).filter(outlasts);
-            set(&mut earlier, &only_in([hold.holds()], partner.as_ref().map(Live::holds)), hold.hold_until.0);
+    fn set(&mut self, holds: &[Held<Var>], deadline_ms: u64) {
+        let step = deadline_ms.div_ceil(STEP_MS);
+        for held in holds {
+            held.units.iter().for_each(|unit| self.0.push((unit_of(held.ledger, held.pool.0 as u32, unit), step)));
         }
-        Changes(earlier.into_iter().collect())
+    }
+
+    /// Adds the deadlines of these holds, which override the changes so far. A unit that two bookings share has the
+    /// later one's.
+    fn with(mut self, records: &Records, holds: impl Iterator<Item = Ordinal>) -> Changes {
+        for hold in holds {
+            let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else {
+                continue;
+            };
+            let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
+            match hold.partner(records, Ordinal::MAX).filter(outlasts) {
+                Some(partner) => self.set(&only_in([hold.holds()], [partner.holds()]), hold.hold_until.0),
+                None => self.set(hold.holds(), hold.hold_until.0),
+            }
+        }
+        keep_last(&mut self.0);
+        self
     }
 
     pub fn of_all(records: &Records, holds: impl Iterator<Item = Ordinal>) -> Changes {
-        Changes::with(BTreeMap::new(), records, holds)
+        Changes::default().with(records, holds)
     }
 
     /// What the newest records have changed.
     pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
-        let (mut ended, mut touched) = (BTreeMap::new(), BTreeSet::new());
-        let heads = appended.filter_map(|ordinal| Some((ordinal, records.head(ordinal)?)));
-        for (ordinal, head) in heads.filter(|(_, head)| head.hold_until.0 > 0 || matches!(head.role, Role::Legs(..))) {
-            let hold = if let Role::Status(_, hold) | Role::Legs(hold, _) = head.role { hold.0 } else { ordinal };
+        let (mut ended, mut touched) = (Changes::default(), Vec::new());
+        for (ordinal, head) in appended.filter_map(|ordinal| Some((ordinal, records.head(ordinal)?))) {
+            let hold = match head.role {
+                Role::Link(Link { original, replacement }) => {
+                    touched.extend([original.0, replacement.0]);
+                    continue;
+                }
+                Role::Legs(hold, _) => {
+                    touched.push(hold.0);
+                    hold.0
+                }
+                _ if head.hold_until.0 == 0 => continue,
+                Role::Status(_, hold) => hold.0,
+                _ => {
+                    touched.push(ordinal);
+                    continue;
+                }
+            };
             // The legs that it had until this record. Those that it released earlier may be another's by now.
-            if let Some((_, _, answer, BookingState::Held)) = records.find(&head.name, ordinal).booking(records) {
-                set(&mut ended, &answer.holds, 0);
+            let before = records.find(&head.name, ordinal);
+            if let Some((_, _, answer, BookingState::Held)) = &before.booking(records) {
+                ended.set(&answer.holds, 0);
             }
-            let links = records.find(&head.name, Ordinal::MAX).links;
-            touched.extend(links.into_iter().filter_map(|(_, link)| link.other(hold)).chain([hold]));
+            touched.extend(before.links.iter().filter_map(|(_, link)| link.other(hold)));
         }
-        Changes::with(ended, records, touched.into_iter())
+        touched.sort_unstable();
+        touched.dedup();
+        ended.with(records, touched.into_iter())
     }
 
     pub fn len(&self) -> usize {
         self.0.len()
     }
+
+    fn pack(&self) -> (Var, Vec<u8>) {
+        let latest = self.0.iter().map(|&(_, step)| step).max().unwrap_or(0);
+        let (mut bytes, mut last) = (Vec::with_capacity(4 * self.0.len()), 0);
+        for &(unit, step) in &self.0 {
+            let earlier = if step == 0 { 0 } else { latest - step + 1 };
+            push_pair(&mut bytes, unit - std::mem::replace(&mut last, unit), earlier);
+        }
+        (Var(latest), bytes)
+    }
+
+    fn unpack(Var(latest): Var, mut bytes: &[u8]) -> Option<Changes> {
+        let (mut changes, mut unit) = (Vec::with_capacity(bytes.len() / 2), 0u64);
+        while !bytes.is_empty() {
+            unit = unit.checked_add(Var::take(&mut bytes).filter(|&distance| distance > 0 || changes.is_empty())?)?;
+            let earlier = Var::take(&mut bytes)?.checked_sub(1);
+            changes.push((unit, earlier.map_or(Some(0), |earlier| latest.checked_sub(earlier))?));
+        }
+        Some(Changes(changes))
+    }
+}
+
+impl BorshSerialize for Changes {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.pack().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Changes {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Changes> {
+        let (latest, bytes): (_, Vec<u8>) = BorshDeserialize::deserialize_reader(reader)?;
+        Changes::unpack(latest, &bytes).ok_or_else(|| io::Error::other("deadlines are malformed"))
+    }
 }
 
 impl Deadlines {
     pub fn apply(&mut self, changes: &Changes) {
-        for &(unit, step) in &changes.0 {
-            if step.0 == 0 { _ = self.0.remove_mut(&unit) } else { self.0.insert_mut(unit, step) }
+        if changes.0.is_empty() {
+            return;
+        }
+        let mut shares = [const { Vec::new() }; STACKS];
+        changes.0.iter().for_each(|&change| shares[stack_of(change.0)].push(change));
+        let stacks = Arc::make_mut(self.0.get_or_insert_default());
+        for (stack, mut changes) in stacks.iter_mut().zip(shares).filter(|(_, changes)| !changes.is_empty()) {
+            let mut below = stack.take();
+            while let Some(layer) = below.take_if(|layer| layer.changes.len() <= 2 * changes.len()) {
+                (changes, below) = ([&layer.changes[..], &changes].concat(), layer.below.clone());
+                keep_last(&mut changes);
+            }
+            if below.is_none() {
+                changes.retain(|&(_, step)| step > 0);
+            }
+            *stack = Some(Arc::new(Layer { changes, below }));
         }
     }
 
+    /// The deadlines of the units from `first` to `last` in some stacks.
+    fn among(stacks: &[Stack], first: Unit, last: Unit) -> Vec<(Unit, Step)> {
+        let mut found = Vec::new();
+        for layer in stacks.iter().flat_map(|top| std::iter::successors(top.as_deref(), |layer| layer.below.as_deref()))
+        {
+            let rest = &layer.changes[layer.changes.partition_point(|&(unit, _)| unit < first)..];
+            found.extend(rest.iter().take_while(|&&(unit, _)| unit <= last));
+        }
+        found.sort_by_key(|&(unit, _)| unit);
+        found.dedup_by_key(|&mut (unit, _)| unit);
+        found.retain(|&(_, step)| step > 0);
+        found
+    }
+
     pub fn all(&self) -> Changes {
-        Changes(self.0.iter().map(|(&unit, &step)| (unit, step)).collect())
+        Changes(self.0.as_ref().map_or_else(Vec::new, |stacks| Deadlines::among(&stacks[..], 0, Unit::MAX)))
     }
 
     /// The units of a pool whose holds have run out by a time, which is a whole number of steps.
     pub fn overdue(&self, ledger: LedgerId, pool: u32, until_ms: u64) -> Units {
-        let (pool, until) = (Var(pool.into()), Var(until_ms / STEP_MS));
-        let held = self.0.range((ledger, pool, Var(0))..=(ledger, pool, Var(u16::MAX.into())));
-        held.filter(|(_, step)| **step <= until).map(|(unit, _)| unit.2.0 as u16).collect()
+        let [first, last] = [0, u16::MAX].map(|unit| unit_of(ledger, pool, unit));
+        let held = self.0.iter().flat_map(|stacks| Deadlines::among(&stacks[stack_of(first)..][..1], first, last));
+        held.filter(|&(_, step)| step <= until_ms / STEP_MS).map(|(unit, _)| unit as u16).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use chimera_types::encode;
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_copy_has_the_deadlines_that_were_sent_up_to_its_block(
+            blocks in vec(btree_map((0..2u8, prop::sample::select(vec![0, 1, 32, u32::MAX]), 0..9u16), 0..4u64, 0..30), 1..40),
+        ) {
+            let (mut deadlines, mut expected, mut copies) = (Deadlines::default(), BTreeMap::new(), Vec::new());
+            for block in blocks {
+                let sent = block.into_iter().map(|((ledger, pool, unit), step)| (unit_of(ledger, pool, unit), step));
+                let changes = Changes(sent.collect());
+                deadlines.apply(&borsh::from_slice(&encode(&changes)).unwrap());
+                expected.extend(changes.0);
+                expected.retain(|_, step| *step > 0);
+                copies.push((deadlines.clone(), expected.clone()));
+            }
+            for (copy, expected) in copies {
+                let is_overdue = |unit: &u16| expected.get(&unit_of(1, 32, *unit)).is_some_and(|&step| step <= 2);
+                prop_assert_eq!(copy.overdue(1, 32, 2 * STEP_MS), (0..9).filter(is_overdue).collect());
+                prop_assert_eq!(copy.all().0, Vec::from_iter(expected));
+            }
+        }
     }
 }
