@@ -71,7 +71,7 @@ impl Inventory {
         let result = self.signatures.check_block(self.network.scheme(), rules, checked, hashes).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
-            let mut batches = Vec::new();
+            let mut batches = Vec::with_capacity(entries.len());
             for (entry, &hash) in opened.into_iter().zip(hashes) {
                 let (author, before) = (entry.author().cloned(), run.work);
                 self.run_entry(&mut run, entry, checks)?;

@@ -11,7 +11,52 @@ use chimera_types::{Hash, Header, Height, LedgerId, PartitionId, Results, Rules}
 
 use crate::records::{Answer, Found, Records};
 
-const UNHASHED_MAX: usize = chimera_types::SIDE_BY_SIDE;
+/// A page's leaves are hashed together.
+const PAGE_LEAVES: usize = chimera_types::SIDE_BY_SIDE;
+const USUAL_LEAF_BYTES: usize = 256;
+
+/// The bytes of some leaves. Pages of one size reuse each other's memory, where a buffer for each block would keep
+/// asking the allocator for sizes that it hasn't had, and those for fresh memory.
+#[derive(Default)]
+struct Pages {
+    pages: Vec<Vec<u8>>,
+    /// Each within its page.
+    ends: Vec<usize>,
+    /// How many leaves there may be in all.
+    expected: usize,
+}
+
+impl Pages {
+    fn expecting(leaves: usize) -> Pages {
+        Pages { pages: Vec::new(), ends: Vec::with_capacity(leaves), expected: leaves }
+    }
+
+    fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    #[inline]
+    fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let number = self.len() / PAGE_LEAVES;
+        if number == self.pages.len() {
+            let leaves = self.expected.saturating_sub(self.len()).min(PAGE_LEAVES);
+            self.pages.push(Vec::with_capacity(USUAL_LEAF_BYTES * leaves.next_power_of_two()));
+        }
+        write(&mut self.pages[number]);
+        self.ends.push(self.pages[number].len());
+    }
+
+    #[inline]
+    fn get(&self, index: usize) -> Option<&[u8]> {
+        let start = if index.is_multiple_of(PAGE_LEAVES) { 0 } else { *self.ends.get(index - 1)? };
+        self.pages.get(index / PAGE_LEAVES)?.get(start..*self.ends.get(index)?)
+    }
+
+    /// Appends the hashes that are lacking.
+    fn hash(&self, hashes: &mut Vec<Hash>) {
+        merkle::leaves((hashes.len()..self.len()).map_while(|index| self.get(index)), hashes);
+    }
+}
 
 /// Where an entry's leaves are among its block's.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -41,8 +86,7 @@ pub struct Receipts {
     tree: Tree,
     /// Each with the place of its first leaf among those here.
     entries: Vec<(Placed, usize)>,
-    bytes: Vec<u8>,
-    leaf_ends: Vec<usize>,
+    leaves: Pages,
 }
 
 impl Placed {
@@ -53,17 +97,17 @@ impl Placed {
 
 impl Receipts {
     pub(crate) fn new(partition: PartitionId, block: Hash, tree: Tree, leaves: Leaves) -> Receipts {
-        let Leaves { bytes, leaf_ends, entries, .. } = leaves;
+        let Leaves { leaves, entries, .. } = leaves;
         let entries =
             entries.into_iter().map(|placed| (placed.first.0 as usize, placed)).map(|(at, placed)| (placed, at));
-        Receipts { partition, block, tree, entries: entries.collect(), bytes, leaf_ends }
+        Receipts { partition, block, tree, entries: entries.collect(), leaves }
     }
 
     /// The leaves of these batches, for a follower.
     pub(crate) fn prove<'a>(&self, batches: impl Iterator<Item = &'a Placed>) -> Proven {
         let mut positions: Vec<u32> = batches.flat_map(Placed::positions).map(|position| position as u32).collect();
         positions.sort();
-        let leaves = positions.iter().filter_map(|&position| self.leaf(position as usize));
+        let leaves = positions.iter().filter_map(|&position| self.leaves.get(position as usize));
         let lengths: Vec<_> = leaves.clone().map(|leaf| Var(leaf.len() as u64)).collect();
         let mut bytes = Vec::with_capacity(lengths.iter().map(|length| length.0 as usize).sum());
         leaves.for_each(|leaf| bytes.extend_from_slice(leaf));
@@ -78,15 +122,16 @@ impl Receipts {
         proven: Option<Proven>,
     ) -> Option<Receipts> {
         batches.sort_by_key(|placed| placed.first);
-        let (mut tree, mut bytes, mut leaf_ends) = (Tree::new(Vec::new()), Vec::new(), Vec::new());
+        let (mut tree, mut leaves) = (Tree::new(Vec::new()), Pages::default());
         if let Some(proven) = proven {
-            let (mut lengths, mut rest, mut leaves) = (proven.lengths.iter(), &proven.bytes[..], Vec::new());
+            let (mut lengths, mut rest) = (proven.lengths.iter(), &proven.bytes[..]);
+            leaves = Pages::expecting(lengths.len());
             for _position in batches.iter().flat_map(Placed::positions) {
-                leaves.push(rest.split_off(..lengths.next()?.0.try_into().ok()?)?);
-                leaf_ends.push(proven.bytes.len() - rest.len());
+                let leaf = rest.split_off(..lengths.next()?.0.try_into().ok()?)?;
+                leaves.push(|bytes| bytes.extend_from_slice(leaf));
             }
             let mut hashes = Vec::with_capacity(leaves.len());
-            merkle::leaves(leaves, &mut hashes);
+            leaves.hash(&mut hashes);
             let placed = batches.iter().flat_map(Placed::positions).zip(hashes);
             let hashes: Vec<_> = placed.map(|(at, hash)| Some((at.try_into().ok()?, hash))).collect::<Option<_>>()?;
             if !hashes.is_empty() {
@@ -94,20 +139,20 @@ impl Receipts {
                 tree =
                     Tree::partial(outcome_count, &hashes, &proven.siblings).filter(|tree| tree.root() == outcomes)?;
             }
-            bytes = proven.bytes;
         }
         let place = |next: &mut usize, placed: Placed| {
             let first = std::mem::replace(next, next.saturating_add(placed.count.0 as usize));
             Some((placed, first))
         };
         let entries = batches.into_iter().scan(0, place).collect();
-        Some(Receipts { partition, block: header.hash(), tree, entries, bytes, leaf_ends })
+        Some(Receipts { partition, block: header.hash(), tree, entries, leaves })
     }
 
     /// About what it takes in memory.
     pub(crate) fn size(&self) -> usize {
         let per_leaf = size_of::<usize>() + 2 * size_of::<Hash>();
-        self.bytes.capacity() + self.leaf_ends.len() * per_leaf + self.entries.len() * size_of::<Placed>()
+        let bytes: usize = self.leaves.pages.iter().map(Vec::capacity).sum();
+        bytes + self.leaves.len() * per_leaf + self.entries.len() * size_of::<Placed>()
     }
 
     /// The hashes of the entries. The other methods take a position among these.
@@ -123,7 +168,7 @@ impl Receipts {
 
     /// Whether there are receipts for it. A mirror that was far behind is told only that it was executed.
     pub fn has_outcomes(&self, entry: usize) -> bool {
-        self.had_effect(entry) && !self.leaf_ends.is_empty()
+        self.had_effect(entry) && self.leaves.len() > 0
     }
 
     pub fn puts_some_off(&self, entry: usize) -> bool {
@@ -136,16 +181,11 @@ impl Receipts {
         put_off.binary_search_by_key(&Var(command as u64), |&(command, _)| command).ok().map(|at| put_off[at].1)
     }
 
-    fn leaf(&self, index: usize) -> Option<&[u8]> {
-        let end = *self.leaf_ends.get(index)?;
-        Some(&self.bytes[index.checked_sub(1).map_or(0, |before| self.leaf_ends[before])..end])
-    }
-
     /// The receipt for one command of a batch.
     pub fn receipt(&self, entry: usize, command: usize) -> Option<Receipt> {
         let (placed, first) = self.entries.get(entry)?;
         let position = placed.positions().nth(command)? as u32;
-        let leaf = Leaf::read(self.leaf(first.checked_add(command)?)?)?;
+        let leaf = Leaf::read(self.leaves.get(first.checked_add(command)?)?)?;
         Some(Receipt { partition: self.partition, block: self.block, leaf, position, path: self.tree.path(position) })
     }
 }
@@ -163,9 +203,7 @@ pub(crate) struct Leaves {
     keep: bool,
     has_notes: bool,
     pub hashes: Vec<Hash>,
-    bytes: Vec<u8>,
-    hashed_bytes: usize,
-    leaf_ends: Vec<usize>,
+    leaves: Pages,
     entries: Vec<Placed>,
     /// The position of the first leaf of the entry in hand, and those of its commands that were put off.
     first: u64,
@@ -176,15 +214,12 @@ impl Leaves {
     /// Has room for a block with this many entries and bytes, if it is an ordinary one.
     pub fn new(rules: Rules, keep: bool, entries: usize, block_bytes: usize) -> Leaves {
         const COMMAND_BYTES: usize = 48;
-        const LEAF_BYTES: usize = 256;
         let leaves = block_bytes / COMMAND_BYTES;
         Leaves {
             keep,
             has_notes: rules.dates_outcomes(),
             hashes: Vec::with_capacity(leaves),
-            bytes: Vec::with_capacity(LEAF_BYTES * if keep { leaves } else { leaves.min(UNHASHED_MAX) }),
-            hashed_bytes: 0,
-            leaf_ends: Vec::with_capacity(leaves),
+            leaves: Pages::expecting(leaves),
             entries: Vec::with_capacity(entries),
             first: 0,
             put_off: Vec::new(),
@@ -192,11 +227,11 @@ impl Leaves {
     }
 
     pub fn next_index(&self) -> Var {
-        Var(self.leaf_ends.len() as u64)
+        Var(self.leaves.len() as u64)
     }
 
     pub fn end_entry(&mut self, entry: Hash, work: u64) -> Placed {
-        let first = std::mem::replace(&mut self.first, self.leaf_ends.len() as u64);
+        let first = std::mem::replace(&mut self.first, self.leaves.len() as u64);
         let (count, put_off) = (Var(self.first - first), std::mem::take(&mut self.put_off));
         let placed = Placed { entry, work: Var(work), first: Var(first), count, put_off };
         self.entries.push(placed.clone());
@@ -217,7 +252,7 @@ impl Leaves {
 
     /// Adds the leaf of a command that changed nothing, and left its key unused.
     pub fn put_off(&mut self, subject: &Subject, height: Height, reason: Reason) {
-        self.put_off.push((Var(self.leaf_ends.len() as u64 - self.first), reason));
+        self.put_off.push((Var(self.leaves.len() as u64 - self.first), reason));
         let answer = Answer { index: self.next_index(), verdict: Verdict::refused(reason), ..Answer::default() };
         self.write(subject, Var(height), &answer, |_, _| PoolDigest([0; 16]), true);
     }
@@ -234,20 +269,19 @@ impl Leaves {
         let notes = Notes { scope, op, time_ms: answer.time_ms, remarks: answer.trailer.remarks, put_off };
         let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
         let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));
-        Leaf::write_parts(&mut self.bytes, command, (height, answer.index), &answer.verdict, holds, notes);
-        self.leaf_ends.push(self.bytes.len());
-        if self.leaf_ends.len() - self.hashes.len() >= UNHASHED_MAX {
+        let place = (height, answer.index);
+        self.leaves.push(|bytes| Leaf::write_parts(bytes, command, place, &answer.verdict, holds, notes));
+        if self.leaves.len().is_multiple_of(PAGE_LEAVES) {
             self.hash();
         }
     }
 
     /// Hashes the leaves that were added since the last call.
     pub fn hash(&mut self) {
-        let mut start = self.hashed_bytes;
-        let leaves =
-            self.leaf_ends[self.hashes.len()..].iter().map(|&end| &self.bytes[std::mem::replace(&mut start, end)..end]);
-        merkle::leaves(leaves, &mut self.hashes);
-        if self.keep { self.hashed_bytes = start } else { self.bytes.clear() }
+        self.leaves.hash(&mut self.hashes);
+        if let Some(page) = self.leaves.pages.last_mut().filter(|_| !self.keep) {
+            *page = Vec::new();
+        }
     }
 }
 

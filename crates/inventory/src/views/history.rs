@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_ops::codec::Var;
+use chimera_ops::codec::{Var, append};
 use chimera_types::merkle::Tree;
 use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, LedgerId, ValidatorSet, encode};
 
@@ -222,7 +222,10 @@ impl Inventory {
         }
         let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
         let rules = self.sides[place.parts[0].slot].state.summary.rules;
-        let public = encode(&Public { rules, sides: news, book: book_news, is_snapshot: false }).into();
+        // It is kept until the next snapshot, so it gets no room to spare.
+        let mut public = Vec::new();
+        append(&mut public, &Public { rules, sides: news, book: book_news, is_snapshot: false });
+        let public = Bytes::copy_from_slice(&public);
         let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
         // The book has all of this block's records, and a chunk that was set aside may be another branch's.
         let mut lists = std::mem::take(&mut self.history.lists);
