@@ -81,7 +81,7 @@ fn bad_requests_get_clear_errors_and_every_v1_route_is_guarded() {
         assert!(document.pointer(reference).is_some(), "{reference} is not in the document");
     }
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 9);
+    assert_eq!(paths.len(), 12);
     for (path, methods) in paths {
         let status = cluster.call("gateway", "", path, methods.get("post").map(|_| "")).status();
         assert_eq!(status == 401, path.starts_with("/v1/"), "{path}");
