@@ -27,7 +27,8 @@ const ORDINARY_BYTES: usize = 256;
 const DECODED_BYTES_PER_WORK: usize = 8;
 /// An ordinary group thus counts about 11 µs, which is what the disk takes for each when many reads overlap.
 const READ_BYTES_PER_WORK: usize = 32;
-const KEYS_PREFETCHED: usize = 32;
+/// So many keys' cache misses in the index can overlap.
+pub const KEYS_PREFETCHED: usize = 32;
 
 /// A record's position among all that the partition's book, or one side, ever had.
 pub type Ordinal = u64;
@@ -397,6 +398,11 @@ impl Records {
     #[inline]
     pub fn is_surely_new(&self, probe: Probe) -> bool {
         self.index.lacks(probe)
+    }
+
+    /// If not, the probe's name has one record at most.
+    pub fn may_have_several(&self, probe: Probe) -> bool {
+        self.candidates(probe, Ordinal::MAX).nth(1).is_some()
     }
 
     pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {

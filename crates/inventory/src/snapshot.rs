@@ -99,7 +99,7 @@ impl Inventory {
         let (book, private) = (&self.book.state, |part| (Section::Validators, part));
         let (records, chunks) = book.records.freeze_with(self.digester());
         let mut parts =
-            vec![private(later(book.summary.rules.number())), (Section::Public, later(self.public_state(extracts)))];
+            vec![private(later(book.summary.rules.number())), (Section::Public, self.public_state(extracts))];
         parts.extend([later(book.summary.clone()), later(book.summary.v2.clone()), part(records)].map(private));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState { parts, assemble: Box::new(self.indexer(chunks)) })

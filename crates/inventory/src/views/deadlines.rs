@@ -1,5 +1,6 @@
 //! When each held unit stops reading as booked. A mirror lacks others' holds, so it is told this unit by unit.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,9 +10,11 @@ use chimera_ops::codec::{Var, push_pair};
 use chimera_ops::{BookingState, Held, Units};
 use chimera_types::LedgerId;
 
+use super::shares::{self, Sparse};
+use crate::book::Book;
 use crate::live::{Live, only_in};
 use crate::overdue::STEP_MS;
-use crate::records::{Link, Ordinal, Records, Role};
+use crate::records::{Answer, Head, KEYS_PREFETCHED, Link, Ordinal, Records, Role, head_of};
 
 /// A ledger, a pool and a unit, in one number that sorts like them.
 type Unit = u64;
@@ -61,30 +64,53 @@ impl Changes {
         }
     }
 
-    /// Adds the deadlines of these holds, which override the changes so far. A unit that two bookings share has the
-    /// later one's.
-    fn with(mut self, records: &Records, holds: impl Iterator<Item = Ordinal>) -> Changes {
-        for hold in holds {
-            let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else {
-                continue;
-            };
-            let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
-            match hold.partner(records, Ordinal::MAX).filter(outlasts) {
-                Some(partner) => self.set(&only_in([hold.holds()], [partner.holds()]), hold.hold_until.0),
-                None => self.set(hold.holds(), hold.hold_until.0),
-            }
+    /// Adds a hold's deadline, if it is open. A unit that two bookings share has the later one's.
+    fn add(&mut self, records: &Records, hold: Ordinal) {
+        let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else { return };
+        let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
+        match hold.partner(records, Ordinal::MAX).filter(outlasts) {
+            Some(partner) => self.set(&only_in([hold.holds()], [partner.holds()]), hold.hold_until.0),
+            None => self.set(hold.holds(), hold.hold_until.0),
         }
-        keep_last(&mut self.0);
-        self
     }
 
-    pub fn of_all(records: &Records, holds: impl Iterator<Item = Ordinal>) -> Changes {
-        Changes::default().with(records, holds)
+    /// Returns what works out the deadlines of all open holds. The partition waits only until their records are copied,
+    /// and for those few holds whose keys have further records.
+    pub fn of_all(book: &Book) -> impl FnOnce() -> Changes + Send + use<> {
+        let (records, open) = (&book.records, Vec::from_iter(book.open_holds(..).map(|(_, hold)| hold)));
+        let (mut copies, mut probes, mut others) = (Sparse::new(), Vec::new(), BTreeMap::new());
+        for group in open.chunks(KEYS_PREFETCHED) {
+            probes.clear();
+            for &hold in group {
+                let record = records.raw(hold);
+                shares::push(&mut copies, hold, &record);
+                if let Some(Head { name, .. }) = head_of(&record) {
+                    let probe = records.probe(name.account, &name.key);
+                    records.prefetch(&[probe]);
+                    probes.push((hold, probe));
+                }
+            }
+            for &(hold, _) in probes.iter().filter(|(_, probe)| records.may_have_several(*probe)) {
+                Changes::add(others.entry(hold).or_default(), records, hold);
+            }
+        }
+        move || {
+            let mut all = Changes::default();
+            for (hold, mut record) in shares::records(&copies) {
+                if let Some(Changes(own)) = others.remove(&hold) {
+                    all.0.extend(own);
+                } else if let (Ok(head), Ok(answer)) = (Head::deserialize(&mut record), Answer::read(record)) {
+                    all.set(&answer.holds, head.hold_until.0);
+                }
+            }
+            keep_last(&mut all.0);
+            all
+        }
     }
 
     /// What the newest records have changed.
     pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
-        let (mut ended, mut touched) = (Changes::default(), Vec::new());
+        let (mut changes, mut touched) = (Changes::default(), Vec::new());
         for (ordinal, head) in appended.filter_map(|ordinal| Some((ordinal, records.head(ordinal)?))) {
             let hold = match head.role {
                 Role::Link(Link { original, replacement }) => {
@@ -105,13 +131,15 @@ impl Changes {
             // The legs that it had until this record. Those that it released earlier may be another's by now.
             let before = records.find(&head.name, ordinal);
             if let Some((_, _, answer, BookingState::Held)) = &before.booking(records) {
-                ended.set(&answer.holds, 0);
+                changes.set(&answer.holds, 0);
             }
             touched.extend(before.links.iter().filter_map(|(_, link)| link.other(hold)));
         }
         touched.sort_unstable();
         touched.dedup();
-        ended.with(records, touched.into_iter())
+        touched.into_iter().for_each(|hold| changes.add(records, hold));
+        keep_last(&mut changes.0);
+        changes
     }
 
     pub fn len(&self) -> usize {
@@ -201,8 +229,6 @@ impl Deadlines {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use chimera_types::encode;
     use proptest::collection::{btree_map, vec};
     use proptest::prelude::*;

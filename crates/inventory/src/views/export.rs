@@ -25,6 +25,7 @@ use crate::policies::Policies;
 use crate::records::Ordinal;
 use crate::revoking::Progress;
 use crate::side::Side;
+use crate::snapshot::{Part, later};
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunk, Full, Pieces};
 use crate::sweep::Pruned;
 
@@ -183,7 +184,8 @@ impl Iterator for Indexed {
 }
 
 impl Inventory {
-    pub(crate) fn public_state(&self, extracts: Hash) -> PublicState {
+    /// The [`PublicState`], as a part of a snapshot.
+    pub(crate) fn public_state(&self, extracts: Hash) -> Part {
         let book = &self.book.state;
         let side = |(side, progress): (&Side, Progress)| PublicSide {
             policies: side.summary.v2.policies.clone(),
@@ -199,24 +201,24 @@ impl Inventory {
                 .map(|(&peer, channel)| (peer, channel.status(side.ledger)))
                 .collect(),
         };
-        let (deadlines, first_deadline_ms) = match self.mirror {
-            Some(_) => (book.summary.mirrored.deadlines.all(), book.summary.mirrored.first_deadline_ms),
-            None => (
-                Changes::of_all(&book.records, book.open_holds(..).map(|(_, hold)| hold)),
-                book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
-            ),
+        let (held, told) =
+            (self.mirror.is_none().then(|| Changes::of_all(book)), book.summary.mirrored.deadlines.clone());
+        let first_deadline_ms = match self.mirror {
+            Some(_) => book.summary.mirrored.first_deadline_ms,
+            None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
         };
-        PublicState {
+        let state = PublicState {
             rules: book.summary.rules,
             extracts,
             era: book.summary.era,
             time_ms: book.summary.time_ms,
             end: book.records.len(),
             pruned: book.summary.v2.pruned,
-            deadlines,
+            deadlines: Changes::default(),
             first_deadline_ms,
             sides: self.sides.iter().map(|track| &track.state).zip(book.summary.v2.revoking).map(side).collect(),
-        }
+        };
+        Box::new(move || later(PublicState { deadlines: held.map_or_else(|| told.all(), |held| held()), ..state })())
     }
 
     pub(super) fn private_state(&self, author: Author, standings: &[Listed]) -> PrivateState {

@@ -69,7 +69,7 @@ impl Inventory {
         let parties = authors.map(|author| self.private_state(author.clone(), &standings)).collect();
         let with_keys = self.network.ledgers_of(self.partition).to_vec();
         let contents = Contents { parties, with_keys, shares: None };
-        let mut parts = vec![later(MIRROR_FORMAT), later(contents), later(self.public_state(extracts))];
+        let mut parts = vec![later(MIRROR_FORMAT), later(contents), self.public_state(extracts)];
         for side in &mut self.sides {
             parts.extend([Box::new(side.state.pools.freeze()), part(side.state.keys.freeze())]);
         }
