@@ -74,7 +74,23 @@ and again. The new nonce depends on the clocks, because two runs of one memory i
 | New | 6, 7, 7 | 47, 59 and 55 gaps | 2.6, 3.3, 3.3 | 2.6, 3.6, 5.2 |
 | With 900,000 bookings, and the machine loaded three times over | 4, 1 | 31 gaps and 4 pieces; 13 and 2 | 19.3, 0.5 | 22.4, 8.6 |
 
-In the slow round the logs of one partition took 5 to 11 s to open, and a fallback on an older snapshot replays more. [Replay time](replay-time.md) has the scrub's cost.
+In the slow round the logs of one partition took 5 to 11 s to open, and a fallback on an older snapshot replays more.
+
+## What it costs `holiday`
+
+The aim was under 3% of p99. These are alternating runs of `benchmarks/measure --network small --rate 25000 --seconds 66 --fault damage-other --fault-at 50` on a quiet
+32-core machine, without link-time optimization. The baseline has the scrub and the recheck of pieces taken out, and restarts the same validator with no damage.
+
+| | No upkeep, plain restart | Scrub, and a restart with five damaged partitions |
+|---|---|---|
+| p99 of the run, ms | 306, 304, 304 | 307, 316, 314 |
+| p99.9, ms | 392, 391, 391 | 397, 395, 393 |
+| p99 of the worst second, ms | 412, 404, 414 | 438, 490, 426 |
+| Until the validator votes everywhere, s | 1.3, 1.6, 1.6 | 2.1, 2.5, 2.4 |
+
+The medians differ by 3.3%, so with a repair in every minute the aim is just missed. Before the fault, a usual second's p99 is 285 to 290 ms in both, so the scrub and the recheck cost
+nothing that shows. The difference is the time for which the validator is away, since p99 is about 390 ms for as long as one of the four core validators is missing. It must fetch a piece
+before it can replay, and then the blocks in its holes. Nothing was tried to shorten that, and `tessera` wasn't measured: on one machine its p99 varies by far more than 3%.
 
 ## A lost header
 

@@ -59,6 +59,8 @@ passes below, with new seeds and at a lower load, don't cancel them.
 | The second checker, with WAN delay and 1% loss | Passed: 9,723 bundles and 29,000 reads. |
 | The scripts | 23 passed, and two don't build. The three of the Python and TypeScript clients weren't repeated. |
 
+The second of those three failures was [mended afterwards](damaged-disks.md#a-lost-header), and so was [the probable cause of the third](roll-call.md#false-refusals).
+
 ## Earlier runs, and what they found
 
 | Commit | Run | Result |
