@@ -5,7 +5,7 @@ use std::time::Duration;
 use chimera_types::{Identity, LedgerId, Sets};
 
 use crate::membership::Membership;
-use crate::{Config, Now};
+use crate::{Busiest, Config, Now};
 
 pub(crate) struct Context {
     pub config: Config,
@@ -15,8 +15,8 @@ pub(crate) struct Context {
     pub members: Membership,
     /// Whether this is a follower that is shown extracts, and not blocks.
     pub mirrors: bool,
-    /// The load of the process's busiest partition, as a multiple of this one's.
-    pub load_ratio: f64,
+    /// `None` while none of the process's partitions is busy.
+    pub busiest: Option<Busiest>,
 }
 
 impl Context {
@@ -24,7 +24,7 @@ impl Context {
         // Replicas must agree on who leads, and they learn of later additions at different times.
         config.network = config.network.as_of(config.partition);
         let me = config.secret.identity();
-        Context { members: Membership::new(&config), me, now, config, mirrors: false, load_ratio: 1.0 }
+        Context { members: Membership::new(&config), me, now, config, mirrors: false, busiest: None }
     }
 
     pub fn sets(&self) -> &Sets {

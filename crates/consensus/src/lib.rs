@@ -58,6 +58,7 @@ pub use config::*;
 pub use mempool::Refusal;
 pub use message::*;
 pub use output::*;
+pub use proposer::Busiest;
 pub use quota::Payer;
 pub use replica::Replica;
 pub use safety::acceptor;

@@ -50,8 +50,8 @@ use crate::verdicts::{Known, Verdicts};
 use crate::voting::{sign, voting};
 use crate::wal::Survey;
 use crate::{
-    Anchor, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output, PartitionStatus,
-    Proposal, Record, Repairs, Status, authenticators, salvage,
+    Anchor, Busiest, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output,
+    PartitionStatus, Proposal, Record, Repairs, Status, authenticators, salvage,
 };
 
 /// How much of the log is replayed in one turn once a hole is filled.
@@ -372,9 +372,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.proposer.step_down();
     }
 
-    /// Says how many times this partition's load the busiest one of its process has. A leader then makes fewer blocks.
-    pub fn give_way(&mut self, load_ratio: f64) {
-        self.cx.load_ratio = load_ratio;
+    /// Tells the replica of its process's busiest partition, if any is busy. A much quieter one makes fewer blocks.
+    pub fn give_way(&mut self, busiest: Option<Busiest>) {
+        self.cx.busiest = busiest;
     }
 
     /// Replaces [`Config::seeds`].

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use chimera_consensus::Busiest;
 use chimera_types::PartitionId;
 use parking_lot::Mutex;
 
@@ -11,36 +12,42 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// About 3,000 bookings a second. A process with less than this in every partition has time for all their blocks.
 const BUSY_BYTES_PER_S: u64 = 256_000;
 
-/// Each partition's bytes a second, in its last period.
+/// Each partition's bytes a second, and the mean time between its blocks, in its last period.
 #[derive(Clone, Default)]
-pub(crate) struct Loads(Arc<Mutex<BTreeMap<PartitionId, u64>>>);
+pub(crate) struct Loads(Arc<Mutex<BTreeMap<PartitionId, (u64, Duration)>>>);
 
 /// One partition's entry in the [`Loads`].
 pub(crate) struct Load {
     all: Loads,
     partition: PartitionId,
     bytes: u64,
+    /// This period's blocks, with the times of its first and its last. A standby gets several at once, so the clock won't do.
+    blocks: Option<(u32, u64, u64)>,
     since: Duration,
 }
 
 impl Load {
     pub fn new(all: Loads, partition: PartitionId) -> Load {
-        Load { all, partition, bytes: 0, since: Duration::ZERO }
+        Load { all, partition, bytes: 0, blocks: None, since: Duration::ZERO }
     }
 
-    pub fn on_block(&mut self, bytes: usize) {
+    pub fn on_block(&mut self, bytes: usize, time_ms: u64) {
         self.bytes += bytes as u64;
+        let (count, first_ms, _) = self.blocks.unwrap_or((0, time_ms, time_ms));
+        self.blocks = Some((count + 1, first_ms, time_ms));
     }
 
-    /// Once a period: how many times this partition's bytes the busiest one orders, or 1 if none is busy.
-    pub fn turn(&mut self, now: Duration) -> Option<f64> {
+    /// Once a period: the busiest partition, unless none is busy.
+    pub fn turn(&mut self, now: Duration) -> Option<Option<Busiest>> {
         let passed = now.checked_sub(self.since).filter(|passed| *passed >= PERIOD)?;
         let own = (std::mem::take(&mut self.bytes) as f64 / passed.as_secs_f64()) as u64;
         self.since = now;
+        let (count, first_ms, last_ms) = self.blocks.take().unwrap_or_default();
+        let gap = Duration::from_millis(last_ms.saturating_sub(first_ms)).checked_div(count.saturating_sub(1));
         let mut all = self.all.0.lock();
-        all.insert(self.partition, own);
-        let busiest = all.values().copied().max().filter(|&busiest| busiest >= BUSY_BYTES_PER_S);
-        Some(busiest.map_or(1.0, |busiest| busiest as f64 / own.max(1) as f64))
+        all.insert(self.partition, (own, gap.unwrap_or_default()));
+        let busiest = all.values().copied().max().filter(|&(bytes, _)| bytes >= BUSY_BYTES_PER_S);
+        Some(busiest.map(|(bytes, gap)| Busiest { load_ratio: bytes as f64 / own.max(1) as f64, gap }))
     }
 }
 
@@ -59,12 +66,13 @@ mod tests {
         let all = Loads::default();
         let [mut quiet, mut other] = [0, 1].map(|partition| Load::new(all.clone(), partition));
         let mut second = 0;
-        let mut ratios = |bytes| {
+        let mut busiest = |bytes: usize| {
             second += 1;
-            other.on_block(bytes);
-            quiet.on_block(50_000);
+            (0..4).for_each(|block| other.on_block(bytes / 4, second * 1_000 + block * 40));
+            quiet.on_block(50_000, second * 1_000);
             [&mut other, &mut quiet].map(|load| load.turn(Duration::from_secs(second)).unwrap())
         };
-        assert_eq!([200_000, 400_000, 0].map(&mut ratios), [[1.0, 1.0], [1.0, 8.0], [1.0, 1.0]]);
+        let busy = [1.0, 8.0].map(|load_ratio| Some(Busiest { load_ratio, gap: Duration::from_millis(40) }));
+        assert_eq!([200_000, 400_000, 0].map(&mut busiest), [[None; 2], busy, [None; 2]]);
     }
 }

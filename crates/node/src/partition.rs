@@ -227,7 +227,7 @@ impl<H: Hook> Partition<H> {
 
         self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);
-        self.load.turn(now.monotonic).into_iter().for_each(|ratio| self.replica.give_way(ratio));
+        self.load.turn(now.monotonic).into_iter().for_each(|busiest| self.replica.give_way(busiest));
         Ok(news || served == REQUESTS_PER_TURN_MAX)
     }
 
@@ -294,7 +294,7 @@ impl<H: Hook> Partition<H> {
         self.endpoint.flush();
         for output in &news {
             if let Output::Executed { block, .. } = output {
-                self.load.on_block(block.size());
+                self.load.on_block(block.size(), block.header.draft.time_ms);
             }
             self.report.observe(&self.replica, output);
             self.courier.iter_mut().for_each(|courier| courier.observe(output));

@@ -16,6 +16,7 @@ use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, Ledger
 
 pub(crate) use self::building::{Content, Start, promises_more, verdict};
 use self::opening::{Opening, Tip};
+pub use self::tempo::Busiest;
 use self::tempo::Tempo;
 use self::window::Window;
 use crate::acceptor::Mark;
@@ -125,8 +126,8 @@ impl Lead {
         expiry: Option<Duration>,
     ) -> Option<Duration> {
         let last = self.last.filter(|_| !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
-        let paced = self.built_at
-            + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.load_ratio, detector.ambient_delay());
+        let paced =
+            self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
         let tail = last.more.then_some(self.built_at + TAIL_DELAY);
         if work || self.owes_block {
             Some(paced)
@@ -265,9 +266,13 @@ impl Proposer {
             let planner = Planner::new(cx, cx.members.placement(&ballot).clone(), overlay.route(ballot.sets[0].ledger));
             let lead = match old.extract_if(.., |known, _| same(known)).next() {
                 Some((known, lead)) if known == ballot => lead,
-                Some((_, lead)) if lead.last.is_some() => {
-                    Lead { is_new: true, owes_block: true, planner, window: Window::default(), ..lead }
-                }
+                Some((_, lead)) if lead.last.is_some() => Lead {
+                    is_new: true,
+                    owes_block: true,
+                    planner,
+                    window: Window::new(cx.config.timing.on_one_host),
+                    ..lead
+                },
                 _ => Lead {
                     started_at: now,
                     reports: BTreeSet::from([cx.me]),
@@ -283,7 +288,7 @@ impl Proposer {
                     standbys_beat_at: Duration::ZERO,
                     told_to_rest: Signers::default(),
                     planner,
-                    window: Window::default(),
+                    window: Window::new(cx.config.timing.on_one_host),
                     first: 0,
                     tempo: Tempo::new(cx.members.placement(&ballot).on_one_host),
                 },

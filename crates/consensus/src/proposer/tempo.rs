@@ -22,7 +22,21 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(300);
 /// Between hosts it goes through several relays, and each takes in all of it first.
 const RELAYED_TIME_PER_BYTE: Duration = Duration::from_nanos(600);
 const GIVING_WAY_TIMES_MAX: f64 = 3.0;
+/// On one host it is a multiple of the busiest partition's real gaps, which are longer than the interval.
+const SHARED_GIVING_WAY_TIMES_MAX: f64 = 2.5;
+/// The least part of a queue, in tenths, that a leader on one host pauses for. Most of a large block's cost is its bookings',
+/// which no pause saves.
+const SHARED_PAUSE_TENTHS_MIN: usize = 4;
 const SENT_MAX: usize = 128;
+
+/// The busiest partition of this process, as its driver sees it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Busiest {
+    /// How many times this partition's bytes it orders.
+    pub load_ratio: f64,
+    /// The mean time between its blocks.
+    pub gap: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Tempo {
@@ -83,13 +97,31 @@ impl Tempo {
 
     /// The least time after a block of this size. A small block costs as much as a full one and keeps fewer clients
     /// waiting, so a quiet partition gives way most.
-    pub fn gap_after(&self, bytes: usize, timing: &Timing, load_ratio: f64, ambient_delay: Duration) -> Duration {
-        let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(10, 45) as u32;
-        // For a given number of blocks in all, the mean wait is least when gaps go by the square root of the loads.
-        let interval = timing.block_interval;
-        let giving_way = interval.mul_f64(load_ratio.sqrt().clamp(1.0, GIVING_WAY_TIMES_MAX));
-        (interval * (tenths + 20).min(48) / 30).max(giving_way.min(interval + GIVING_WAY_MAX))
+    pub fn gap_after(
+        &self,
+        bytes: usize,
+        timing: &Timing,
+        busiest: Option<Busiest>,
+        ambient_delay: Duration,
+    ) -> Duration {
+        let least = if timing.on_one_host { SHARED_PAUSE_TENTHS_MIN } else { 10 };
+        let tenths = (FULL_BLOCK_BYTES * 100 / bytes.max(1)).isqrt().clamp(least, 45) as u32;
+        let smallness = tenths.saturating_sub(10);
+        (timing.block_interval * (30 + smallness).min(48) / 30).max(giving_way(timing, busiest).unwrap_or_default())
             + (self.queue() * tenths / 10).min(timing.timeout / 4)
-            + ambient_delay * (tenths - 10) / 20
+            + ambient_delay * smallness / 20
     }
+}
+
+/// For a given number of blocks in all, the mean wait is least when gaps go by the square root of the loads.
+///
+/// On one host all partitions draw on the same cores, but only the busy ones' polkas show a shortage: the scheduler runs
+/// threads with little work first. So a much quieter partition follows the busiest one's pace.
+fn giving_way(timing: &Timing, busiest: Option<Busiest>) -> Option<Duration> {
+    let (Busiest { load_ratio, gap }, interval) = (busiest?, timing.block_interval);
+    let times = load_ratio.sqrt().clamp(1.0, GIVING_WAY_TIMES_MAX);
+    Some(match timing.on_one_host && times >= SHARED_GIVING_WAY_TIMES_MAX {
+        true => gap.max(interval).mul_f64(SHARED_GIVING_WAY_TIMES_MAX).min(timing.timeout / 4),
+        false => interval.mul_f64(times).min(interval + GIVING_WAY_MAX),
+    })
 }

@@ -16,7 +16,7 @@ fn gaps(excesses_ms: impl IntoIterator<Item = u64>) -> Vec<Duration> {
         tempo.on_proposal(height, BLOCK_BYTES, now);
         tempo.on_polka(height, ROUND_TRIP, now + ROUND_TRIP + Duration::from_millis(excess));
         now += Duration::from_millis(20);
-        tempo.gap_after(BLOCK_BYTES, &Timing::default(), 1.0, Duration::ZERO)
+        tempo.gap_after(BLOCK_BYTES, &Timing::default(), None, Duration::ZERO)
     };
     excesses_ms.into_iter().zip(1..).map(gap).collect()
 }
@@ -94,8 +94,22 @@ fn only_a_block_above_every_known_polka_is_inherited() {
 fn a_quiet_partition_gives_way_by_the_root_of_the_loads_and_within_bounds() {
     let gap_ms = |interval_ms, load_ratio| {
         let timing = Timing { block_interval: Duration::from_millis(interval_ms), ..Timing::default() };
-        Tempo::default().gap_after(30_000, &timing, load_ratio, Duration::ZERO).as_millis()
+        Tempo::default()
+            .gap_after(30_000, &timing, Some(Busiest { load_ratio, gap: Duration::from_secs(1) }), Duration::ZERO)
+            .as_millis()
     };
     assert_eq!([1.0, 4.0, 1e6].map(|load_ratio| gap_ms(10, load_ratio)), [10, 20, 30]);
     assert_eq!(gap_ms(40, 9.0), 65);
+}
+
+#[test]
+fn on_one_host_a_much_quieter_partition_follows_the_busiest_ones_pace() {
+    let timing = Timing { block_interval: Duration::from_millis(20), on_one_host: true, ..Timing::default() };
+    let gap_ms = |load_ratio, busiest_ms| {
+        let busiest = Busiest { load_ratio, gap: Duration::from_millis(busiest_ms) };
+        Tempo::default().gap_after(30_000, &timing, Some(busiest), Duration::ZERO).as_millis()
+    };
+    assert_eq!([5, 40, 900].map(|busiest_ms| gap_ms(16.0, busiest_ms)), [50, 100, 125]);
+    // Partitions of like load would otherwise slow each other without end.
+    assert_eq!([1.0, 4.0].map(|load_ratio| gap_ms(load_ratio, 900)), [20, 40]);
 }

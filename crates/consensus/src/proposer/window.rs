@@ -11,6 +11,8 @@ use crate::durations::{BULKY_MARGIN, CONGESTED_BY, QUEUE_LIFETIME};
 const BYTES_MIN: usize = 128 << 10;
 /// Enough for what piles up while a leader is replaced at peak load.
 const BYTES_AT_START: usize = 512 << 10;
+/// One host has no link to protect. Late polkas there mean too little CPU, which more and smaller blocks make worse.
+const SHARED_BYTES_MIN: usize = 2 << 20;
 const BYTES_MAX: usize = 64 << 20;
 /// A relay takes in all of a block before it passes it on, so several small ones arrive sooner than one large one.
 const BLOCKS_PER_WINDOW: usize = 4;
@@ -20,6 +22,7 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(1_000);
 
 pub(super) struct Window {
     limit: usize,
+    least: usize,
     /// The blocks without a polka: their size, and when they went out.
     in_flight: VecDeque<(Height, usize, Duration)>,
     /// Blocks that went out before then say nothing about the present limit.
@@ -28,19 +31,19 @@ pub(super) struct Window {
     bulky_until: Duration,
 }
 
-impl Default for Window {
-    fn default() -> Window {
+impl Window {
+    pub fn new(on_one_host: bool) -> Window {
+        let least = if on_one_host { SHARED_BYTES_MIN } else { BYTES_MIN };
         Window {
-            limit: BYTES_AT_START,
+            limit: BYTES_AT_START.max(least),
+            least,
             in_flight: VecDeque::new(),
             judged_from: Duration::ZERO,
             used_at: Duration::ZERO,
             bulky_until: Duration::ZERO,
         }
     }
-}
 
-impl Window {
     fn bytes_in_flight(&self) -> usize {
         self.in_flight.iter().map(|&(_, bytes, _)| bytes).sum()
     }
@@ -72,7 +75,7 @@ impl Window {
 
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
         if now >= std::mem::replace(&mut self.used_at, now) + QUEUE_LIFETIME {
-            self.limit = BYTES_AT_START;
+            self.limit = BYTES_AT_START.max(self.least);
         }
         self.in_flight.push_back((height, bytes, now));
     }
@@ -89,7 +92,7 @@ impl Window {
         while let Some((_, bytes, at)) = self.in_flight.pop_front_if(|(sent, ..)| *sent <= height) {
             let late = now.saturating_sub(at + round_trip);
             if at >= self.judged_from && late >= CONGESTED_BY {
-                (self.limit, self.judged_from) = (BYTES_MIN.max(self.limit * 2 / 3), now);
+                (self.limit, self.judged_from) = (self.least.max(self.limit * 2 / 3), now);
             } else if in_use && late < CONGESTED_BY * 2 / 3 {
                 self.limit = BYTES_MAX.min(self.limit + if late < CONGESTED_BY / 3 { bytes } else { bytes / 4 });
             }
@@ -114,7 +117,7 @@ mod tests {
 
     #[test]
     fn it_doubles_while_polkas_are_prompt_and_shrinks_once_for_each_late_round() {
-        let (mut window, mut now) = (Window::default(), Duration::ZERO);
+        let (mut window, mut now) = (Window::new(false), Duration::ZERO);
         round(&mut window, &mut now, Duration::ZERO);
         assert_eq!(window.limit, 2 * BYTES_AT_START);
         round(&mut window, &mut now, CONGESTED_BY);
@@ -124,8 +127,15 @@ mod tests {
     }
 
     #[test]
+    fn on_one_host_late_polkas_leave_room_for_large_blocks() {
+        let (mut window, mut now) = (Window::new(true), Duration::ZERO);
+        (0..10).for_each(|_| round(&mut window, &mut now, CONGESTED_BY));
+        assert_eq!(window.limit, SHARED_BYTES_MIN);
+    }
+
+    #[test]
     fn it_learns_nothing_from_small_blocks_or_a_broken_route() {
-        let mut window = Window::default();
+        let mut window = Window::new(false);
         window.on_proposal(1, 1_000, Duration::ZERO);
         window.on_delivered(1, ROUND_TRIP, ROUND_TRIP);
         window.on_proposal(2, 1_000, ROUND_TRIP);
