@@ -24,11 +24,11 @@ use crate::interrupt::Interrupt;
 use crate::setup::genesis::Policy;
 use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
 
-/// The block interval that one validator adds when it has a core to itself: 145 and five gateways on 32
-/// cores come to 32 ms.
-const BLOCK_INTERVAL_US_PER_VALIDATOR_CORE: usize = 6_200;
-/// A gateway follows every partition, and checks each block with a pairing. In a small network that is most of the work.
-const VALIDATORS_PER_GATEWAY: usize = 4;
+/// The block interval that one standby adds when it has a core to itself: `tessera` on 32 cores comes to 32 ms.
+const BLOCK_INTERVAL_US_PER_STANDBY_CORE: usize = 4_600;
+/// A voter signs, syncs and sends twice for each block. A gateway follows every partition, and checks each with a pairing.
+const STANDBYS_PER_VOTER: usize = 4;
+const STANDBYS_PER_GATEWAY: usize = 4;
 const BLOCK_INTERVAL_MS_MIN: u64 = 5;
 const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 
@@ -199,11 +199,12 @@ impl Up {
         Ok(site)
     }
 
-    /// Every block costs each validator two signatures and two syncs, and they all share this machine's cores.
+    /// Every block has a fixed cost on each process, and they all share this machine's cores.
     fn block_interval_ms(&self, topology: &Topology) -> u64 {
-        let validators = topology.seats.len() + VALIDATORS_PER_GATEWAY * topology.regions().len();
+        let (voters, gateways) = (topology.voters_needed(), topology.regions().len());
+        let cost = topology.seats.len() - voters + STANDBYS_PER_VOTER * voters + STANDBYS_PER_GATEWAY * gateways;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let paced = (validators * BLOCK_INTERVAL_US_PER_VALIDATOR_CORE).div_ceil(cores * 1_000) as u64;
+        let paced = (cost * BLOCK_INTERVAL_US_PER_STANDBY_CORE).div_ceil(cores * 1_000) as u64;
         self.block_interval_ms.unwrap_or(paced.clamp(BLOCK_INTERVAL_MS_MIN, BLOCK_INTERVAL_MS_MAX))
     }
 }

@@ -44,6 +44,22 @@ impl Topology {
         }
     }
 
+    /// The most validators that any ledger needs for a quorum, if its heaviest vote.
+    pub fn voters_needed(&self) -> usize {
+        let needed = |ledger: &String| {
+            let weights = self.seats.iter().filter_map(|seat| seat.weights.get(ledger));
+            let mut weights: Vec<_> = weights.map(|&weight| u64::from(weight)).collect();
+            weights.sort_unstable();
+            let (quorum, mut sum) = (chimera_trust::quorum(weights.iter().sum()), 0);
+            let completes = |weight: &u64| {
+                sum += weight;
+                sum >= quorum
+            };
+            weights.iter().rev().position(completes).map_or(0, |last| last + 1)
+        };
+        self.ledgers.iter().map(needed).max().unwrap_or(0)
+    }
+
     pub fn parse(source: &Source) -> Result<Topology> {
         let table = source.table(&["name", "region"])?;
         let [name_column, region_column] = table.required(["name", "region"]);
@@ -105,4 +121,15 @@ pub fn plain_name(name: &str) -> Result<String> {
         "{name:?} is not a name: use up to {NAME_BYTES_MAX} letters, digits, '-', '_' and '.', and begin with a letter or digit"
     );
     Ok(name.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_weights_need_more_voters() {
+        let needed = ["small", "tessera", "tessera-flat"].map(|name| Topology::load(name).unwrap().voters_needed());
+        assert_eq!(needed, [4, 18, 61]);
+    }
 }
