@@ -120,3 +120,13 @@ One run each, of 15 s and with the base chains giving way, beside 256/322 and 25
 | 11% of the weight to spare in place of 7% | 252/325 | |
 | Every sync on the log's thread | 255/325 | |
 | No longer gaps after small blocks | 264/340, 264/351, beside 271/347, 257/331 | It used six more cores. This was before partitions had hosts of their own. |
+
+## 1,000 validators
+
+The [ring of twelve ledgers](separate-machines.md#1000-validators) ran once on 64e646b, on 50 eight-core machines and ten more for the gateways, with an MTU of 1,500,
+0.1% loss and 60 ms between blocks. It was offered 60,000 bookings a second, and five machines were cut off after 15 s. **It collapsed, and did so before the fault.**
+The two groups of partitions whose generators all reported had medians of 5.0 and 6.9 s, and missed 20 and 29% of their bookings. Seven of 30 generators couldn't stock in time, and eight
+were stopped before they had written a history. The other 22 histories passed.
+
+Half of the machines were over 70% busy, which is where their tunnels saturate. By arithmetic, each took about 26,000 packets of blocks a second, where an MTU of 60,000 had made that a few
+thousand. Leaders were then called silent, and some links fell back on TCP. A lower rate, or more machines, was not tried.
