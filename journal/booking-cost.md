@@ -1,7 +1,7 @@
 # What a booking costs
 
 **The problem.** With 45 validators on one machine, Mysticeti commits 100,000 transactions a second and Chimera committed
-[73,000](mysticeti.md). The aim was 150,000. **It was missed, and the changes below didn't move the whole system's rate.**
+[73,000](mysticeti.md). The aim was 150,000. **It was missed**, by a first pass that didn't move the whole system's rate and by [a second](#a-second-pass).
 
 ## The roofline
 
@@ -59,7 +59,7 @@ are ca9c633, the second with the changes above. The histories weren't checked.
 The host took back 12% of the CPU in the second run after, and at most 4% otherwise. These rates are below 207feaa's 73,000, but that was on another host, and the
 two weren't run in turn. The machine was only 80% busy, and validators logged 260 to 450 timeouts in each run, so the next thing to find is what holds the rate there.
 
-## Wrong guesses, and what wasn't built
+## Wrong guesses of the first pass, and what it didn't build
 
 - **Hashing side by side would be three times faster**, as it is for long messages of one length. Leaves are short and ragged, so every lane waits for the longest, and most
   blocks are copied to be padded. It gains a fifth.
@@ -67,3 +67,30 @@ two weren't run in turn. The machine was only 80% busy, and validators logged 26
 - **`BLOCK_WORK_AIM` stays** at about 4,400 bookings. With a block every 12 ms that is 370,000/s for each partition, and larger blocks would let one account's flood delay others more.
   No run at 500,000/s was made.
 - **Decoding and signatures stay on the leader's thread**, and a block is executed by one thread. A booking allocates nothing in a validator, but about 20 times in a gateway's answer.
+
+## A second pass
+
+By then [extracts](extract-cost.md) had been added. They raise a validator's roofline from 0.75 µs to about 0.9: BLAKE3 over 270 more bytes, and a sort of five effects. A
+snapshot's shares add 0.1 more.
+
+This virtual machine has no counters, so I counted with callgrind. Apart from hashes and signatures a booking took 12,700 instructions, which at 2.2 in a cycle is most
+of its time. No function had over 15% of them. The largest were encoding the leaf, the record and the effects (1,800 together), cutting legs (1,300), taking units (1,300) and decoding (1,100).
+
+| Change | Its own gain |
+|---|---|
+| Numbers are put together in a register and appended at once | Encoding a booking's holds takes 30 ns and not 69. It takes more instructions, but has no branch to mispredict. Writing them into a fixed window took 28. |
+| With that: a pool's page is found without a call, a new key is recognized in one scan, a pool's lowest run can be taken whole, and buffers are reused | 12,700 instructions to 10,600, and 84 mispredictions to 72. Execution went from 2.88 µs to 2.41, and in another comparison from 2.58 to 2.39. |
+| SHA-256 has a kernel of sixteen AVX-512 lanes, on messages that are padded in one buffer and sorted by length. It replaces `tape-sha256` | At best a leaf takes 72 ns and not 100, a node 40 and not 48, and an operation in a batch of twelve 92 and not 145. SHA-256 fell from 8.3% of the example's profile to 5.1%. Without AVX-512 it uses the hash instructions one message at a time, which on Zen 3 is as fast as before. |
+| A bundle is validated in one pass | 257 instructions to 177 |
+| Messages and log records are encoded into buffers of their exact size | Not measured apart. Growing them was 38 of the 160 MB that a gateway's source touched. |
+| On one host, a block's aim of work grows with the pause before it | Not measured apart. At 60,000 a partition needs 16 blocks a second for 70,000 bookings. |
+
+Other work added to the count meanwhile, and it ended at 11,000. **A booking now takes 2.4 to 2.7 µs, where it took 3.5 before this pass and 2.1 in 0.1.0**, on the same busy machine and in turn.
+That is still nearly three times the roofline. With admission, in blocks of 2,500, a leader takes 2.1 to 3.1 µs, and 0.2 for each extract. So before any sending its thread
+allows 300,000 to 430,000 bookings a second in one partition. Decoding and signatures therefore stayed on it.
+
+What didn't help:
+
+- **Huge pages** took the example's page faults from 46,000 to 400, and its time nowhere: 2.5 to 3.6 µs against 2.5 to 3.1.
+- **The generator** was profiled again and left alone. It takes about 23 µs for each booking that it offers. A seventh of that is one load in `malloc`, a fifteenth is copying, and
+  nothing else has over 6%. By my count a booking makes about 45 allocations, nearly all for the strings in the client's public types.
