@@ -108,6 +108,25 @@ fn a_killed_gateway_costs_nothing_and_an_interrupt_keeps_the_history() {
 }
 
 #[test]
+fn a_ledger_joins_under_load_while_a_validator_is_down() {
+    let net = Net::up(&[]);
+    let mut bench = start_load(&net, 10);
+    net.control().ask(Request::Kill("core-4".into())).unwrap();
+    net.run("ledger add ferry f1=1 core-1=1 core-2=1 core-4=1", &[]).ok();
+    net.run("partition add ferry+hotel", &[]).ok();
+    // It starts with both additions, beside peers that took them on while they ran. Then it is needed.
+    net.control().ask(Request::Start("core-4".into())).unwrap();
+    eventually("core-4", || Some(net.run("status --stop core-1", &[])).filter(|ran| ran.code == 0));
+    net.control().ask(Request::Kill("core-1".into())).unwrap();
+    net.write("ferry.csv", "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel\nhotel,cabin,0-9,ferry+hotel");
+    net.run("stock import ferry.csv", &[]).ok();
+    net.run("book ferry:deck hotel:cabin", &[]).ok();
+    assert!(bench.0.wait().unwrap().success());
+    assert_eq!((&report(&net, "report")["offered"], &report(&net, "report")["missed"]), (&json!(1_000), &json!(0)));
+    checked(&net);
+}
+
+#[test]
 fn a_trace_is_checked_whole_and_then_replayed() {
     let net = Net::up(&[]);
     let legs =

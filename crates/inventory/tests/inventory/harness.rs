@@ -52,8 +52,12 @@ pub fn operation(json: Value) -> Operation {
 }
 
 pub fn inventory(partition: PartitionId, seed: u8, snapshot_work: u64) -> Inventory {
+    inventory_in(&NETWORK, partition, seed, snapshot_work)
+}
+
+fn inventory_in(network: &Arc<Network>, partition: PartitionId, seed: u8, snapshot_work: u64) -> Inventory {
     Inventory::new(
-        NETWORK.clone(),
+        network.clone(),
         partition,
         Config {
             seed: [seed; 16],
@@ -115,6 +119,21 @@ pub struct Chain {
 }
 
 impl Chain {
+    pub fn at_origin(network: &Arc<Network>, id: PartitionId, snapshot_work: u64) -> Chain {
+        Chain {
+            id,
+            app: inventory_in(network, id, 1, snapshot_work),
+            sets: Sets::new(network.clone(), id),
+            tips: network.ledgers_of(id).iter().map(|&ledger| (ledger, network.origin(id))).collect(),
+            blocks: BTreeMap::new(),
+            time_ms: 1_000_000,
+            rules: Rules::LATEST,
+            settled: 0,
+            snapshots: BTreeMap::new(),
+            next_sets: BTreeMap::new(),
+        }
+    }
+
     pub fn ledgers(&self) -> Vec<LedgerId> {
         self.tips.keys().copied().collect()
     }
@@ -261,18 +280,7 @@ pub struct World {
 
 impl World {
     pub fn new(snapshot_work: u64) -> World {
-        let chain = |id| Chain {
-            id,
-            app: inventory(id, 1, snapshot_work),
-            sets: Sets::new(NETWORK.clone(), id),
-            tips: NETWORK.ledgers_of(id).iter().map(|&ledger| (ledger, NETWORK.origin(id))).collect(),
-            blocks: BTreeMap::new(),
-            time_ms: 1_000_000,
-            rules: Rules::LATEST,
-            settled: 0,
-            snapshots: BTreeMap::new(),
-            next_sets: BTreeMap::new(),
-        };
+        let chain = |id| Chain::at_origin(&NETWORK, id, snapshot_work);
         World { chains: NETWORK.partitions().map(chain).collect() }
     }
 

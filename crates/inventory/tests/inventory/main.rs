@@ -16,6 +16,7 @@ mod keys;
 mod lapsing;
 mod merging;
 mod moving;
+mod opening;
 mod privacy;
 mod properties;
 mod pruning;

@@ -1,0 +1,122 @@
+//! Approving the partition `air+rail`, and opening channels to it.
+
+use std::sync::Arc;
+
+use chimera_ops::wire::{Body, Command, Key};
+use chimera_ops::*;
+use chimera_types::*;
+use serde_json::json;
+
+use crate::harness::*;
+
+const ADDED: PartitionId = 6;
+
+fn proposal(world: &World, ledgers: &[LedgerId]) -> Addition {
+    let present = |ledger| world.chains[usize::from(NETWORK.base_chain(ledger))].sets.latest(ledger).clone();
+    NETWORK.propose(ledgers.into(), None, [AIR, HOTEL, RAIL].map(present).into())
+}
+
+fn approve(world: &mut World, addition: &Addition, key: &str, replace: bool) -> Option<Reason> {
+    world.order(json!(Operation::Approve(Approve::of(&NETWORK, addition, AIR, key.into(), replace)))).reason
+}
+
+/// Air has approved the partition, which has executed air's greeting.
+fn greeted() -> World {
+    let mut world = World::new(1);
+    let addition = proposal(&world, &[AIR, RAIL]);
+    assert_eq!(approve(&mut world, &addition, "a", false), None);
+    world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
+    carry(&mut world, 0, ADDED);
+    world
+}
+
+/// What air's side of one partition has for another.
+fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
+    let [source, destination] = [from, to].map(|id| &world.chains[usize::from(id)]);
+    let exports = source.app.exports(AIR, &source.proof(source.tips[&AIR], &source.ledgers()), &source.sets);
+    exports.iter().filter(|export| export.to == to).flat_map(|export| destination.app.imports(export)).collect()
+}
+
+/// Orders it even where no correct leader would.
+fn carry(world: &mut World, from: PartitionId, to: PartitionId) {
+    for entry in news(world, from, to) {
+        world.chains[usize::from(to)].commit(vec![entry]);
+    }
+}
+
+fn is_open(world: &World, from: PartitionId, to: PartitionId) -> bool {
+    world.chains[usize::from(from)].app.peers(AIR).any(|peer| peer == to)
+}
+
+fn reweigh(world: &mut World) {
+    world.order(
+        json!({"op": "set_validators", "key": "v", "ledger": "air", "validators": [{"name": "v2", "weight": 2}]}),
+    );
+}
+
+#[test]
+fn a_base_chain_approves_one_addition_in_each_place_and_only_with_its_present_validators() {
+    let mut world = World::new(u64::MAX);
+    let stale = proposal(&world, &[AIR, RAIL]);
+    reweigh(&mut world);
+    assert_eq!(approve(&mut world, &stale, "stale", false), Some(Reason::ValidatorsChanged));
+    let [first, rival] = [[AIR, RAIL], [HOTEL, RAIL]].map(|ledgers| proposal(&world, &ledgers));
+    assert_eq!(approve(&mut world, &first, "first", false), None);
+    assert_eq!(approve(&mut world, &first, "again", false), None);
+    assert_eq!(approve(&mut world, &rival, "rival", false), Some(Reason::RivalAddition));
+    assert_eq!(approve(&mut world, &rival, "replacing", true), None);
+
+    let mut rogue = first.clone();
+    Arc::make_mut(&mut rogue.sets[2]).validators[2].card.vote_key = card(9).vote_key;
+    assert_eq!(approve(&mut world, &rogue, "rogue", true), Some(Reason::InvalidValidators));
+    let founding = Addition { partition: 3, ..first };
+    assert_eq!(approve(&mut world, &founding, "founding", true), Some(Reason::RivalAddition));
+}
+
+#[test]
+fn nothing_is_sent_to_a_partition_until_it_has_answered() {
+    let mut world = greeted();
+    let body = Body::Stock { pools: vec!["seat".into()], units: "0-9".parse().unwrap(), to: ADDED };
+    let stock = [Command { key: Key::new("s").unwrap(), body }];
+    let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
+    assert_eq!(world.chain("air").app.admit(&batch), Err(Rejection::Early));
+    world.chain("air").commit(vec![batch.clone()]);
+    world.order(json!({"op": "limit_account", "key": "l", "ledger": "air", "account": ACCOUNT, "max_units": 1}));
+    assert_eq!(world.chain("air").app.channel(AIR, ADDED).sent, 1);
+    let signs = |world: &World| world.chains[6].app.may_sign(&Author::Operator(AIR), &secret(110).identity());
+    assert!(!signs(&world));
+
+    carry(&mut world, ADDED, 0);
+    world.chain("air").commit(vec![batch]);
+    carry(&mut world, 0, ADDED);
+    carry(&mut world, 0, 3);
+    assert!(signs(&world) && is_open(&world, ADDED, 3) && is_open(&world, 3, ADDED));
+    assert_eq!(world.chains[6].pool(AIR, "seat")[0], "0-9");
+    let rival = proposal(&world, &[HOTEL, RAIL]);
+    assert_eq!(approve(&mut world, &rival, "too late", true), Some(Reason::RivalAddition));
+
+    // A process that has never heard of the partition restores the channel to it all the same.
+    let (chain, mut restored) = (&world.chains[3], inventory(3, 2, 1));
+    let tip = chain.tips[&AIR];
+    restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
+    assert!(restored.peers(AIR).any(|peer| peer == ADDED));
+}
+
+#[test]
+fn retired_validators_cannot_open_a_channel() {
+    let mut world = greeted();
+    reweigh(&mut world);
+    let answer = news(&world, ADDED, 0).remove(0);
+    assert_eq!(world.chain("air").app.admit(&answer), Err(Rejection::Early));
+    carry(&mut world, ADDED, 0);
+    assert!(!is_open(&world, 0, ADDED));
+
+    // Once the partition has the present validators, it is greeted again.
+    let handover = world.chain("air").sets.last_handover(AIR).unwrap().clone();
+    world.chains[6].commit(vec![Entry::Handover(handover)]);
+    carry(&mut world, ADDED, 0);
+    assert!(!is_open(&world, 0, ADDED));
+    carry(&mut world, 0, ADDED);
+    carry(&mut world, ADDED, 0);
+    assert!(is_open(&world, 0, ADDED));
+}
