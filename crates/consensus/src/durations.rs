@@ -25,6 +25,9 @@ pub const SHARED_STANDBY_PROMISED: Duration = STANDBY_HEARTBEAT.saturating_add(H
 /// Between an idle leader's, and what it promises of them, so that one lost heartbeat doesn't matter.
 pub const IDLE_HEARTBEAT: Duration = ms(500);
 pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);
+/// A new leader has every member's report, connections to make and blocks to hand out. So for the first time after its
+/// first heartbeat, the next may come later by the second.
+pub const TAKEOVER: [Duration; 2] = [ms(1_000), ms(400)];
 /// A leader is busy for this long after a block.
 pub const BUSY_FOR: Duration = ms(1_000);
 /// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.

@@ -44,7 +44,7 @@ use crate::safety::chain::{Chain, Consequence};
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::storage::{self, Offer, Refused, Replayed, Storage};
-use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher};
+use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
 use crate::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::verdicts::{Known, Verdicts};
 use crate::voting::{sign, voting};
@@ -85,6 +85,7 @@ pub struct Replica<A, D> {
     offers: Offers,
     overlay: Overlay,
     pacemaker: Pacemaker,
+    parked: ParkedFetches,
     penalties: Penalties,
     proposer: Proposer,
     quota: Quota,
@@ -130,9 +131,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Status(status) => self.on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals } => self.on_follow(from, proposals),
-            Message::Fetch { above, block } => {
-                self.outbox.send([from], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, block));
-            }
+            Message::Fetch { above, block } => self.on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
             Message::Snapshot { manifest, quorum } => self.on_offer(from, Offer { manifest, quorum, guide: None }),
             Message::Export { manifest, quorum, guide } => {
@@ -214,6 +213,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         voting!(self).vote_on_offers(&self.app);
         self.lead();
         self.executor.fetch_wanted(&mut surroundings!(self), &mut self.detector, &self.overlay);
+        for (peer, above, block) in self.parked.take_due(&self.cx, self.chain.tree(), self.fetcher.is_fetching()) {
+            self.outbox.send([peer], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, Some(block)));
+        }
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
         self.reader.on_tick(facts!(self), &mut self.outbox);
         let known = self.cx.ledgers().iter().map(|&ledger| Known {
@@ -582,6 +584,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.apply_waiting();
+    }
+
+    fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
+        let may_wait = self.overlay.feeds_others() && self.fetcher.is_fetching() && !self.fetcher.was_asked(&from);
+        if !(may_wait && self.parked.park(&self.cx, self.chain.tree(), from, above, block)) {
+            self.outbox.send([from], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, block));
+        }
     }
 
     fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>, settled_to: Height) {
@@ -1227,6 +1236,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             offers: Offers::new(&cx),
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
+            parked: ParkedFetches::default(),
             penalties: Penalties::default(),
             proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.allowance, cx.ledgers().len()),

@@ -50,6 +50,7 @@ impl Executor {
             target,
             missing: self.orphans.walk(target, tree).missing(),
             executed: executed.filter(|&height| height < wanted[0].0),
+            decided: around.chain.decided_heights().map(|(_, height)| height).min().unwrap_or(0),
             root: tree.root().height(),
         };
         around.fetcher.ask(cx, around.outbox, detector, question, |peer| overlay.calls_absent(cx, &ballot, peer));

@@ -16,7 +16,7 @@ use crate::Message;
 use crate::context::Context;
 use crate::durations::{
     ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, MISJUDGMENT_LIFETIME,
-    SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME,
+    SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -43,6 +43,8 @@ struct Peer {
     heartbeat_due: Option<Duration>,
     slack: Duration,
     leads: bool,
+    /// It has just succeeded another leader. Until when that excuses it, once its heartbeats have begun.
+    takeover: Option<Option<Duration>>,
     /// Its slow answers in a row since it began to lead, and when the last came.
     slow_answers: (u32, Duration),
     /// How late its last few answers were, and when each came.
@@ -80,6 +82,8 @@ impl FailureDetector {
     /// A leader will send its next heartbeat after `interval`, and promises it within `promised`.
     pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, interval: Duration, promised: Duration) {
         let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
+        let is_new = peer.takeover.as_mut().is_some_and(|until| now < *until.get_or_insert(now + TAKEOVER[0]));
+        let promised = promised + TAKEOVER[1] * u32::from(is_new);
         if peer.leads
             && let Some(due) = peer.heartbeat_due.replace(now + promised)
         {
@@ -148,7 +152,7 @@ impl FailureDetector {
 
     /// Expects heartbeats from these leaders, and from nobody else. Those among `fresh` have just begun a ballot.
     pub fn watch(&mut self, cx: &Context, leaders: &[Identity], fresh: &[Identity]) {
-        let now = cx.now.monotonic;
+        let (now, follows_another) = (cx.now.monotonic, self.peers.values().any(|peer| peer.leads));
         for (_, peer) in self.peers.iter_mut().filter(|(id, peer)| peer.leads && !leaders.contains(id)) {
             peer.leads = false;
             peer.heartbeat_due.take_if(|due| now < *due || peer.broken);
@@ -162,6 +166,7 @@ impl FailureDetector {
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
                 (peer.heartbeat_due, peer.slack, peer.slow_answers) = (Some(first_due), Duration::ZERO, (0, now));
+                peer.takeover = follows_another.then_some(None);
             }
         }
     }
@@ -387,6 +392,17 @@ mod tests {
             detector.watch(&cx, &[peer(leader + 1)], &[]);
             detector.on_message(&cx, peer(leader));
             assert_eq!(detector.margin(&cx), margin);
+        }
+    }
+
+    #[test]
+    fn a_successor_that_has_begun_may_stall_for_a_moment_in_its_first_second() {
+        let (mut cx, mut detector) = watching();
+        detector.watch(&cx, &[peer(2)], &[peer(2)]);
+        for excuse in [TAKEOVER[1], Duration::ZERO] {
+            detector.on_heartbeat(&cx, peer(2), HEARTBEAT, HEARTBEAT);
+            assert_eq!(detector.overdue_at(&cx, &peer(2)), Some(cx.now.monotonic + HEARTBEAT + excuse));
+            cx.now.monotonic += TAKEOVER[0];
         }
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Question {
     pub missing: Option<Hash>,
     /// The height up to which every chain is executed, if that is below all that is wanted.
     pub executed: Option<Height>,
+    /// What every ledger has decided.
+    pub decided: Height,
     pub root: Height,
     /// Those whom the proposals on top of it came through, nearest first, if only a few blocks are missing.
     pub feeders: Vec<Identity>,
@@ -168,7 +170,9 @@ impl Fetcher {
             self.helper.or(hint).or(feeder).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         self.tried.extend(feeder.filter(|&feeder| feeder == peer));
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
-        let above = self.cursor.max(executed.unwrap_or(question.root));
+        // Many ask a feeder at once, so it is spared all that is decided. If the fork lies lower, the next peer is asked for that.
+        let recent = question.executed.unwrap_or(question.decided).max(question.root);
+        let above = self.cursor.max(if feeder == Some(peer) { recent } else { executed.unwrap_or(question.root) });
         self.was_silent = detector.is_silent(cx, &peer);
         (self.asked, self.target) = (Some(peer), Some(question.target));
         self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * (detector.margin(cx) - MARGIN_MIN));
@@ -201,7 +205,8 @@ mod tests {
     fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
         let target = fetcher.aim(&[(1_000, block)], &[None]).block;
-        let question = Question { target, missing: Some(block), executed: Some(7), root: 5, feeders: Vec::new() };
+        let question =
+            Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders: Vec::new() };
         fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
         match outbox.take_messages()[..] {
             [(_, Message::Ping { .. }), (peer, Message::Fetch { above, .. })] => (peer, above),
@@ -216,7 +221,7 @@ mod tests {
         for expected in [5, 2, 1] {
             let target = fetcher.aim(&[(9, block)], &[None]).block;
             let feeders = vec![peer(2), peer(1)];
-            let question = Question { target, missing: Some(block), executed: Some(7), root: 5, feeders };
+            let question = Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
             assert!(fetcher.was_asked(&peer(expected)));
         }
@@ -229,7 +234,8 @@ mod tests {
         let peers: Vec<_> = cx.members.everyone().members().filter(|peer| *peer != cx.me).collect();
         detector.probe(&cx, &mut outbox, peers.iter().copied());
         cx.now.monotonic = peers.iter().filter_map(|peer| detector.suspected_at(&cx, peer)).max().unwrap();
-        let question = Question { target: block, missing: Some(block), executed: None, root: 0, feeders: Vec::new() };
+        let question =
+            Question { target: block, missing: Some(block), executed: None, decided: 0, root: 0, feeders: Vec::new() };
         fetcher.ask(&cx, &mut outbox, &mut detector, question, |_| false);
         assert!(detector.is_silent(&cx, &fetcher.asked.unwrap()));
         assert!(!fetcher.is_due(&cx, &detector, &[(1, block)]));
@@ -241,8 +247,14 @@ mod tests {
             let (mut fetcher, mut cx, block) = (Fetcher::default(), context(0), Hash([1; 32]));
             (cx.mirrors, cx.config.nonce) = (true, Hash::of("nonce", &start));
             fetcher.hint(crate::testing::secret(1).identity());
-            let question =
-                Question { target: block, missing: Some(block), executed: None, root: 0, feeders: Vec::new() };
+            let question = Question {
+                target: block,
+                missing: Some(block),
+                executed: None,
+                decided: 0,
+                root: 0,
+                feeders: Vec::new(),
+            };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
             fetcher.asked
         };
