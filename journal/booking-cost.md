@@ -73,7 +73,7 @@ two weren't run in turn. The machine was only 80% busy, and validators logged 26
 By then [extracts](extract-cost.md) had been added. They raise a validator's roofline from 0.75 µs to about 0.9: BLAKE3 over 270 more bytes, and a sort of five effects. A
 snapshot's shares add 0.1 more.
 
-This virtual machine has no counters, so I counted with callgrind. Apart from hashes and signatures a booking took 12,700 instructions, which at 2.2 in a cycle is most
+This virtual machine has no counters, so I counted with callgrind. Apart from hashes and signatures a booking took 12,700 instructions, which explains most
 of its time. No function had over 15% of them. The largest were encoding the leaf, the record and the effects (1,800 together), cutting legs (1,300), taking units (1,300) and decoding (1,100).
 
 | Change | Its own gain |
@@ -82,7 +82,7 @@ of its time. No function had over 15% of them. The largest were encoding the lea
 | With that: a pool's page is found without a call, a new key is recognized in one scan, a pool's lowest run can be taken whole, and buffers are reused | 12,700 instructions to 10,600, and 84 mispredictions to 72. Execution went from 2.88 µs to 2.41, and in another comparison from 2.58 to 2.39. |
 | SHA-256 has a kernel of sixteen AVX-512 lanes, on messages that are padded in one buffer and sorted by length. It replaces `tape-sha256` | At best a leaf takes 72 ns and not 100, a node 40 and not 48, and an operation in a batch of twelve 92 and not 145. SHA-256 fell from 8.3% of the example's profile to 5.1%. Without AVX-512 it uses the hash instructions one message at a time, which on Zen 3 is as fast as before. |
 | A bundle is validated in one pass | 257 instructions to 177 |
-| Messages and log records are encoded into buffers of their exact size | Not measured apart. Growing them was 38 of the 160 MB that a gateway's source touched. |
+| Messages and log records are encoded into buffers of their exact size | Not measured apart. Encoding messages was 38 of the 160 MB that a gateway's source touched. |
 | On one host, a block's aim of work grows with the pause before it | Not measured apart. At 60,000 a partition needs 16 blocks a second for 70,000 bookings. |
 
 Other work added to the count meanwhile, and it ended at 11,000. **A booking now takes 2.4 to 2.7 µs, where it took 3.5 before this pass and 2.1 in 0.1.0**, on the same busy machine and in turn.

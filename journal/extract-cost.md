@@ -47,12 +47,12 @@ total had stopped growing. Each block's buffer had another size, and the allocat
 | The block that has a snapshot, with about 10,000 open holds, ms | 35 to 51 | 14 to 21 | The first row's change. |
 | The same | 14 to 21 | 6 to 8 | The partition's thread only copies the holds' records. The snapshot's thread decodes and sorts them. |
 
-An ordinary block there takes 4 to 5 ms. Maps of 64 pools each, copied on writing, were rejected on paper: a block touches most of them.
+The longest of the other blocks there takes 4 to 6 ms. Maps of 64 pools each, copied on writing, were rejected on paper: a block touches most of them.
 
 ## Wrong guesses
 
 - **The extracts were the whole regression.** With the first change `tessera` still had a median of 607 to 1,503 ms against 282 to 296, on 21.5 cores against 18.4. By its
   gateways' pairings it made a third fewer blocks than 0.1.0, and yet spent more in the kernel and in consensus. The rest lay in [a block's fixed cost and the pace](one-machine.md).
-- **Writing to cold memory was what made them dear.** In a profile of the whole system, each function's time matched its count of instructions, at about 2.2 in a cycle.
+- **Writing to cold memory was what made them dear.** In a profile of the whole system, the functions that cut, pack and encode took times in proportion to their instructions.
   Memory showed only as page faults, which took about a third of a core.
 - **`holiday` was enough to measure them with.** It has no holds, so the dearest part went unseen.
