@@ -28,6 +28,12 @@ pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);
 /// A new leader has every member's report, connections to make and blocks to hand out. So for the first time after its
 /// first heartbeat, the next may come later by the second.
 pub const TAKEOVER: [Duration; 2] = [ms(1_000), ms(400)];
+/// A joint partition is *dormant* once it has had no block for this long. Its leader then beats and promises at these
+/// paces, and the others look for news at the third, until anybody has work.
+pub const DORMANT_AFTER: Duration = ms(30_000);
+pub const DORMANT_HEARTBEAT: Duration = ms(15_000);
+pub const DORMANT_HEARTBEAT_PROMISED: Duration = ms(17_000);
+pub const DORMANT_PROBE_INTERVAL: Duration = ms(40_000);
 /// A leader is busy for this long after a block.
 pub const BUSY_FOR: Duration = ms(1_000);
 /// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.

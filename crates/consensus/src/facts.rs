@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, LedgerId, Quorum};
 
+use crate::Standing;
 use crate::acceptor::Chains;
 use crate::context::Context;
+use crate::durations::DORMANT_AFTER;
 use crate::executor::Executor;
 use crate::followers::Followers;
 use crate::mempool::{Mempool, Route};
@@ -64,6 +66,17 @@ impl Facts<'_> {
 
     pub fn is_current(&self, ballot: &Ballot) -> bool {
         self.pacemaker.is_current(self.cx, ballot)
+    }
+
+    /// Whether the leader has said that nothing has happened for long, and this replica has no reason to doubt it.
+    pub fn is_dormant(&self, leads_dormant: bool) -> bool {
+        self.cx.ledgers().iter().all(|&ledger| {
+            let leader = self.pacemaker.leader(self.cx, ledger);
+            (if leader == self.cx.me { leads_dormant } else { self.detector.has_dormant_leader(self.cx, &leader) })
+                && self.pacemaker.view(ledger).1 == 0
+                && self.cx.now.monotonic >= self.pacemaker.progressed_at(ledger) + DORMANT_AFTER / 2
+                && (self.rejoin.standing(ledger) == Standing::Ready || !self.cx.mine().contains(&ledger))
+        })
     }
 
     pub fn patience(&self) -> Duration {

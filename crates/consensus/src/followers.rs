@@ -8,6 +8,7 @@ use std::time::Duration;
 use chimera_types::{Application, Hash, Identity, Network, Party, Signature};
 
 use crate::context::Context;
+use crate::durations::DORMANT_PROBE_INTERVAL;
 use crate::mempool::Payer;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
@@ -90,7 +91,7 @@ impl Followers {
     }
 
     /// When there is no room, a party with more subscriptions than the newcomer's gives one up.
-    pub fn subscribe(&mut self, cx: &Context, peer: Identity, payer: Payer, to_proposals: bool) {
+    pub fn subscribe(&mut self, cx: &Context, peer: Identity, payer: Payer, to_proposals: bool, dormant: bool) {
         let party = if let Payer::Party(party) = payer { Some(party) } else { None };
         if let Some(party) = party.filter(|_| !self.subscriptions.contains_key(&peer)) {
             let mut held = BTreeMap::<Party, Vec<Identity>>::new();
@@ -105,6 +106,7 @@ impl Followers {
             }
         }
         let lease = if party.is_none() && !to_proposals { READER_LEASE } else { LEASE };
+        let lease = lease + DORMANT_PROBE_INTERVAL * u32::from(dormant);
         self.subscriptions.insert(peer, Subscription { party, until: cx.now.monotonic + lease, to_proposals });
     }
 
@@ -143,7 +145,7 @@ mod tests {
             let key = secret(Stub::OPERATOR_KEYS.start + (number % 4) as u8);
             let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &peer(number)));
             followers.on_introduction(&cx, &app, (peer(number), key.identity(), &signature), |_| None);
-            followers.subscribe(&cx, peer(number), followers.payer_of(&cx, &app, &peer(number)).unwrap(), true);
+            followers.subscribe(&cx, peer(number), followers.payer_of(&cx, &app, &peer(number)).unwrap(), true, false);
         }
         let admitted = (0..1_024).filter(|&number| followers.party_of(&app, &peer(number)).is_some());
         assert_eq!([admitted.count(), followers.subscribers(true).count()], [FOLLOWERS_PER_PARTY_MAX; 2]);
@@ -153,12 +155,18 @@ mod tests {
     fn when_subscriptions_run_out_a_new_party_gets_an_equal_share_and_a_validator_its_own() {
         let (cx, mut followers) = (context(0), Followers::default());
         for number in 0..9 * FOLLOWERS_PER_PARTY_MAX {
-            followers.subscribe(&cx, peer(number), Payer::Party(party((number / FOLLOWERS_PER_PARTY_MAX) as u8)), true);
+            followers.subscribe(
+                &cx,
+                peer(number),
+                Payer::Party(party((number / FOLLOWERS_PER_PARTY_MAX) as u8)),
+                true,
+                false,
+            );
         }
         let last = (8 * FOLLOWERS_PER_PARTY_MAX..9 * FOLLOWERS_PER_PARTY_MAX).map(peer);
         assert_eq!(last.filter(|peer| followers.is_subscriber(peer)).count(), SUBSCRIBERS_MAX / 9);
         let validator = secret(1).identity();
-        followers.subscribe(&cx, validator, Payer::Validator(validator), true);
+        followers.subscribe(&cx, validator, Payer::Validator(validator), true, false);
         assert_eq!(followers.subscribers(true).count(), SUBSCRIBERS_MAX + 1);
     }
 }

@@ -41,6 +41,8 @@ pub enum Message {
     /// Subscribes for a few seconds to tickets and decisions, and to proposals if asked.
     Follow {
         proposals: bool,
+        /// The follower will renew it only rarely, since nothing is happening.
+        dormant: bool,
     },
     /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it.
     Fetch {
@@ -219,6 +221,8 @@ pub struct Heartbeat {
     pub route: Route,
     /// The leader has nothing to do, so its next heartbeat comes later.
     pub idle: bool,
+    /// It has had nothing to do for long, so the next comes much later, unless somebody asks for news.
+    pub dormant: bool,
     /// How late the leader lets votes be. Members are as patient with blocks.
     pub margin_ms: u16,
     /// Large blocks are on their way, and whatever is queued behind them deserves that margin too.

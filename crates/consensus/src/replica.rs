@@ -130,7 +130,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
-            Message::Follow { proposals } => self.on_follow(from, proposals),
+            Message::Follow { proposals, dormant } => self.on_follow(from, proposals, dormant),
             Message::Fetch { above, block } => self.on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
             Message::Snapshot { manifest, quorum } => self.on_offer(from, Offer { manifest, quorum, guide: None }),
@@ -1069,6 +1069,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         gossip::news(facts!(self), status).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+        if status.reply {
+            self.proposer.on_inquiry();
+        }
         if !comparison.is_behind {
             self.proposer.on_report(from, &status.sides);
             self.rejoin.on_status(&self.cx, from, &status.sides);
@@ -1078,8 +1081,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn keep_in_touch(&mut self) {
         self.followers.on_timer(&self.cx);
-        if self.subscriptions.expire(self.cx.now.monotonic) {
+        let has_work = self.is_busy() || self.reader.is_recent(&self.cx);
+        let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
+        self.detector.set_dormant(&self.cx, dormant || self.proposer.is_dormant());
+        if self.subscriptions.expire(self.cx.now.monotonic, dormant) {
             self.subscribe();
+        }
+        if dormant {
+            return self.with_gossip(Gossip::on_dormant_timer);
         }
         let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
         if self.with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
@@ -1093,11 +1102,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.subscriptions.update(facts!(self), &mut self.outbox, &self.extracts, self.reader.is_recent(&self.cx));
     }
 
-    fn on_follow(&mut self, from: Identity, proposals: bool) {
+    fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
         if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
-            self.followers.subscribe(&self.cx, from, payer, proposals);
+            self.followers.subscribe(&self.cx, from, payer, proposals, dormant);
         }
         self.overlay.release(&mut self.outbox, &from);
+        if !dormant {
+            self.proposer.on_inquiry();
+        }
         self.send_status([from], false);
     }
 

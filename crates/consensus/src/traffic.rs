@@ -8,8 +8,8 @@ use chimera_types::{Ballot, Identity, Kind, LedgerId, Quorum, Statement};
 use crate::acceptor::{Chains, Mark};
 use crate::context::Context;
 use crate::durations::{
-    HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, SHARED_STANDBY_PROMISED,
-    STANDBY_PROMISED,
+    DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED, HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX,
+    MARGIN_MIN, SHARED_STANDBY_PROMISED, STANDBY_PROMISED,
 };
 use crate::executor::Executor;
 use crate::followers::Followers;
@@ -130,6 +130,7 @@ impl Traffic<'_> {
         }
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&cx.me).is_some());
         let (interval, promised) = match heartbeat.route.lets_rest(placement, &cx.me) {
+            _ if heartbeat.dormant => (DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED),
             _ if heartbeat.idle => (IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED),
             true if placement.on_one_host => (SHARED_STANDBY_PROMISED, SHARED_STANDBY_PROMISED),
             true => (STANDBY_PROMISED, STANDBY_PROMISED),
@@ -205,6 +206,7 @@ mod tests {
             route: Route { aggregators: vec![leader], ..Route::default() },
             first: 0,
             idle: false,
+            dormant: false,
             margin_ms: 0,
             bulky: false,
             stalled: false,

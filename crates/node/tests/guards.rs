@@ -188,7 +188,7 @@ fn a_strangers_garbage_neither_stops_a_partition_nor_opens_one_to_clients() {
         endpoint.know(target.identity, vec![target.address.clone()]);
         // Every kind of message, with lengths that claim gigabytes.
         (0..32).for_each(|kind| endpoint.send(target.identity, [&[kind][..], &[0xff; 40]].concat().into()));
-        let follow = chimera_consensus::Message::Follow { proposals: true };
+        let follow = chimera_consensus::Message::Follow { proposals: true, dormant: false };
         endpoint.send(target.identity, chimera_types::encode(&follow).into());
         eventually("an answer", || {
             endpoint.poll(Some(Duration::ZERO), &mut events).unwrap();

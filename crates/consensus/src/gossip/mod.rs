@@ -11,7 +11,7 @@ use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX
 
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
-use crate::durations::PROBE_INTERVAL;
+use crate::durations::{DORMANT_PROBE_INTERVAL, PROBE_INTERVAL};
 use crate::facts::{Facts, distinct, highest_quorums};
 use crate::outbox::Outbox;
 use crate::{Message, SideStatus, Status};
@@ -120,6 +120,22 @@ impl Gossip {
         }
     }
 
+    /// A dormant replica only keeps its connections to the next leaders open, and now and then asks a second opinion.
+    pub fn on_dormant_timer(&mut self, around: &mut Surroundings) {
+        let Facts { cx, pacemaker, .. } = around.facts;
+        if cx.now.monotonic < self.status_at + DORMANT_PROBE_INTERVAL {
+            return;
+        }
+        (self.status_at, self.turn) = (cx.now.monotonic, self.turn + 1);
+        let steps = 1 + (self.turn % HEIRS) as u32;
+        let heir = cx.members.everyone().leader(pacemaker.view(cx.ledgers()[0]).0.saturating_add(steps), 0);
+        let ping = Message::Ping { sent_us: cx.now.monotonic.as_micros() as u64 };
+        around.outbox.send(Some(heir).filter(|heir| *heir != cx.me), ping);
+        // A new connection costs many times what a status does, so the same validator is asked several times.
+        let other = second_opinion(cx, self.turn / SECOND_OPINION_TURNS.pow(2));
+        self.send_status(around, self.turn.is_multiple_of(SECOND_OPINION_TURNS).then_some(other), true);
+    }
+
     /// Sends the routine statuses, if they are due, and returns whether they were.
     pub fn on_timer(&mut self, around: &mut Surroundings, leads_solo: bool) -> bool {
         let Facts { cx, pacemaker, detector, .. } = around.facts;
@@ -142,9 +158,7 @@ impl Gossip {
         // Leaders may all be a Byzantine partner's, and say that nothing has happened.
         let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * PROBE_INTERVAL);
         if quiet && self.turn.is_multiple_of(SECOND_OPINION_TURNS) {
-            let (turn, sides) = (self.turn / SECOND_OPINION_TURNS, cx.ledgers().len());
-            let validators = &cx.sets().latest(cx.ledgers()[turn % sides]).validators;
-            peers.push(validators[(turn / sides + usize::from(cx.me.0[0])) % validators.len()].card.identity);
+            peers.push(second_opinion(cx, self.turn / SECOND_OPINION_TURNS));
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if leads_solo {
@@ -153,6 +167,13 @@ impl Gossip {
         self.send_status(around, peers, true);
         true
     }
+}
+
+/// The ledgers take turns, and so do the validators of each.
+fn second_opinion(cx: &Context, turn: usize) -> Identity {
+    let sides = cx.ledgers().len();
+    let validators = &cx.sets().latest(cx.ledgers()[turn % sides]).validators;
+    validators[(turn / sides + usize::from(cx.me.0[0])) % validators.len()].card.identity
 }
 
 /// Sends a peer the handovers that its status lacks. `None` for a status of the wrong shape.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use chimera_types::Identity;
 
 use crate::Message;
+use crate::durations::DORMANT_PROBE_INTERVAL;
 use crate::extracts::Extracts;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
@@ -18,14 +19,16 @@ pub(crate) struct Subscriptions {
     /// Each with whether it is followed for proposals.
     sources: BTreeMap<Identity, bool>,
     renewed_at: Duration,
+    dormant: bool,
 }
 
 impl Subscriptions {
     /// Returns whether it is time to subscribe to every source again, which the next [`Subscriptions::update`] then does.
-    pub fn expire(&mut self, now: Duration) -> bool {
-        let is_due = now >= self.renewed_at + RENEWAL_INTERVAL;
+    pub fn expire(&mut self, now: Duration, dormant: bool) -> bool {
+        let is_due =
+            now >= self.renewed_at + if dormant && self.dormant { DORMANT_PROBE_INTERVAL } else { RENEWAL_INTERVAL };
         if is_due {
-            *self = Subscriptions { sources: BTreeMap::new(), renewed_at: now };
+            *self = Subscriptions { sources: BTreeMap::new(), renewed_at: now, dormant };
         }
         is_due
     }
@@ -36,7 +39,7 @@ impl Subscriptions {
         let sources = if listens { sources(facts, extracts) } else { BTreeMap::new() };
         for (&peer, &proposals) in &sources {
             if self.sources.get(&peer) != Some(&proposals) {
-                outbox.send([peer], Message::Follow { proposals });
+                outbox.send([peer], Message::Follow { proposals, dormant: self.dormant });
             }
         }
         self.sources = sources;

@@ -23,7 +23,7 @@ fn a_follower_subscribes_once_and_leaves_a_source_that_it_distrusts() {
     let (leader, now) = (modules.pacemaker.leader(&modules.cx, A), modules.cx.now.monotonic);
     let mut feeders = |extracts: &Extracts| {
         subscriptions.update(facts!(modules), &mut modules.outbox, extracts, false);
-        let feeds = |(to, message)| (message == Message::Follow { proposals: true }).then_some(to);
+        let feeds = |(to, message)| (message == Message::Follow { proposals: true, dormant: false }).then_some(to);
         modules.outbox.take_messages().into_iter().filter_map(feeds).collect::<Vec<_>>()
     };
     let mut extracts = Extracts::default();

@@ -185,6 +185,7 @@ fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_l
         first: 1,
         route,
         idle: false,
+        dormant: false,
         margin_ms: 0,
         bulky: false,
         stalled: false,

@@ -7,6 +7,7 @@
 mod stalls;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use chimera_types::{Identity, LedgerId, Position};
@@ -15,8 +16,8 @@ use self::stalls::{GROWTH_MAX, Longest, OwnStalls};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, HEARTBEAT, MARGIN_MAX, MARGIN_MIN, MISJUDGMENT_LIFETIME,
-    SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED, HEARTBEAT, MARGIN_MAX,
+    MARGIN_MIN, MISJUDGMENT_LIFETIME, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -65,6 +66,8 @@ pub(crate) struct FailureDetector {
     misjudged: Option<(Identity, Duration)>,
     /// The margin that a leader has asked for, since it has large blocks on their way, and until when.
     announced: (Duration, Duration),
+    /// The last time in which this replica was dormant, and whether that goes on.
+    dormancy: (Range<Duration>, bool),
 }
 
 impl FailureDetector {
@@ -90,6 +93,26 @@ impl FailureDetector {
             let slack = std::mem::replace(&mut peer.slack, promised - interval);
             self.note_stall(cx, from, (now + slack).saturating_sub(due));
         }
+    }
+
+    /// Whether a leader has said that it is dormant, and has kept its promise since.
+    pub fn has_dormant_leader(&self, cx: &Context, leader: &Identity) -> bool {
+        let is_dormant = |peer: &Peer| peer.leads && peer.slack == DORMANT_HEARTBEAT_PROMISED - DORMANT_HEARTBEAT;
+        self.peers.get(leader).is_some_and(is_dormant) && !self.is_suspected(cx, leader)
+    }
+
+    pub fn set_dormant(&mut self, cx: &Context, dormant: bool) {
+        let ((span, was_dormant), now) = (&mut self.dormancy, cx.now.monotonic);
+        if dormant || *was_dormant {
+            *span = if *was_dormant { span.start } else { now }..now;
+        }
+        *was_dormant = dormant;
+    }
+
+    /// When it was this long ago, not counting the time in which peers had no reason to be heard.
+    pub fn ago(&self, cx: &Context, time: Duration) -> Duration {
+        let ((span, is_dormant), then) = (&self.dormancy, cx.now.monotonic.saturating_sub(time));
+        if *is_dormant || then < span.end { span.start.saturating_sub(time) } else { then }
     }
 
     /// A leader's proposal has come through others, and stands for a heartbeat.

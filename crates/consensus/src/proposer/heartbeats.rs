@@ -39,7 +39,19 @@ impl Proposer {
         let handoff = self.handoff(cx, traffic.detector, traffic.pacemaker, &ballot);
         ballot.ledgers().for_each(|ledger| traffic.pacemaker.on_heartbeat(cx, ledger, handoff));
         let (margin_ms, quorums) = (margin.as_millis() as u16, Vec::new());
-        Some(Heartbeat { ballot, tip, route, first, idle: false, margin_ms, bulky, stalled, handoff, quorums })
+        Some(Heartbeat {
+            ballot,
+            tip,
+            route,
+            first,
+            idle: false,
+            dormant: false,
+            margin_ms,
+            bulky,
+            stalled,
+            handoff,
+            quorums,
+        })
     }
 
     /// The newest polka, for those whose aggregator has failed. When the ballot has stalled, all that justifies it.
@@ -57,12 +69,16 @@ impl Proposer {
     }
 
     pub fn send_heartbeats(&mut self, facts: Facts, outbox: &mut Outbox, heartbeats: Vec<Heartbeat>) {
+        let inquired = std::mem::take(&mut self.inquired);
         let (cx, idle) = (facts.cx, self.on_heartbeats(facts.cx, |ballot| facts.chain.decided_in(ballot)));
         for heartbeat in heartbeats {
             let members = self.leads.get_mut(&heartbeat.ballot).map(|lead| lead.audience(cx, &heartbeat));
             let to = members.into_iter().flatten().chain(facts.followers.subscribers(false));
             let is_other = |peer: &Identity| *peer != cx.me;
-            outbox.send(to.filter(is_other), Message::Heartbeat(Heartbeat { idle, ..heartbeat }.into()));
+            // Whoever lacks the last quorums isn't dormant, and asks.
+            let quorums = if self.dormant && !inquired { Vec::new() } else { heartbeat.quorums };
+            let heartbeat = Heartbeat { idle, dormant: self.dormant, quorums, ..heartbeat };
+            outbox.send(to.filter(is_other), Message::Heartbeat(heartbeat.into()));
         }
     }
 }

@@ -22,8 +22,8 @@ use self::window::Window;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::durations::{
-    BUSY_FOR, CROWDED_BY, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, STANDBY_HEARTBEAT, TAIL_DELAY,
-    TENURE_MIN,
+    BUSY_FOR, CROWDED_BY, DORMANT_AFTER, DORMANT_HEARTBEAT, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL,
+    STANDBY_HEARTBEAT, TAIL_DELAY, TENURE_MIN,
 };
 use crate::overlay::{Outlook, Overlay, Planner, has_tree};
 use crate::pacemaker::{Fitness, Pacemaker};
@@ -223,6 +223,9 @@ pub(crate) struct Proposer {
     /// When heartbeats last went out, and whether they said that this leader was idle.
     beat_at: Duration,
     idle: bool,
+    dormant: bool,
+    /// A peer that isn't dormant has asked for news since the last heartbeat.
+    inquired: bool,
     /// A moving average of how late they went out, beyond what the work of a block explains.
     lateness: Duration,
     /// The process is about to stop.
@@ -349,7 +352,11 @@ impl Proposer {
     }
 
     pub fn heartbeat_due(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> Option<Duration> {
-        let interval = || if self.idle && self.is_idle(cx, decided) { IDLE_HEARTBEAT } else { HEARTBEAT };
+        let interval = || match self.idle && self.is_idle(cx, decided) {
+            true if self.dormant && !self.inquired => DORMANT_HEARTBEAT,
+            true => IDLE_HEARTBEAT,
+            false => HEARTBEAT,
+        };
         self.leads_any().then(|| self.beat_at + interval())
     }
 
@@ -366,7 +373,19 @@ impl Proposer {
             self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[1])) / BEATS_PER_AVERAGE;
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
+        let has_rested =
+            |(ballot, lead): (&Ballot, &Lead)| ballot.is_joint() && self.beat_at >= lead.built_at + DORMANT_AFTER;
+        self.dormant = self.idle && self.leads.iter().all(has_rested);
         self.idle
+    }
+
+    pub fn on_inquiry(&mut self) {
+        self.inquired = true;
+    }
+
+    /// Whether its last heartbeats said so.
+    pub fn is_dormant(&self) -> bool {
+        self.dormant && self.leads_any()
     }
 
     pub fn step_down(&mut self) {

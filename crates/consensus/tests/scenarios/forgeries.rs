@@ -138,7 +138,7 @@ fn a_block_with_a_bloated_header_is_neither_kept_nor_relayed() {
     for (handovers, relayed) in [(100_000, false), (1, true)] {
         let mut scene = Scene::new();
         scene.target = scene.leader;
-        scene.answers(GATEWAY, Message::Follow { proposals: true });
+        scene.answers(GATEWAY, Message::Follow { proposals: true, dormant: false });
         scene.block.header.results.handovers = vec![Hash::ZERO; handovers];
         let sent = scene.answers(scene.leader, scene.proposal(scene.leader));
         assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::Proposal(_))), relayed);

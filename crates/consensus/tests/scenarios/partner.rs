@@ -183,3 +183,23 @@ fn a_late_ticket_holds_up_a_solo_ledger_only_briefly() {
     assert!(outlasts_a_late_ticket(0, 1_500));
     assert!(outlasts_a_late_ticket(2_000, 3_000));
 }
+
+#[test]
+fn a_partner_that_never_stops_handing_over_does_not_stop_own_business() {
+    for gap_ms in [10, 100, 400] {
+        let mut cluster = disjoint();
+        cluster.run(500);
+        cluster.cut.extend(4..8);
+        let (mut sets, entry) = (cluster.replica(GATEWAY).sets().clone(), cluster.submit(Command::Own(A, 0)));
+        for turn in 0..10_000 / gap_ms {
+            let handover = dead_end(&sets, 100 + turn, sets.latest(B));
+            sets.adopt(&handover).unwrap();
+            // Each is shown to one validator first, so that they never agree on the latest.
+            let (now, victim) = (cluster.clock(), cluster.replica(turn as usize % 4));
+            let news = sets.following(&[victim.sets().latest(B).id]).map(|step| step.handover).collect();
+            victim.receive(secret(4).identity(), Message::Handovers(news), now);
+            cluster.run(gap_ms);
+        }
+        assert!(cluster.proven(&entry).is_some(), "with a handover every {gap_ms} ms");
+    }
+}
