@@ -1014,6 +1014,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.start_over();
             voting!(self).log_votes();
         }
+        let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
+        long_gone.iter().flat_map(|set| &set.validators).for_each(|gone| self.forget_unless_known(&gone.card.identity));
         self.storage.log(Record::Handover(handover));
         if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
             let everyone = self.cx.members.everyone().clone();
@@ -1116,7 +1118,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
         let heard_at = |peer: &Identity| self.detector.heard_at(peer);
         let evicted = self.followers.on_introduction(&self.cx, &self.app, (from, key, signature), heard_at);
-        if let Some(peer) = &evicted.filter(|peer| !self.is_validator(peer)) {
+        evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+    }
+
+    fn forget_unless_known(&mut self, peer: &Identity) {
+        if !self.knows(peer) {
             self.credentials.show_again(peer);
             self.detector.forget(peer);
             self.gossip.forget(peer);

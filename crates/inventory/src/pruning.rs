@@ -20,8 +20,9 @@ pub const PRUNED_POOL: u32 = u32::MAX - 1;
 const LOOKS_PER_PAGE: u32 = 256;
 /// A look in one node of the tombstones may read the disk.
 const TOMBSTONE_WORK: u64 = 50;
-/// The first snapshot comes this long after the last pruning, and the second this long after that.
-const SNAPSHOT_GAPS_MS: [u64; 2] = [60_000, 1_000];
+/// The blocks that follow the last pruning: how long after the one before each comes, and whether it has a snapshot.
+/// A shared partition writes a snapshot only once a later block has settled it.
+const AFTERMATH: [(u64, bool); 4] = [(500, true), (500, false), (60_000, true), (500, false)];
 
 /// How far the look over a side's pages has come. It follows each pass over the records.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -35,26 +36,29 @@ pub struct Clearing {
 /// Pruned data leaves the disk when it is in neither of the last two snapshots. A quiet partition would make none.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct OwedSnapshots {
+    /// How many of those blocks are still to come.
     count: u8,
     since_ms: u64,
 }
 
 impl OwedSnapshots {
     fn after_pruning(now_ms: u64) -> OwedSnapshots {
-        OwedSnapshots { count: 2, since_ms: now_ms }
+        OwedSnapshots { count: AFTERMATH.len() as u8, since_ms: now_ms }
     }
 
     fn due_ms(&self) -> Option<u64> {
-        Some(self.since_ms.saturating_add(*SNAPSHOT_GAPS_MS.get(usize::from(self.count).checked_sub(1)?)?))
+        self.next().map(|(gap_ms, _)| self.since_ms.saturating_add(gap_ms))
+    }
+
+    fn next(&self) -> Option<(u64, bool)> {
+        AFTERMATH.get(AFTERMATH.len().checked_sub(self.count.into())?).copied()
     }
 
     /// Whether one is due now, which then counts as made.
     fn take(&mut self, now_ms: u64) -> bool {
-        let is_due = self.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
-        if is_due {
-            *self = OwedSnapshots { count: self.count - 1, since_ms: now_ms };
-        }
-        is_due
+        let Some((_, has_snapshot)) = self.next().filter(|_| self.due_ms() <= Some(now_ms)) else { return false };
+        *self = OwedSnapshots { count: self.count - 1, since_ms: now_ms };
+        has_snapshot
     }
 }
 

@@ -65,7 +65,7 @@ impl Pace {
     }
 
     pub fn pages(self) -> u32 {
-        if self == Pace::Busy { 2 } else { 32 }
+        if self == Pace::Busy { 2 } else { 64 }
     }
 }
 

@@ -14,7 +14,7 @@ use crate::peer::Outbox;
 use crate::poller::Time;
 use crate::tls::Tls;
 use crate::wire::{self, Decoder, Greeting, Preamble, Stamped};
-use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, Lane, SILENCE_MAX};
+use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE_GAP, Lane, SILENCE_MAX};
 
 /// How much is encrypted for one write.
 const WRITE_BYTES: usize = 128 << 10;
@@ -71,7 +71,7 @@ impl Connection {
     fn new(socket: TcpStream, mut session: rustls::Connection, now: Time) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
         sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 5)?;
         #[cfg(target_os = "linux")]
         sockopt::set_tcp_user_timeout(&socket, SILENCE_MAX.as_millis() as u32)?;

@@ -31,6 +31,8 @@ pub const BACKOFF_MIN: Duration = Duration::from_millis(25);
 pub const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// How long the other machine may leave data unacknowledged, or its window shut, before the connection breaks.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// How long a stream may be silent before the kernel asks after the other machine. Firewalls forget one in a few minutes.
+pub(crate) const KEEPALIVE_GAP: Duration = Duration::from_secs(50);
 pub const IDLE_TIME_DEFAULT: Duration = Duration::from_secs(180);
 
 /// What a queued frame counts for besides its bytes, so that empty frames fill a queue too.

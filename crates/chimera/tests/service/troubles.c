@@ -23,6 +23,9 @@ int clock_gettime(clockid_t id, struct timespec *time) {
     if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
     int result = real(id, time);
     if (id == CLOCK_REALTIME && trouble("fast-clock") >= 0) time->tv_sec += 120;
+    // It is as long as the number of days.
+    long days = id == CLOCK_REALTIME ? trouble("days-ahead") : 0;
+    if (days > 0) time->tv_sec += 86400 * days;
     return result;
 }
 
