@@ -21,8 +21,8 @@ const LOOKS_PER_PAGE: u32 = 256;
 /// A look in one node of the tombstones may read the disk.
 const TOMBSTONE_WORK: u64 = 50;
 /// The blocks that follow the last pruning: how long after the one before each comes, and whether it has a snapshot.
-/// A shared partition writes a snapshot only once a later block has settled it.
-const AFTERMATH: [(u64, bool); 4] = [(500, true), (500, false), (60_000, true), (500, false)];
+/// A shared partition writes a snapshot only once a later block has settled it, which one that follows at once may not.
+const AFTERMATH: [(u64, bool); 4] = [(500, true), (1_000, false), (60_000, true), (1_000, false)];
 
 /// How far the look over a side's pages has come. It follows each pass over the records.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use chimera_inventory::View;
+use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, BookingState, Effect, Leaf, Operation, Units};
 use chimera_types::{Draft, Height, LedgerId};
 
@@ -199,8 +200,10 @@ impl World {
         for (pool, name) in POOLS.iter().enumerate() {
             let view = replica.app().read_pool(View::Decided, ledger, name);
             let retired = self.rules.retired_ms(ledger, pool).is_some();
-            // A partition isn't told of what was retired before it joined, and gets no unit of that.
-            let is_unheard_of = self.network.addition_of(seat.partition).is_some()
+            // A shared partition doesn't make a pool only to retire it. Nor is it told of what was retired before it joined.
+            let lacks_it = seat.partition != self.network.base_chain(ledger)
+                && replica.app().pool_number(ledger, &PoolDigest::of(name)).is_none();
+            let is_unheard_of = (lacks_it || self.network.addition_of(seat.partition).is_some())
                 && [&view.free, &view.booked, &view.pending, &view.closed].iter().all(|units| units.is_empty());
             ensure!(
                 view.retired == retired || (retired && is_unheard_of),
