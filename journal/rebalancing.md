@@ -28,3 +28,20 @@ A hundred clients over five gateways each booked one room with a train, again an
 
 **Limit.** When fewer units are left than there are partitions and nothing has sold for a few seconds, they go to the
 partitions that have sold the most. Demand that appears elsewhere can't be seen.
+
+## Stays
+
+On a resort's real stays ([the data](pulls.md)), the above made things worse: it moved single nights, so no partition had a room for a whole
+stay, and 362 guests were refused where a fixed split refused 264. These rules for moving a room with all of its nights were tried offline.
+
+| A room moves if this many of its source's rooms are untouched | None | One | Two | Half | Three quarters | All | Never moves |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Refused of the stays before September 2027 | 265 | 283 | 264 | 258 | 269 | 280 | 264 |
+| Refused of the later stays | 1,994 | 2,492 | 2,375 | 2,224 | 1,940 | 2,116 | 1,975 |
+
+Every rule lost on one of the two sets, since a room that leaves a side which also sells is missed there later. So a family of pools now moves
+only from a partition that has sold none of it, to one that has sold half of its own. With demand from one side, that cut refusals from 840 to
+327 in the model. On a running network with demand from both, it moved nothing, and 260 and 261 were refused against 257 without it. The
+order in which concurrent bookings arrive accounts for that much.
+
+No rule that can't see the future is harmless on every input: demand that begins on the idle side after its rooms have left is refused.

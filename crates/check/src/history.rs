@@ -267,7 +267,9 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
             View::Pool { pool: op.pool, free: outcome.free?.and(outcome.closed), booked: outcome.booked?, pending }
         }
     };
-    let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest");
+    // A read that accepts overlap may have asked only one ledger, and may show what another reader doesn't yet.
+    let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest")
+        && op.assurance.is_none_or(|assurance| assurance.as_str() == "full");
     let (height, token) = (outcome.height?, outcome.token);
     Some(Read { line, chain, sent_ms, done_ms: done_ms?, is_latest, after: op.after, height, token, view })
 }

@@ -8,6 +8,7 @@ use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Listed, Un
 use chimera_types::{Hash, LedgerId};
 
 use crate::Inventory;
+use crate::reads::{Moment, View};
 use crate::records::{Name, Ordinal, head_of};
 use crate::views::Standing;
 
@@ -26,12 +27,13 @@ impl Inventory {
     }
 
     /// A hold that is overdue at `now_ms` is pending, until it has expired or has lapsed on some side.
-    pub fn read_booking_at(&self, account: &str, key: &str, now_ms: u64) -> Booking {
+    pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
+        let Moment { view, now_ms } = at.into();
         let only = |state| Booking { state, holds: Vec::new(), expires_ms: None, cancel_until_ms: None, terms: None };
         let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
-        let is_pending = sides().any(|side| self.awaits_verdict(side.book, account, &key));
-        let (committed, records) = (self.book.decided(), &self.book.state.records);
+        let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
+        let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
         let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
         let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
         match found.booking(records) {
@@ -56,9 +58,10 @@ impl Inventory {
     }
 
     /// Whether a block up to `tip` that isn't committed has a record under this key.
-    fn awaits_verdict(&self, tip: Hash, account: &str, key: &Key) -> bool {
-        let committed = self.book.decided().records.end;
-        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(self.book.decided_height()));
+    fn awaits_verdict(&self, view: View, tip: Hash, account: &str, key: &Key) -> bool {
+        let (standing, height) = self.last_standing(view);
+        let committed = standing.records.end;
+        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(height));
         let Some(&number) = mark.and_then(|mark| mark.summary.accounts.get(account)) else { return false };
         let Some((stashes, applied)) = self.book.branch(tip) else { return false };
         let name = Name { account: Var(number.into()), key: key.clone() };
@@ -80,12 +83,12 @@ impl Inventory {
         (ledger, pools, units): (LedgerId, &[String], Option<&Units>),
         start: Ordinal,
         limit: usize,
-        now_ms: u64,
+        at: impl Into<Moment>,
     ) -> BookingsPage {
-        let (committed, mut page) = (self.book.decided(), BookingsPage::default());
+        let at = at.into();
+        let (committed, mut page) = (self.last_standing(at.view).0, BookingsPage::default());
         let is_in_use = |name: &&String| {
-            let pool = self.read_pool(crate::View::Committed, ledger, name);
-            !pool.booked.is_empty()
+            [View::Committed, at.view].iter().any(|&view| !self.read_pool(view, ledger, name).booked.is_empty())
         };
         let pools = pools.iter().filter(is_in_use).filter_map(|name| self.pool_number(ledger, &PoolDigest::of(name)));
         let pools: BTreeSet<u64> = pools.map(u64::from).collect();
@@ -102,7 +105,7 @@ impl Inventory {
             let wanted = || answer.holds.iter().filter(|held| is_wanted(held));
             if let Some(&account) = wanted().next().and(accounts.get(&head.name.account.0)) {
                 let key = head.name.key.to_string();
-                let booking = self.read_legs(ledger, account, &key, now_ms);
+                let booking = self.read_legs(ledger, account, &key, at);
                 let stands = booking.holds.iter().any(|hold| wanted().any(|held| held.leg == hold.leg));
                 if stands || booking.state == BookingState::Pending {
                     let partition = self.network.partition_name(self.partition).into();
@@ -116,8 +119,8 @@ impl Inventory {
     }
 
     /// A booking as a ledger's operator may see it.
-    pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, now_ms: u64) -> Booking {
-        let (mut booking, name) = (self.read_booking_at(account, key, now_ms), &self.network.ledger(ledger).name);
+    pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
+        let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
         Booking { cancel_until_ms: None, ..booking }
     }

@@ -7,7 +7,7 @@ use chimera_ops::{BookingState, Bookmark, Change, FeedCursor, Movement};
 use chimera_types::LedgerId;
 
 use crate::Inventory;
-use crate::reads::PAGE_SCAN_MAX;
+use crate::reads::{PAGE_SCAN_MAX, View};
 use crate::records::{Head, Ordinal, Records, Role, first_state};
 use crate::side::Side;
 use crate::sweep::Pruned;
@@ -75,7 +75,12 @@ impl Inventory {
     /// Up to `limit` committed changes from `start` on, and moves until they have that many pools. Refusals change
     /// nothing, and are among neither.
     pub fn feed(&self, audience: Audience, start: FeedCursor, limit: usize) -> FeedPage {
-        let committed = self.book.decided();
+        self.feed_in(View::Decided, audience, start, limit)
+    }
+
+    /// The same, through the last block that stands in `view`.
+    pub fn feed_in(&self, view: View, audience: Audience, start: FeedCursor, limit: usize) -> FeedPage {
+        let (committed, _) = self.last_standing(view);
         let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
         let accounts: BTreeMap<Var, &str> =
             numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();

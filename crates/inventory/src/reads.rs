@@ -12,6 +12,7 @@ use chimera_ops::{Author, Place, PoolCounts, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
 use memchr::memmem::Finder;
 
+use crate::book::BookMark;
 use crate::policies::Policy;
 use crate::side::{Side, SideMark};
 use crate::track::Track;
@@ -32,13 +33,15 @@ pub enum View {
     /// The last that every ledger decided, where nothing is pending. It serves when a busy pool always has pending
     /// units, because one ledger keeps deciding a little before another.
     Committed,
+    /// Like `Decided`, but this joint block, which has overlap assurance, counts as committed.
+    Assured(Hash),
 }
 
 /// A view, and the reader's clock. A hold that is overdue by that clock reads as pending until a block has ended it.
 #[derive(Debug, Clone, Copy)]
 pub struct Moment {
-    view: View,
-    now_ms: u64,
+    pub(crate) view: View,
+    pub(crate) now_ms: u64,
 }
 
 impl View {
@@ -51,6 +54,13 @@ impl View {
 impl From<View> for Moment {
     fn from(view: View) -> Moment {
         view.at(0)
+    }
+}
+
+/// A bare clock reads what is decided.
+impl From<u64> for Moment {
+    fn from(now_ms: u64) -> Moment {
+        View::Decided.at(now_ms)
     }
 }
 
@@ -115,6 +125,21 @@ impl Inventory {
         committed.flatten().unwrap_or_else(|| side.decided())
     }
 
+    /// The height of a block that has overlap assurance, if it is executed here and not yet committed.
+    pub fn assured_height(&self, block: &Hash) -> Option<Height> {
+        self.book.height(block).filter(|&height| height > self.book.decided_height() && self.book.is_applied(block))
+    }
+
+    /// The last block whose bookings stand in this view, with its height.
+    pub(crate) fn last_standing(&self, view: View) -> (&BookMark, Height) {
+        let assured = if let View::Assured(block) = view {
+            self.book.mark(&block).zip(self.assured_height(&block))
+        } else {
+            None
+        };
+        assured.unwrap_or_else(|| (self.book.decided(), self.book.decided_height()))
+    }
+
     pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
         self.side(ledger).map(|side| &side.decided().summary.set)
     }
@@ -151,14 +176,14 @@ impl Inventory {
 
     pub fn read_pool_by_digest(&self, at: impl Into<Moment>, ledger: LedgerId, digest: &PoolDigest) -> PoolView {
         let Some(side) = self.side(ledger) else { return PoolView::default() };
-        let Moment { view, now_ms } = at.into();
-        let mark = self.mark(view, side);
+        let at = at.into();
+        let mark = self.mark(at.view, side);
         let number = side.state.pools.find_before(mark.pools, digest);
-        number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, now_ms))
+        number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, at))
     }
 
-    fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, now_ms: u64) -> PoolView {
-        let mut view = side.pools.view(pool, self.pending(mark));
+    fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, Moment { view, now_ms }: Moment) -> PoolView {
+        let mut view = side.pools.view(pool, self.pending(view, mark));
         let overdue = match self.mirror {
             Some(_) => self.book.decided().summary.mirrored.overdue(side.ledger, pool, now_ms),
             None => self.overdue.units(&self.book, side.ledger, pool, now_ms),
@@ -174,8 +199,8 @@ impl Inventory {
     }
 
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.
-    fn pending(&self, mark: &SideMark) -> Range<u64> {
-        mark.summary.unsettled_above(self.book.decided_height()).unwrap_or(mark.pools.journal)..mark.pools.journal
+    fn pending(&self, view: View, mark: &SideMark) -> Range<u64> {
+        mark.summary.unsettled_above(self.last_standing(view).1).unwrap_or(mark.pools.journal)..mark.pools.journal
     }
 
     /// The units that are free in all of these pools.
@@ -202,7 +227,7 @@ impl Inventory {
         };
         let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
         let found = |number| {
-            let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at.now_ms));
+            let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at));
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
         if let Some(text) = &search.containing {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{
-    Amend, Book, BookingState, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request, UnitList, Units,
+    Amend, Book, BookingState, Consistency, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request,
+    UnitList, Units,
 };
 use chimera_types::Hash;
 
@@ -188,9 +189,15 @@ pub async fn list(ListArgs { pools, ledger, units, partition, target }: ListArgs
 /// Prints every page of some lists, and each booking once. As JSON each booking is a line.
 pub async fn print_bookings(connection: &Connection, mut lists: Vec<ListBookings>, json: bool) -> Result<()> {
     let mut seen = std::collections::BTreeSet::new();
+    let mut fresh = None;
     while let Some(mut list) = lists.pop() {
         list.limit = Some(PAGE_MAX);
-        let page = succeeded(connection.send(Operation::ListBookings(list.clone())).await?)?;
+        // Only a partition's first page waits for its quorums. The client's tokens keep the later ones as fresh.
+        let partition = list.start(&connection.network).ok().map(|(partition, _)| partition);
+        let consistency = (list.cursor.is_some() && fresh == partition).then_some(Consistency::Local);
+        fresh = partition;
+        let request = Request { consistency, ..Operation::ListBookings(list.clone()).into() };
+        let page = succeeded(connection.send(request).await?)?;
         for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
             if !seen.insert([partition, account, booking].map(String::clone)) {
                 continue;

@@ -192,7 +192,7 @@ impl<'a> Intake<'a> {
         let gate = &self.router.gates(partition, side)?.reads;
         let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let wait_ms = request.wait_ms();
-        let read = Read::new(request.op, side, request.consistency.unwrap_or_default(), places);
+        let read = Read::new(request, side, places);
         let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {

@@ -4,8 +4,8 @@ mod read;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_ops::{Assurance, ErrorCode, OpError};
+use chimera_types::{Hash, LedgerId, Network, PartitionId};
 
 pub use self::read::{Progress, Read};
 use crate::admission::Permit;
@@ -58,14 +58,24 @@ struct Waiting<T> {
 type Group<T> = (u64, Vec<Waiting<T>>);
 
 pub struct Queries<T> {
-    /// By side, or `None` for the book, and oldest first.
-    barriers: BTreeMap<Option<LedgerId>, VecDeque<Group<T>>>,
+    /// Oldest first.
+    barriers: BTreeMap<Quorums, VecDeque<Group<T>>>,
     /// These need not queue behind the reads that a barrier has just let through.
     express: VecDeque<Waiting<T>>,
     runnable: VecDeque<Waiting<T>>,
     blocked: Vec<Waiting<T>>,
     next_expiry_ms: Option<u64>,
     forwarded: Vec<(PartitionId, Query<T>)>,
+    /// The last block that got overlap assurance.
+    assured: Option<Hash>,
+}
+
+/// Who must confirm a barrier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Quorums {
+    Of(LedgerId),
+    All,
+    Any,
 }
 
 impl<T> Step<T> {
@@ -81,7 +91,7 @@ impl<T> Step<T> {
 impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
         let (barriers, express, runnable, blocked, next_expiry_ms, forwarded) = Default::default();
-        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded }
+        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded, assured: None }
     }
 }
 
@@ -91,7 +101,12 @@ impl<T: Task> Queries<T> {
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !context.view().is_ready(read.side) => {
                 self.expire_by(waiting.deadline_ms);
-                let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(read.side).or_default());
+                let quorums = match (read.side, read.assurance) {
+                    (Some(ledger), _) => Quorums::Of(ledger),
+                    (None, Assurance::Full) => Quorums::All,
+                    (None, Assurance::Overlap) => Quorums::Any,
+                };
+                let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(quorums).or_default());
                 match groups.back_mut() {
                     Some((last, group)) if *last == barrier => group.push(waiting),
                     _ => groups.push_back((barrier, vec![waiting])),
@@ -110,6 +125,15 @@ impl<T: Task> Queries<T> {
     /// The partition's state has changed.
     pub fn unblock(&mut self) {
         self.runnable.extend(self.blocked.drain(..));
+    }
+
+    /// A block has got overlap assurance.
+    pub fn assure(&mut self, block: Hash) {
+        self.assured = Some(block);
+        let accepts = |waiting: &mut Waiting<T>| {
+            waiting.query.task.as_read().is_some_and(|read| read.assurance == Assurance::Overlap)
+        };
+        self.runnable.extend(self.blocked.extract_if(.., accepts));
     }
 
     pub fn turn(&mut self, context: &mut Context) {
@@ -133,9 +157,15 @@ impl<T: Task> Queries<T> {
     }
 
     fn pass_barriers(&mut self, context: &mut Context) {
-        for (side, groups) in &mut self.barriers {
-            let ledgers = side.as_ref().map_or(context.ledgers(), std::slice::from_ref);
-            let fresh = |barrier| ledgers.iter().all(|&ledger| context.replica.read_is_fresh(barrier, ledger));
+        for (quorums, groups) in &mut self.barriers {
+            let fresh = |barrier| {
+                let confirms = |ledger: &LedgerId| context.replica.read_is_fresh(barrier, *ledger);
+                match quorums {
+                    Quorums::Of(ledger) => confirms(ledger),
+                    Quorums::All => context.ledgers().iter().all(confirms),
+                    Quorums::Any => context.ledgers().iter().any(confirms),
+                }
+            };
             while let Some((_, group)) = groups.pop_front_if(|(barrier, _)| fresh(*barrier)) {
                 self.runnable.extend(group);
             }
@@ -157,7 +187,7 @@ impl<T: Task> Queries<T> {
 
     fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {
         let patient = context.now_ms < deadline_ms;
-        match query.task.step(&query.reply, patient, context.view()) {
+        match query.task.step(&query.reply, patient, ReadView { assured: self.assured, ..context.view() }) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {
                 context.answer(query.reply, task.give_up(context.network, errors::behind()))

@@ -6,7 +6,8 @@ use chimera_inventory::{Audience, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Places, PoolRules, Tally, Units,
+    Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Places, PoolRules, Request,
+    Tally, Units,
 };
 use chimera_types::{Height, LedgerId};
 
@@ -19,6 +20,7 @@ pub struct Read {
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     pub consistency: Consistency,
+    pub assurance: Assurance,
     /// How often a search has started over.
     pub restarts: u8,
     /// It has passed its barrier, and only looks further.
@@ -44,8 +46,8 @@ struct Undecided {
     /// The side's, the first time. Once that is committed the committed state will do, which spares a read of a busy
     /// pool from chasing ever newer blocks.
     side: Height,
-    /// The committed block's, the last time.
-    committed: Height,
+    /// That of the last block that stood for this reader, the last time.
+    standing: Height,
 }
 
 /// How far a read has come.
@@ -60,13 +62,14 @@ pub enum Progress {
 }
 
 impl Read {
-    pub fn new(op: Operation, side: Option<LedgerId>, consistency: Consistency, after: Places) -> Read {
-        let subject = match op {
+    pub fn new(request: Request, side: Option<LedgerId>, after: Places) -> Read {
+        let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
+        let subject = match request.op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
             op => Subject::Other(Box::new(op)),
         };
         let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Read { subject, side, consistency, restarts: 0, is_fresh: false, after, begun_ms, undecided: None }
+        Read { subject, side, consistency, assurance, restarts: 0, is_fresh: false, after, begun_ms, undecided: None }
     }
 
     pub fn needs_barrier(&self) -> bool {
@@ -75,7 +78,8 @@ impl Read {
 
     /// Whether it is local, and short enough to keep the partition's thread waiting.
     pub fn is_inline(&self) -> bool {
-        self.consistency == Consistency::Local && matches!(self.subject, Subject::Pool { .. })
+        (self.consistency, self.assurance) == (Consistency::Local, Assurance::Full)
+            && matches!(self.subject, Subject::Pool { .. })
     }
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
@@ -88,19 +92,29 @@ impl Read {
             return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
         }
         let committed = app.height(None);
-        let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.committed == committed);
+        let assured = view.assured.filter(|_| self.assurance == Assurance::Overlap);
+        let assured = assured.and_then(|block| Some((block, app.assured_height(&block)?)));
+        let standing = assured.map_or(committed, |(_, height)| height);
+        let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.standing == standing);
         if unchanged || !self.after.iter().all(|place| app.has_reached(place)) {
             return Progress::Wait(self);
         }
         let (state, ledger) = match self.undecided {
             Some(undecided) if undecided.side <= committed => (View::Committed, None),
-            _ => (View::Decided, self.side),
+            _ => (assured.map_or(View::Decided, |(block, _)| View::Assured(block)), self.side),
         };
         let source = Source { partition, ledger, height: app.height(ledger), committed };
-        let (answer, awaits_verdict) = self.look(state, source, view);
+        let (mut answer, awaits_verdict) = self.look(state, source, view);
+        // The token still names the committed block, so that it holds up no reader who wants full assurance.
+        if let (View::Assured(_), Answer::Ready(outcome)) = (state, &mut answer)
+            && outcome.error.is_none()
+        {
+            outcome.assurance = Some(Assurance::Overlap);
+            outcome.height = outcome.height.max(self.side.is_none().then_some(standing));
+        }
         if patient && self.consistency == Consistency::Latest && awaits_verdict {
             let side = self.undecided.map_or(source.height, |undecided| undecided.side);
-            self.undecided = Some(Undecided { side, committed });
+            self.undecided = Some(Undecided { side, standing });
             return Progress::Wait(self);
         }
         if patient && let Some(step) = self.look_further(&answer, view) {
@@ -155,7 +169,7 @@ impl Read {
                     view.replica.app().read_pool_by_digest(state.at(self.begun_ms), ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
-                if *counts && closed.is_empty() && rules.is_none() {
+                if *counts && closed.is_empty() && rules.is_none() && !matches!(state, View::Assured(_)) {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
                 let tally = |units: Units| {
@@ -182,7 +196,7 @@ impl Read {
     fn fill(&self, source: Source, op: &Operation, state: View, view: ReadView) -> Outcome {
         let mut outcome = source.outcome(view.network);
         let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref().unwrap_or_default());
-        let network = view.network;
+        let (network, at) = (view.network, state.at(self.begun_ms));
         let operator = op.operator_role().and_then(|name| network.ledger_named(name));
         match (op, self.side) {
             (Operation::ListBookings(list), _)
@@ -190,8 +204,7 @@ impl Read {
             {
                 let (units, limit) =
                     (list.units.as_ref().and_then(|units| units.parse().ok()), list.limit.unwrap_or(PAGE_DEFAULT));
-                let page =
-                    app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, self.begun_ms);
+                let page = app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, at);
                 (outcome.bookings, outcome.next) =
                     (Some(page.bookings), list.cursor_after(network, view.partition, page.next));
                 outcome.partition = Some(network.partition_name(view.partition).into());
@@ -210,15 +223,15 @@ impl Read {
                 }
             }
             (Operation::Search(search), Some(ledger)) => {
-                let page = app.search(state.at(self.begun_ms), ledger, search);
+                let page = app.search(at, ledger, search);
                 (outcome.pools, outcome.next) = (Some(page.pools), page.next);
-                let in_all = search.same_units.then(|| app.free_in_all(state.at(self.begun_ms), ledger, &search.pools));
+                let in_all = search.same_units.then(|| app.free_in_all(at, ledger, &search.pools));
                 outcome.free = in_all.map(|units| Tally::Count(units.len() as u32));
             }
             (Operation::ReadBooking(read), _) => {
                 let booking = match operator.zip(read.account.as_deref()) {
-                    Some((ledger, account)) => app.read_legs(ledger, account, &read.booking, self.begun_ms),
-                    None => app.read_booking_at(account, &read.booking, self.begun_ms),
+                    Some((ledger, account)) => app.read_legs(ledger, account, &read.booking, at),
+                    None => app.read_booking_at(account, &read.booking, at),
                 };
                 let state = outcome.booking.insert(booking).state;
                 outcome.pruned_ms =
@@ -228,7 +241,7 @@ impl Read {
                 let ledger = operator;
                 let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
-                let page = app.feed(audience, feed.start().unwrap_or_default(), limit);
+                let page = app.feed_in(state, audience, feed.start().unwrap_or_default(), limit);
                 // A solo ledger's moves are in blocks above the committed one.
                 if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
                     outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);

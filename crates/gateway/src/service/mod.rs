@@ -137,6 +137,9 @@ impl Turn<'_> {
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             queries.unblock();
         }
+        if let Output::Overlap { hash, .. } = output {
+            queries.assure(*hash);
+        }
         if matches!(output, Output::Changed | Output::Restored) {
             self.flags.invalidate();
         }

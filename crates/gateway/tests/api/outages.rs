@@ -185,3 +185,43 @@ fn overlap_answers_first_and_readers_wait_for_the_verdict() {
         pending_seen
     });
 }
+
+#[test]
+fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9999");
+    cluster.set_round_trip_to_r(350.0);
+    let accepting = |read: Value| with(read, json!({"assurance": "overlap"}));
+    eventually("rail goes dark before it has decided the bundle", || {
+        let (op, early) = book_on_overlap(&cluster);
+        cluster.stop("r");
+        let (room, key) = (early.holds[1].units[0], &op["key"]);
+        let booking = json!({"op": "read_booking", "partition": SHARED, "booking": key});
+        let feed = json!({"op": "feed", "partition": SHARED});
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let strict = cluster.send(&with(booking.clone(), json!({"consistency": "local"})));
+        if at(&strict, "/booking/state") != "pending" {
+            cluster.start_validator("r");
+            cluster.commit(ACCOUNT, &bundle(&format!("after-{room}")));
+            return false;
+        }
+        let has_it = |page: &Outcome| page.changes.iter().flatten().any(|change| *key == change.booking);
+        assert!(!has_it(&cluster.send(&with(feed.clone(), json!({"consistency": "local"})))));
+
+        eventually("the hotel goes solo", || {
+            cluster.get::<Status>("gateway", "/v1/status").partitions[2].mode == Mode::Solo
+        });
+        let read = cluster.send(&accepting(booking));
+        assert_eq!((at(&read, "/booking/state"), read.assurance), (json!("booked"), Some(Assurance::Overlap)));
+        let rooms = cluster.send(&accepting(read_rooms(SHARED)));
+        assert_eq!(at(&rooms, "/pending"), json!([]));
+        assert!(at(&rooms, "/booked").as_array().unwrap().contains(&json!(room)));
+        let page = cluster.send(&accepting(feed.clone()));
+        assert!(has_it(&page));
+
+        cluster.start_validator("r");
+        assert_eq!(cluster.commit(ACCOUNT, &op).holds, early.holds);
+        assert_eq!(cluster.send(&with(feed, json!({"cursor": page.next}))).changes, Some(Vec::new()));
+        true
+    });
+}
