@@ -38,9 +38,9 @@ after a whole commit, and now leave their batch once it is executed. About 3% lo
 | | 48 | 231 / 345 | 533 / 865 |
 | | 45 | 252 / 525 | 697 / 1,506 |
 | | 46 | 309 / 638 | 686 / 1,629 |
-| A gateway is killed | 46, 46 | 225 / 347, 238 / 431 | 497 / 996, 558 / 1,013 |
-| The leader of `hotel+rail` is killed | 48, 46 | 229 / 560, 223 / 384 | 601 / 2,082, 570 / 1,495 |
-| The leader of `hotel` is killed | 44 | 256 / 692 | 730 / 1,692 |
+| A gateway is killed | 46, 46, 44 | 225 / 347, 238 / 431, 246 / 454 | 497 / 996, 558 / 1,013, 599 / 1,273 |
+| The leader of `hotel+rail` is killed | 48, 46, 44 | 229 / 560, 223 / 384, 272 / 563 | 601 / 2,082, 570 / 1,495, 797 / 2,093 |
+| The leader of `hotel` is killed | 44, 45, 41 | 256 / 692, 224 / 365, 282 / 698 | 730 / 1,692, 508 / 1,206, 751 / 2,006 |
 
 Without faults, the p99 of a pull was 2.5 to 3.4 times an ordinary booking's, and over three times in one run of five.
 
