@@ -8,7 +8,7 @@ use chimera_inventory::{Audience, View};
 use chimera_node::Replica;
 use chimera_ops::{Author, FeedCursor};
 use chimera_store::MemoryDirectory;
-use chimera_types::{Application, Block, Entry, Identity, PartitionId, Secret};
+use chimera_types::{Application, Block, Entry, Identity, LedgerId, PartitionId, Secret};
 
 use crate::cast::{ACCOUNTS, HOUSE, KEYS};
 use crate::process::ProcessId;
@@ -45,8 +45,21 @@ impl World {
         // A partition that was added accepts no key until its base chains have sent them.
         let awaits_keys = || KEYS.ring(author).iter().all(|key| !replica.app().may_sign(author, &key.identity()));
         let is_new = || self.network.addition_of(seat.partition).is_some() && (is_about_to_refill || awaits_keys());
+        // Validators reveal an account only after its last admission has arrived. `check_keys` sees that they do.
+        let awaits_reveal = || {
+            let (Author::Account(name), ledgers @ [_, _, ..]) = (author, self.network.ledgers_of(seat.partition))
+            else {
+                return false;
+            };
+            let is_sealed = |&ledger: &LedgerId| {
+                !self.network.ledger(ledger).accounts.contains_key(name)
+                    && replica.app().read_account(ledger, name).is_none()
+            };
+            ledgers.iter().any(is_sealed)
+        };
         let is_excused = || {
             is_new()
+                || awaits_reveal()
                 || !self.acts_for(seat.process, author)
                 || !is_sound
                 || self.may_lack_a_key(seat, author, false)

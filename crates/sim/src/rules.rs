@@ -9,7 +9,7 @@ use chimera_ops::{Author, Effect, Leaf, Operation, PoolRules, Reason, Sent, Unit
 use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::books::{Unit, units_of};
-use crate::cast::KEYS;
+use crate::cast::{ACCOUNTS, KEYS};
 use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
@@ -257,6 +257,22 @@ impl World {
             pairs.map(|(keys, rules)| keys.iter().copied().filter(|key| rules.admits(author, key)).collect()).collect()
         };
         versions.fold(BTreeSet::from([ring]), narrow).contains(&Vec::new())
+    }
+
+    /// Once nothing is on its way: a partition accepts exactly those keys of accounts that all of its ledgers admit.
+    pub fn check_keys(&self, partition: PartitionId) -> Verdict {
+        let ledgers = self.network.ledgers_of(partition);
+        for seat in self.witnesses(partition, ledgers[0]) {
+            let Some(replica) = self.replica(seat) else { continue };
+            for author in ACCOUNTS.map(|name| Author::Account(name.into())) {
+                for key in KEYS.ring(&author).iter().map(|secret| secret.identity()) {
+                    let is_admitted = ledgers.iter().all(|&ledger| self.rules.latest(ledger).admits(&author, &key));
+                    let accepts = replica.app().may_sign(&author, &key);
+                    ensure!(accepts == is_admitted, "{seat:?} accepts {key:?} for {author:?}: {accepts}");
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn check_deeds(&mut self) -> Verdict {

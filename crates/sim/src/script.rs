@@ -291,6 +291,7 @@ impl World {
             }
         }
         for &partition in &sound {
+            self.demand("accounts are known where all admit them", |world| world.check_keys(partition))?;
             let witnesses = self.witnesses(partition, self.network.ledgers_of(partition)[0]);
             let seat = self.dice.pick(&witnesses);
             if self.replica(seat).is_some() {
@@ -335,7 +336,7 @@ impl World {
     }
 
     /// The gateways and the ledger's correct validators.
-    fn witnesses(&self, partition: PartitionId, ledger: LedgerId) -> Vec<Seat> {
+    pub fn witnesses(&self, partition: PartitionId, ledger: LedgerId) -> Vec<Seat> {
         let weights = self.chains.latest_weights(ledger);
         // A Byzantine newcomer needn't admit any account.
         let admits_accounts = self.network.addition_of(partition).is_none() || self.is_sound(partition);
