@@ -89,6 +89,11 @@ Other work added to the count meanwhile, and it ended at 11,000. **A booking now
 That is still nearly three times the roofline. With admission, in blocks of 2,500, a leader takes 2.1 to 3.1 µs, and 0.2 for each extract. So before any sending its thread
 allows 300,000 to 430,000 bookings a second in one partition. Decoding and signatures therefore stayed on it.
 
+The whole system didn't follow. With 45 equal validators on a quiet Zen 3 machine, 100,000 bookings a second offered for 10 s and no history kept, it committed 52,600, 52,100 and 56,300.
+That build lacked the validation in one pass and the growing aim. The three base chains, with 8% of the bookings, took 10 of the validators' 20 cores, so
+[the pace](one-machine.md) set the rate. Execution took about 2.8 µs there, with its hashes. At 150,000/s that would be 19 cores, and gateways and the generator
+would need about 10 more, which leaves the blocks' fixed cost 3 of 32.
+
 What didn't help:
 
 - **Huge pages** took the example's page faults from 46,000 to 400, and its time nowhere: 2.5 to 3.6 µs against 2.5 to 3.1.
