@@ -44,6 +44,37 @@ Later a gateway stopped verifying its own batches' signatures, which had taken a
 With blocks 32 ms apart, gateways use 4.2 to 4.9 cores. Of those the kernel takes 1.4, mostly in waking threads, and one pairing for
 each block takes 0.75. Both follow the rate of blocks and the generator's millisecond tick more than the rate of requests.
 
+## After private gateways
+
+The aim was again half: about 2.25 cores for five gateways, where 0.1.0 took about 4.5. **It was missed.** Gateways no longer execute, but that
+was never their cost, and with one marketplace each still applies every booking. On `tessera` with 50 ms blocks and a saturated Zen 3 they took 4.1, 4.2 and 4.1 cores:
+
+| Threads | Cores | The largest parts |
+|---|--:|---|
+| API | 1.7 to 2.0 | the kernel 0.6 to 0.7; parsing and admitting 0.34; writing answers 0.24; local reads 0.11 |
+| Two shared partitions | 1.1 | applying extracts 0.2; batches 0.13; pairings 0.12; the kernel 0.3 to 0.4 |
+| Three base chains | 0.9 to 1.2 | pairings 0.33; the kernel 0.2 to 0.4; batches 0.08 |
+
+Without any reads they took 3.3. Read rounds were expected to dominate the kernel's share, but with only local reads the total was 4.0.
+So the attempts were aimed at the API's threads. They are switches in [a patch](../experiments/README.md), and ran in turn with
+`benchmarks/measure --network small --block-interval-ms 32 --seconds 6`, at 25,000/s on 32 EPYC cores that were 30% busy, without LTO.
+
+| Attempt | Gateways' cores | p99 | Local reads, p50/p99 |
+|---|---|---|---|
+| As before | 4.7, 4.7, 4.8 | 311, 311, 312 | 1/4 |
+| 1. A pool's counts are written from a template for each block, and not by serde | 4.7, 4.9, 4.7 | 311, 311, 311 | 1/4 |
+| 2. That, and one API thread, so that a client's streams share wake-ups | 4.4, 4.8, 4.6 | 311, 311, 313 | 1/4 |
+| 3. The template, and an API thread wakes at most every 2 ms | 4.0, 4.1, 4.1 | 312, 315, 313 | 3/9 |
+
+None was kept. The first two are within the noise, and a single thread would cap a gateway's rate. The third saves 14%, but adds 2 ms to every
+booking and breaks the target for local reads. Precomputing a pairing's lines was not built: it could save a tenth of the pairings' 0.5 cores.
+The profile is flat, and what is left follows the count of wake-ups, so halving it means making requests wait.
+
+Local reads meet their p99 of 5 ms where cores are free, as above. On `tessera` at 10,000/s, which keeps 16 to 18 cores busy with validators, it was
+5.9, 6.1 and 10.3.
+
+One change was for latency: a block's certificates now go to the API's threads before the replica's tick, and not after it. It was not measured apart.
+
 ## Where a bundle's time goes
 
 | Stage | Mean | p99 | The same while the machine was saturated |

@@ -36,6 +36,23 @@ So gateways get cheaper only where there are several accounts, and validators pa
 - The simulator's adversaries made up chains by copying one header's results, which are now different in every block. Their
   chains were silently invalid, and only the count of paths showed it. They now execute each block.
 
+## Fifty marketplaces
+
+Each account costs every validator a salted leaf in every joint block, and each gateway costs its feeder an extract. A first profile also
+showed validators searching all accounts for a gateway's key, at every message to or from it. That is now an index; it was not measured apart.
+
+`benchmarks/marketplaces --rate 10000 --block-interval-ms 70 --seconds 7` ran on `tessera`, on 32 EPYC cores without LTO. The fifty follow `hotel+rail`, and neither
+book nor read. The rate is below 25,000/s because their gateways share the machine. Validators are compared by rank in CPU.
+
+| Run | p99 before, with them, and after they left | The busiest validator's cores | The worst rise of any validator | All validators' cores |
+|---|---|---|--:|---|
+| 1 | 402, 410, 440 | 0.67, 0.71, 0.69 | 6% | 18.1, 17.3, 19.8 |
+| 2 | 359, 364, 369 | 0.56, 0.59, 0.57 | 7% | 16.0, 15.6, 17.8 |
+| 3 | 362, 368, 375 | 0.69, 0.75, 0.70 | 8% | 15.9, 15.8, 17.4 |
+
+The total falls while they follow, presumably because leaders slow down on a busier machine, so these rises may be too low. The third phase bounds
+what the accounts themselves cost: with them still admitted, and three runs' bookings stored, validators took 9 to 11% more than in the first.
+
 ## Test networks
 
 `localnet up --marketplaces` and `deploy/generate.sh` first gave every gateway every operator's key, and all of them one token, so each
@@ -45,4 +62,3 @@ a gateway. A network with one marketplace keeps the old layout: it has no rival,
 ## What is left
 
 - Every gateway of an account gets all of its outcomes with their paths. Sending them only to the sender would halve those extracts.
-- Nothing has been measured with many accounts. Each costs a validator one salted leaf in every joint block, and one extract.

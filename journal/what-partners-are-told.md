@@ -41,3 +41,7 @@ A ledger's validators run its base chain and the shared partition, so they can c
 outside consensus. A reveal needs no proof or signature: only they know the key, and any one of them could leak the account anyway.
 The key belongs to the account and not to its signing keys, so an order that shuts out a thief by replacing all of them still takes effect
 with its import.
+
+The simulator's check that a gateway has its parties' records failed in 14 of 4,350 seeds, all for the one account outside the genesis. It
+took an account for accepted as soon as every admission had arrived. It now allows for the reveal, and each run ends by demanding that
+every partition accepts exactly the keys that all of its ledgers admit.

@@ -11,8 +11,6 @@ mod errors;
 mod log;
 mod reply;
 pub mod status;
-#[cfg(test)]
-mod testing;
 
 mod shared;
 

@@ -46,7 +46,7 @@ pub enum Answer {
 }
 
 /// The blocks that an answer came from.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Source {
     pub partition: PartitionId,
     pub ledger: Option<LedgerId>,

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use chimera_ops::{ErrorCode, Status};
+use chimera_ops::{ErrorCode, Outcome, Status};
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -59,8 +59,8 @@ impl Metrics {
         }
     }
 
-    pub fn count(&self, class: Class, (status, code): (Status, Option<ErrorCode>), wait: Duration) {
-        let result = match (status, code) {
+    pub fn count(&self, class: Class, outcome: &Outcome, wait: Duration) {
+        let result = match (outcome.status, outcome.error.as_ref().map(|error| error.code)) {
             (Status::Committed, _) => 0,
             (Status::Refused, _) => 1,
             (Status::Pending, _) => 2,
@@ -71,7 +71,7 @@ impl Metrics {
             (Status::Error, _) => 7,
         };
         self.outcomes[class as usize][result].inc();
-        if status != Status::Error {
+        if outcome.status != Status::Error {
             self.waits[class as usize].observe(wait.as_secs_f64());
         }
     }

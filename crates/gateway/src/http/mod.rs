@@ -3,7 +3,6 @@
 pub mod api;
 mod caller;
 mod console;
-mod counts;
 mod intake;
 pub mod lines;
 pub mod listen;

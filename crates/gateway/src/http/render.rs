@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use chimera_ops::{Outcome, Status, Token};
+use chimera_ops::{Outcome, Tally, Token};
 use chimera_types::{Hash, Network};
 
 use super::api::Api;
-use super::counts::CountsWriter;
 use crate::reply::{Answer, Certified, Letter, SharedProof};
 
 /// A stream that shares proofs refers only to the last this many that it carried.
@@ -17,17 +16,16 @@ const PROOFS_CARRIED_MAX: usize = 256;
 pub struct Renderer {
     api: Arc<Api>,
     numbered: bool,
-    counts: CountsWriter,
     carried: Option<VecDeque<(Hash, Arc<SharedProof>)>>,
 }
 
 impl Renderer {
     pub fn for_one(api: Arc<Api>) -> Renderer {
-        Renderer { api, numbered: false, counts: CountsWriter::default(), carried: None }
+        Renderer { api, numbered: false, carried: None }
     }
 
     pub fn for_stream(api: Arc<Api>, share_proofs: bool) -> Renderer {
-        Renderer { api, numbered: true, counts: CountsWriter::default(), carried: share_proofs.then(VecDeque::new) }
+        Renderer { api, numbered: true, carried: share_proofs.then(VecDeque::new) }
     }
 
     /// Appends one line, and returns the outcome's HTTP status.
@@ -45,9 +43,8 @@ impl Renderer {
                 (Renderer::outcome(&certified, network), Some(certified.proof))
             }
             Answer::Counts(counts, source) => {
-                self.counts.write(self.numbered.then_some(label.line), counts, (source, network), json);
-                self.api.metrics.count(label.class, (Status::Ok, None), now - label.received);
-                return 200;
+                let [free, booked, pending] = counts.map(|count| Some(Tally::Count(count)));
+                (Outcome { free, booked, pending, ..source.outcome(network) }, None)
             }
         };
         outcome.line = self.numbered.then_some(label.line);
@@ -70,8 +67,7 @@ impl Renderer {
             json.extend_from_slice(b"}}");
         }
         json.push(b'\n');
-        let code = outcome.error.as_ref().map(|error| error.code);
-        self.api.metrics.count(label.class, (outcome.status, code), now - label.received);
+        self.api.metrics.count(label.class, &outcome, now - label.received);
         outcome.http_status()
     }
 
