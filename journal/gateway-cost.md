@@ -47,7 +47,7 @@ each block takes 0.75. Both follow the rate of blocks and the generator's millis
 ## After private gateways
 
 The aim was again half: about 2.25 cores for five gateways, where 0.1.0 took about 4.5. **It was missed.** Gateways no longer execute, but that
-was never their cost, and with one marketplace each still applies every booking. On `tessera` with 50 ms blocks and a saturated Zen 3 they took 4.1, 4.2 and 4.1 cores:
+was never their cost, and with one marketplace each still applies every booking. On `tessera` with 50 ms blocks and a saturated Zen 3 they took 4.1, 4.2 and 4.1 cores, and 5.1 in a run that collapsed:
 
 | Threads | Cores | The largest parts |
 |---|--:|---|
