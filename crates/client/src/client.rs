@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::combiner::Combiner;
 use crate::http::Http;
 use crate::retry::{Retry, attempt_time_max};
-use crate::{Config, Error, IN_FLIGHT_MAX, Stream};
+use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier};
 
 const GET_WAIT_MAX: Duration = Duration::from_secs(10);
 const CATCH_UP_TURN_MAX: Duration = Duration::from_secs(1);
@@ -40,6 +40,10 @@ impl Client {
     pub fn with_token(&self, token: &str) -> Result<Client, Error> {
         let http = self.http.with_token(token)?;
         Ok(Client { combiner: Combiner::new(http.clone()), http, ..self.clone() })
+    }
+
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.config.verifier
     }
 
     pub fn network(&self) -> &Arc<Network> {

@@ -228,3 +228,41 @@ impl HandoverArchive for DiskArchive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Aggregate, Ballot, Draft, Handover, Header, Kind, Quorum, Results, Statement, ValidatorSet};
+
+    use super::*;
+
+    fn step(ledger: LedgerId, epoch: Epoch) -> Step {
+        let set =
+            ValidatorSet { id: SetId { ledger, epoch }, validators: Vec::new(), min_margin: 1, require_overlap: false };
+        let draft = Draft { partition: 0, height: 1, links: Vec::new(), time_ms: 0, settled: 0, body: Hash::ZERO };
+        let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
+        let ballot = Ballot { term: 0, round: 0, sets: Vec::new() };
+        let statement = Statement { kind: Kind::TwoA, ballot, height: 1, block: Hash::ZERO };
+        let decision =
+            Quorum { statement, signers: Default::default(), signature: Aggregate([0; 48]), enclosed: Vec::new() };
+        let handover = Handover { set: set.into(), header: Header { draft, results }, decision };
+        Step { handover: handover.into(), before: Hash::ZERO, milestone: Hash::ZERO }
+    }
+
+    #[test]
+    fn a_partner_keeps_only_its_newest_handovers_and_those_after_the_snapshot() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || DiskArchive::open(folder.path().into(), [0].into(), 5 * BLOCK_BYTES, Arc::default()).unwrap();
+        let held = |archive: &DiskArchive, ledger| {
+            Vec::from_iter((0..3_000).filter(|&epoch| archive.get(SetId { ledger, epoch }).is_some()))
+        };
+        let archive = open();
+        archive.anchor_at(&[0, 1].map(|ledger| SetId { ledger, epoch: 7 }));
+        for epoch in (1..9).chain(2_000..2_006) {
+            [0, 1].into_iter().for_each(|ledger| archive.put(&step(ledger, epoch)));
+        }
+        for archive in [archive, open()] {
+            assert_eq!((held(&archive, 0).len(), held(&archive, 1)), (14, vec![7, 8, 2_003, 2_004, 2_005]));
+            assert_eq!(archive.newest(), [step(0, 2_005), step(1, 2_005)]);
+        }
+    }
+}

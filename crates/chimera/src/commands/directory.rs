@@ -214,11 +214,11 @@ impl Draft<'_> {
         let _turn = how.target.dir.as_ref().map(|_| files::lock(&how.target.genesis()?)).transpose()?;
         let connection = how.target.connect().await?;
         for file in &how.sets {
-            connection.verifier().adopt(&files::read_json(file)?).with_context(|| file.display().to_string())?;
+            connection.client.verifier().adopt(&files::read_json(file)?).with_context(|| file.display().to_string())?;
         }
         let (status, network, mut sets) = (connection.status().await?, &connection.network, Vec::new());
         for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
-            let given = connection.verifier().sets(network.base_chain(ledger));
+            let given = connection.client.verifier().sets(network.base_chain(ledger));
             let seen = connection.sets_with(ledger, &status).await?;
             let known =
                 seen.iter().chain([&*given]).map(|sets| sets.latest(ledger)).chain([network.newest_set(ledger)]);

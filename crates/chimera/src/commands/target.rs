@@ -153,10 +153,6 @@ impl Connection {
         Connection::new(config, manifest.operator_tokens.clone(), Some(manifest))
     }
 
-    pub fn verifier(&self) -> &Arc<Verifier> {
-        &self.config.verifier
-    }
-
     pub fn urls(&self) -> &[String] {
         &self.config.gateways
     }

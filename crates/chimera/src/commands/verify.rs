@@ -85,7 +85,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 impl Args {
     fn basis(&self, source: Option<&Connection>) -> Result<(Arc<Verifier>, Option<Request>)> {
         let network = genesis::read_checked(&self.target.genesis()?)?;
-        let verifier = source.map_or_else(|| Verifier::new(network).into(), |source| source.verifier().clone());
+        let verifier = source.map_or_else(|| Verifier::new(network).into(), |source| source.client.verifier().clone());
         self.target.prime(&verifier)?;
         let handovers = self.sets.as_deref().map(files::read_json).transpose()?.unwrap_or_default();
         verifier.adopt(&handovers).context("--sets")?;

@@ -282,6 +282,11 @@ fn url(member: &Member) -> String {
 /// The newest set of each ledger that the gateway answers for. Unlike a status, this asks no validator.
 async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
     gateway.fetch_directory().await.ok();
+    // The gateway is the supervisor's own, and verifying a long history again would hold up a start.
+    let is_new = gateway.verifier().checkpoint().partitions.values().all(Vec::is_empty);
+    if is_new && let Ok(checkpoint) = gateway.get("/v1/checkpoint").await {
+        gateway.verifier().trust(&checkpoint).ok();
+    }
     let (network, mut newest) = (gateway.network(), Vec::new());
     for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
         newest.extend(gateway.sets(network.base_chain(ledger)).await.ok().map(|sets| sets.latest(ledger).clone()));

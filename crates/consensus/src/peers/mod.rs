@@ -16,8 +16,8 @@ use self::stalls::{GROWTH_MAX, Longest, OwnStalls};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED, HEARTBEAT, MARGIN_MAX,
-    MARGIN_MIN, MISJUDGMENT_LIFETIME, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, DORMANT_HEARTBEAT, HEARTBEAT, MARGIN_MAX, MARGIN_MIN,
+    MISJUDGMENT_LIFETIME, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -44,6 +44,8 @@ struct Peer {
     heartbeat_due: Option<Duration>,
     slack: Duration,
     leads: bool,
+    /// Its last heartbeat in this ballot said so.
+    dormant: bool,
     /// It has just succeeded another leader. Until when that excuses it, once its heartbeats have begun.
     takeover: Option<Option<Duration>>,
     /// Its slow answers in a row since it began to lead, and when the last came.
@@ -85,6 +87,7 @@ impl FailureDetector {
     /// A leader will send its next heartbeat after `interval`, and promises it within `promised`.
     pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, interval: Duration, promised: Duration) {
         let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
+        peer.dormant = interval >= DORMANT_HEARTBEAT;
         let is_new = peer.takeover.as_mut().is_some_and(|until| now < *until.get_or_insert(now + TAKEOVER[0]));
         let promised = promised + TAKEOVER[1] * u32::from(is_new);
         if peer.leads
@@ -97,8 +100,7 @@ impl FailureDetector {
 
     /// Whether a leader has said that it is dormant, and has kept its promise since.
     pub fn has_dormant_leader(&self, cx: &Context, leader: &Identity) -> bool {
-        let is_dormant = |peer: &Peer| peer.leads && peer.slack == DORMANT_HEARTBEAT_PROMISED - DORMANT_HEARTBEAT;
-        self.peers.get(leader).is_some_and(is_dormant) && !self.is_suspected(cx, leader)
+        self.peers.get(leader).is_some_and(|peer| peer.leads && peer.dormant) && !self.is_suspected(cx, leader)
     }
 
     pub fn set_dormant(&mut self, cx: &Context, dormant: bool) {
@@ -188,6 +190,7 @@ impl FailureDetector {
                 now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
+                peer.dormant = false;
                 (peer.heartbeat_due, peer.slack, peer.slow_answers) = (Some(first_due), Duration::ZERO, (0, now));
                 peer.takeover = follows_another.then_some(None);
             }
