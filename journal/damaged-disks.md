@@ -52,6 +52,11 @@ then 14 of 1,200. The causes, in the order in which they were found:
     validator stayed locked on a merge that nobody could prove. The polka now stays in the record of votes until the chain has one as high.
 11. The rule of item 5 knew only the lists that the log still had. Damage took the newest, and installing an older snapshot then seems to have dropped
     the last good copy of a piece. After a start with gaps, every piece now also stays until the replica has caught up.
+12. Seed 8123010: all three correct validators had holes, one of them twenty, and only the lowest could be served. It was drawn 7 times in 87 s, and never for the peer that
+    had it. Half of the draws now go to the log's holes, the lower the more. Always taking the lowest would stall on a hole in an abandoned fork. With the change switched on
+    only after the storm, the seed's operations are answered in 6 s.
+13. Seed 8103111: half of a newcomer's peers were silent, each cost a piece one second, and by then the snapshot had been replaced. A peer that has delivered now takes over the
+    last pieces from the others, which repeats at most about eight. Switched on in mid-stall, that ended it in under 2 s.
 
 One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
 nearest quorum, and so one validator with false heights kept it from ever becoming ready.

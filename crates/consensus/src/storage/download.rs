@@ -113,7 +113,8 @@ impl<D: Disk> Storage<D> {
 
     /// Asks for one more piece, of a peer that has just delivered or else of the next in turn.
     fn ask_for_piece(&mut self, around: &mut Surroundings, peer: Option<Identity>) -> Option<()> {
-        let hash = self.wanted_pieces.next()?;
+        // Waiting out each silent peer could take until the snapshot is replaced, again and again.
+        let hash = self.wanted_pieces.next().or_else(|| self.wanted_pieces.straggler(&peer?))?;
         let peer = peer.unwrap_or_else(|| around.fetcher.next_peer(around.cx, around.detector));
         self.wanted_pieces.note_asked(hash, peer, around.cx.now.monotonic);
         around.outbox.send([peer], Message::FetchPiece(hash));

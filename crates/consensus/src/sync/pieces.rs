@@ -53,6 +53,12 @@ impl WantedPieces {
         later.chain(&self.missing).copied().find(|hash| !self.asked.contains_key(hash))
     }
 
+    /// Once every piece has been asked for: the one that has waited longest for another peer than this, which is idle.
+    pub fn straggler(&self, idle: &Identity) -> Option<Hash> {
+        let others = self.asked.iter().filter(|(_, (peer, _))| peer != idle && self.asked.len() == self.missing.len());
+        others.min_by_key(|(_, (_, until))| *until).map(|(hash, _)| *hash)
+    }
+
     pub fn note_asked(&mut self, hash: Hash, peer: Identity, now: Duration) {
         self.asked.insert(hash, (peer, now + TIMEOUT));
         self.last_asked = Some(hash);
@@ -83,6 +89,21 @@ impl WantedPieces {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peer_that_delivers_takes_over_the_last_pieces_from_those_that_are_silent() {
+        let (mut wanted, [quick, silent]) = (WantedPieces::default(), [1, 2].map(|number| Identity([number; 32])));
+        let pieces = [1, 2, 3].map(|number| Hash([number; 32]));
+        wanted.want_only(BTreeSet::new(), pieces.into_iter());
+        wanted.note_asked(pieces[1], silent, Duration::ZERO);
+        assert_eq!(wanted.straggler(&quick), None);
+        wanted.note_asked(pieces[0], silent, REFUSAL_PAUSE);
+        wanted.note_asked(pieces[2], quick, Duration::ZERO);
+        for straggler in [Some(pieces[1]), Some(pieces[0]), None] {
+            assert_eq!(wanted.straggler(&quick), straggler);
+            straggler.into_iter().for_each(|hash| wanted.note_asked(hash, quick, TIMEOUT));
+        }
+    }
 
     #[test]
     fn pieces_that_nobody_has_hold_up_no_others() {
