@@ -1,5 +1,6 @@
 //! Asks for missing blocks, one question at a time. It stays with a peer for as long as its answers help.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chimera_types::{Hash, Height, Identity};
@@ -132,7 +133,10 @@ impl Fetcher {
 
     /// Keeps to one block while that gets anywhere. Otherwise it draws one, often some ledger's highest decision, so
     /// that neither a block that nobody has nor a ledger that certifies many such can hold up the rest.
-    pub fn aim(&mut self, wanted: &[(Height, Hash)], decisions: &[Option<Hash>]) -> Aim {
+    ///
+    /// Half of the draws go to the `holes` in its own log, the lower the more. When every log has holes, a peer can serve
+    /// only those below its own.
+    pub fn aim(&mut self, wanted: &[(Height, Hash)], decisions: &[Option<Hash>], holes: &BTreeSet<Hash>) -> Aim {
         if let Some(peer) = self.asked {
             self.pass_over(peer);
             (self.helper, self.hint, self.cursor, self.from_root) = (None, None, 0, true);
@@ -142,9 +146,13 @@ impl Fetcher {
         if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
             return Aim { block, by_anchors: false };
         }
-        let [side, any, kind, detour, ..] = Hash::of("chimera/1/fetch", &self.turn).0.map(usize::from);
+        let [side, any, kind, detour, mends, rung, ..] = Hash::of("chimera/1/fetch", &self.turn).0.map(usize::from);
         let decided = decisions[side % decisions.len()].filter(|block| kind % 4 > 0 && is_wanted(block));
-        let block = decided.unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
+        let mut own = wanted.iter().map(|(_, hash)| *hash).filter(|hash| mends % 2 == 0 && holes.contains(hash));
+        let block = own
+            .nth(rung.trailing_ones() as usize)
+            .or(decided)
+            .unwrap_or(wanted[wanted.len() - 1 - any % wanted.len()].1);
         Aim { block, by_anchors: self.helper.is_some() || detour % 4 > 0 }
     }
 
@@ -204,7 +212,7 @@ mod tests {
     /// Asks for a block at height 1,000, and returns whom, and above which height.
     fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
-        let target = fetcher.aim(&[(1_000, block)], &[None]).block;
+        let target = fetcher.aim(&[(1_000, block)], &[None], &BTreeSet::new()).block;
         let question =
             Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders: Vec::new() };
         fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
@@ -215,11 +223,20 @@ mod tests {
     }
 
     #[test]
+    fn the_lowest_of_many_holes_is_drawn_often_and_no_wanted_block_never() {
+        let wanted: Vec<_> = (1..=20).map(|height| (Height::from(height), Hash([height; 32]))).collect();
+        let (mut fetcher, holes) = (Fetcher::default(), wanted[..19].iter().map(|(_, hash)| *hash).collect());
+        let aims: Vec<_> = (0..2_000).map(|_| fetcher.aim(&wanted, &[Some(wanted[19].1)], &holes).block).collect();
+        let counts: Vec<_> = wanted.iter().map(|(_, hash)| aims.iter().filter(|aim| *aim == hash).count()).collect();
+        assert!(counts[0] > 400 && counts[19] > 600 && !counts.contains(&0), "{counts:?}");
+    }
+
+    #[test]
     fn after_the_relay_it_asks_the_aggregator_and_then_the_leader() {
         let (cx, mut fetcher, block) = (context(0), Fetcher::default(), Hash([1; 32]));
         fetcher.hint(peer(5));
         for expected in [5, 2, 1] {
-            let target = fetcher.aim(&[(9, block)], &[None]).block;
+            let target = fetcher.aim(&[(9, block)], &[None], &BTreeSet::new()).block;
             let feeders = vec![peer(2), peer(1)];
             let question = Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
@@ -258,7 +275,7 @@ mod tests {
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
             fetcher.asked
         };
-        let sources: std::collections::BTreeSet<_> = (0..64).map(first_source).collect();
+        let sources: BTreeSet<_> = (0..64).map(first_source).collect();
         assert_eq!(sources.len(), context(0).sets().latest(0).validators.len() - 1);
     }
 
