@@ -14,6 +14,7 @@ BEYOND_THE_SCHEMA = [
     r"(booking|replaces): must differ from the operation's own key",
     r"after.*(token|certificate)",
     r"validators\[\d+\]\.card",
+    r"approval\.partners\[\d+\]",
     r"units: must be inclusive ranges within",
     r"cursor: must be (`now`|an earlier page)",
     r"identities\[\d+\]: is a key of small order",

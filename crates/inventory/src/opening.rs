@@ -17,7 +17,7 @@ use crate::side::{Side, SideSummary};
 /// A side opens no more than this, so that a faulty ledger can't fill its partners' validators with channels.
 const CHANNELS_MAX: usize = 32;
 /// A larger introduction might not fit a block, and would then stop its channel for good.
-pub const INTRODUCTION_BYTES_MAX: usize = 512 << 10;
+const INTRODUCTION_BYTES_MAX: usize = 512 << 10;
 
 /// What a side needs to check another partition's proofs.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -34,11 +34,15 @@ impl Introduction {
         Introduction { peer: sets.partition(), first, last: sets.tail(1) }
     }
 
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+
     pub fn is_valid(&self) -> bool {
         let mut sets = self.first.iter().chain(self.last.iter().map(|step| &step.handover.set));
         self.first.len().max(self.last.len()) <= LEDGERS_PER_PARTITION_MAX
             && self.first.is_sorted_by(|a, b| a.id.ledger < b.id.ledger)
-            && borsh::object_length(self).is_ok_and(|bytes| bytes <= INTRODUCTION_BYTES_MAX)
+            && self.size() <= INTRODUCTION_BYTES_MAX
             && sets.all(|set| set.check_shape().is_ok())
     }
 }

@@ -6,7 +6,7 @@ use chimera_types::Hash;
 
 use crate::Inventory;
 use crate::channel::{Channel, Transfer};
-use crate::opening::INTRODUCTION_BYTES_MAX;
+use crate::opening::Introduction;
 use crate::peer_sets::STEPS_KEPT;
 use crate::pools::Effect;
 use crate::side::{Side, SideSummary, SideV2, Unsettled};
@@ -46,7 +46,8 @@ impl SideSummary {
                 + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
         };
         let pairs = self.channels.iter().filter_map(|(peer, new)| Some((new, parent.channels.get(peer)?)));
-        let added = self.channels.len().saturating_sub(parent.channels.len()) * INTRODUCTION_BYTES_MAX;
+        let added = self.channels.iter().filter(|(peer, _)| !parent.channels.contains_key(peer));
+        let added: usize = added.map(|(_, channel)| Introduction::of(&channel.peer_sets).size()).sum();
         let channels = added + pairs.map(channel).sum::<usize>();
         let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
         (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64 + self.v2.policies.copied_bytes()

@@ -12,9 +12,13 @@ pub fn constrain(schemas: &mut Value) {
     let mut leg_rules = vec![given(&["any_of"], &["pools", "count", "units"])];
     leg_rules
         .extend([given(&["pools", "count"], &["units", "any_of"]), given(&["pools", "units"], &["count", "any_of"])]);
-    for (name, rules) in
-        [("Leg", &leg_rules[..]), ("LegOption", &unit_rules), ("ValidatorChange", &[]), ("PoolRules", &[])]
-    {
+    for (name, rules) in [
+        ("Leg", &leg_rules[..]),
+        ("LegOption", &unit_rules),
+        ("ValidatorChange", &[]),
+        ("PoolRules", &[]),
+        ("Approval", &[]),
+    ] {
         constrain_object(name, &mut schemas[name], rules);
     }
     schemas["UnitList"]["oneOf"] = json!([units(POOL_UNITS), ranges()]);
@@ -92,7 +96,9 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "reason") => text(REASON),
         (_, "min_pools") => between(OPTION_POOLS),
         (_, "max_hold_ms" | "sell_until_ms" | "cancel_until_ms") => json!({"minimum": 0, "maximum": u64::MAX}),
-        (_, "terms") => json!({"pattern": "^[0-9a-fA-F]{64}$"}),
+        ("Approval", "partition") => json!({"minimum": 0, "maximum": u16::MAX}),
+        (_, "partners") => items(PARTNERS),
+        (_, "terms") | ("Approval", "addition" | "previous" | "set") => json!({"pattern": "^[0-9a-fA-F]{64}$"}),
         ("cancel" | "confirm", "legs") => {
             let mut legs = items(LEGS);
             (legs["uniqueItems"], legs["items"]) =
