@@ -174,6 +174,7 @@ impl Fetcher {
         let is_untried =
             |peer: &&Identity| **peer != cx.me && !self.tried.contains(peer) && !detector.is_suspected(cx, peer);
         let feeder = question.feeders.iter().find(is_untried).copied().filter(|_| !draws);
+        let hint = hint.filter(|hint| feeder.is_none_or(|feeder| cx.round_trip_to(hint) <= cx.round_trip_to(&feeder)));
         let peer =
             self.helper.or(hint).or(feeder).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         self.tried.extend(feeder.filter(|&feeder| feeder == peer));
