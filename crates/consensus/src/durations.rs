@@ -74,7 +74,7 @@ pub const HEAD_START: Duration = ms(25);
 /// An aggregator that fails this soon after its trial doubles the next one's.
 pub const RELAPSE_WITHIN: Duration = ms(5_000);
 /// Between a busy leader's probes of each aggregator and its neighbours.
-pub const SURVEY_INTERVAL: Duration = ms(250);
+pub const SURVEY_INTERVAL: Duration = ms(100);
 /// An aggregator that usually answers this much later than a neighbour is replaced, and standbys make up for a voter whose
 /// votes usually come this much later than its region's.
 pub const SLUGGISH_BY: Duration = ms(7);

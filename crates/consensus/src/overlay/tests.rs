@@ -112,7 +112,7 @@ fn an_aggregator_that_answers_later_than_its_neighbours_is_replaced_and_its_succ
     let mut leader = Leader::new();
     let mut aggregators = vec![leader.run(Duration::from_secs(1)).aggregators[1]];
     // The work makes whoever does it slow.
-    for _ in 0..4 * 12 {
+    for _ in 0..10 * 12 {
         let (now, current) = (leader.cx.now.monotonic, aggregators[aggregators.len() - 1]);
         for peer in leader.planner.survey(now) {
             let sent = now - ROUND_TRIP - Duration::from_millis(if peer == current { 10 } else { 1 });
@@ -121,7 +121,7 @@ fn an_aggregator_that_answers_later_than_its_neighbours_is_replaced_and_its_succ
         aggregators.push(leader.run(SURVEY_INTERVAL).aggregators[1]);
     }
     let spells: Vec<_> = aggregators.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
-    assert_eq!(spells, [13, 16, 20]);
+    assert_eq!(spells, [31, 40, 50]);
 }
 
 #[test]
