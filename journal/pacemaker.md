@@ -109,6 +109,19 @@ I didn't let old quorums expire, since a faulty partner can always send them aga
 validator on another continent over a new connection, which took 570 ms. It now asks its aggregator and then the leader. Over twelve seeds
 with `--noisy` and 0.1% loss, the worst p99.9 went from 1,725 to 1,437, and the median from 1,320 to 1,245.
 
+On 30 machines, with the leader's and eight others cut off, p99.9 was still 3,203. The successor was called silent 400 ms into its term, when it had
+three partitions to take over and most members' fetches to answer, and the next took 1.25 s more. The logs don't say what held it. The
+simulator has no such stall, so the first row below is judged only by that log. These are the same twelve seeds, as mean and worst p99.9.
+
+| Change | |
+|---|--:|
+| Before, on a later build | 1,197, 1,538 |
+| A successor's heartbeats may be 400 ms later in its first second, and it isn't asked for decided blocks | 1,163, 1,467 |
+| A relay holds a question until it has the block itself | 1,097, 1,378 |
+| The aggregator is asked before a farther peer that knows of the block; the placement had changed too | 1,058, 1,238 |
+
+Having the successor propose all undecided blocks again would save one more round trip. I didn't build it, since every handoff would pay for the copies.
+
 ## Slow machines
 
 With `--noisy`, datagrams and 0.1% loss, this is p99 from 10 to 20 s after the fault, where a healthy run has 328.
@@ -124,7 +137,8 @@ With `--noisy`, datagrams and 0.1% loss, this is p99 from 10 to 20 s after the f
 
 A region's votes can't show a slow aggregator: they all come through it, and the genesis's round trips are off by more than it adds. Probes
 of its neighbours take the same way. Comparing medians, a crowded leader replaced all four aggregators for its own delays, so the
-quartiles must not overlap. The last row isn't mended. The leader hands off, but its machine also has the heaviest validator, and a quorum
+aggregator's median is set against the neighbour's upper quartile. Its lower quartile was too kind, for the quick answers between bursts: with four probes
+a second a change took about 3 s, and with ten still up to 4.2 s. The table is of that first version. The last row isn't mended. The leader hands off, but its machine also has the heaviest validator, and a quorum
 without that one needs Tokyo.
 
 ## Narrow links

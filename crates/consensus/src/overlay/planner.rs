@@ -229,8 +229,8 @@ impl Planner {
         others.filter(|&seat| self.members[seat].present_since.is_some()).take(RIVALS)
     }
 
-    /// The first neighbour that answers much sooner than a working aggregator, once that has had its time. Their
-    /// answers must hardly overlap, or a crowded leader would take its own delays for theirs.
+    /// The first neighbour that answers much sooner than a working aggregator, once that has had its time. Even the
+    /// neighbour's slower answers must, or a crowded leader would take its own delays for the aggregator's.
     fn quicker_than(&self, cx: &Context, detector: &FailureDetector, rank: usize, old: &Aggregator) -> Option<usize> {
         let lateness = |seat| detector.usual_lateness(cx, &self.placement.member(seat));
         let [own, _] = (cx.now.monotonic >= old.tenure.0).then(|| lateness(old.seat))??;

@@ -321,12 +321,12 @@ impl FailureDetector {
         self.peers.get(peer).is_some_and(|peer| peer.slow_answers.0 >= SLOW_ANSWERS)
     }
 
-    /// The lower and upper quartile of how late a peer has answered, if it has often enough lately.
+    /// The median and the upper quartile of how late a peer has answered, if it has often enough lately.
     pub fn usual_lateness(&self, cx: &Context, peer: &Identity) -> Option<[Duration; 2]> {
         let recent = self.peers.get(peer)?.answers.iter().filter(|(_, at)| cx.now.monotonic < *at + SAMPLE_LIFETIME);
         let mut delays: Vec<_> = recent.map(|&(lateness, _)| lateness).collect();
         delays.sort_unstable();
-        (delays.len() == ANSWERS_KEPT).then(|| [delays[ANSWERS_KEPT / 4], delays[ANSWERS_KEPT * 3 / 4]])
+        (delays.len() == ANSWERS_KEPT).then(|| [delays[ANSWERS_KEPT / 2], delays[ANSWERS_KEPT * 3 / 4]])
     }
 
     /// When a peer was last heard, unless its connection has broken since.
