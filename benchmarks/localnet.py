@@ -153,7 +153,7 @@ class Localnet:
 
 
 def damage(data: Path) -> None:
-    """Zeroes a page in the largest piece of each partition, and in each log file but the newest, which has the votes."""
+    """Zeroes a page in the largest piece of each partition, and in each log file but the one with the votes."""
     for store in data.glob("*.store"):
         pieces = sorted(store.glob("*.piece"), key=lambda piece: piece.stat().st_size)
         for path in sorted(store.glob("*.log"))[:-1] + pieces[-1:]:
