@@ -141,6 +141,21 @@ aggregator's median is set against the neighbour's upper quartile. Its lower qua
 a second a change took about 3 s, and with ten still up to 4.2 s. The table is of that first version. The last row isn't mended. The leader hands off, but its machine also has the heaviest validator, and a quorum
 without that one needs Tokyo.
 
+## Overload, tenure and new validators
+
+With `--hardware one-host --all-partitions` and two seeds each, no validator cast a timeout vote under either overload. A healthy p99 is 308.
+
+| | p99 of the run | p99 from 3 s after its end |
+|---|--:|--:|
+| Half the cores are gone for 10 s | 520, 527 | 308, 307 |
+| Three times the rate comes for 3 s | 602, 625 | 308, 308 |
+
+On separate machines, 70 s with a handoff at the end of a tenure had p99 329 and p99.9 349, and 40 s without one 329 and 335.
+
+`benchmarks/measure --network small --rate 2000 --seconds 20 --fault replace-hotel --check` replaces all four of hotel's validators at once.
+At a load average of 70 to 100 the longest gap was 1.1, 1.1 and 2.3 s, and at 150 to 170 it was 3.3 and 7.4 s. In the one log that I read,
+nearly all of it was the newcomers catching up with the shared partitions, which they may not follow until they are in a set. So it grows with the state.
+
 ## Narrow links
 
 With each machine capped at 200 Mbit/s, importing stock made the real network collapse. The fault `bulk` shows the same: 35 MB in entries
