@@ -38,11 +38,12 @@ after a whole commit, and now leave their batch once it is executed. About 3% lo
 | | 48 | 231 / 345 | 533 / 865 |
 | | 45 | 252 / 525 | 697 / 1,506 |
 | | 46 | 309 / 638 | 686 / 1,629 |
+| Shared, later, at a load of 60 to 90 | 44, 48, 47 | 208 / 292, 197 / 284, 194 / 279 | 450 / 749, 421 / 718, 409 / 706 |
 | A gateway is killed | 46, 46, 44 | 225 / 347, 238 / 431, 246 / 454 | 497 / 996, 558 / 1,013, 599 / 1,273 |
 | The leader of `hotel+rail` is killed | 48, 46, 44 | 229 / 560, 223 / 384, 272 / 563 | 601 / 2,082, 570 / 1,495, 797 / 2,093 |
 | The leader of `hotel` is killed | 44, 45, 41 | 256 / 692, 224 / 365, 282 / 698 | 730 / 1,692, 508 / 1,206, 751 / 2,006 |
 
-Without faults, the p99 of a pull was 2.5 to 3.4 times an ordinary booking's, and over three times in one run of five.
+Without faults, the p99 of a pull was 2.5 to 3.4 times an ordinary booking's, and over three times in one run of eight.
 
 In a rush, 4,000 bundles a second came from both sides for 200 rooms of three nights. No room was sold twice.
 
@@ -50,6 +51,10 @@ In a rush, 4,000 bundles a second came from both sides for 200 rooms of three ni
 |---|--:|--:|--:|
 | Half on each side | 0.37, 0.51, 0.35 | 419 / 715, 734 / 1,048, 388 / 634 | 321 / 901, 404 / 1,771, 298 / 818 |
 | All on the base chain | 1.82, 2.19, 1.93 | 1,455 / 2,155, 2,222 / 3,275, 1,473 / 3,291 | 302 / 713, 431 / 1,133, 338 / 788 |
+| Half on each side, at a load of 60 to 90 | 0.32, 0.38, 0.29 | 279 / 554, 319 / 695, 232 / 435 | 277 / 797, 225 / 600, 235 / 497 |
+| All on the base chain, at that load | 1.59, 1.53, 1.47 | 1,394 / 2,339, 974 / 1,823, 1,110 / 1,919 | 365 / 796, 234 / 483, 311 / 562 |
+
+No ordinary bookings were timed at that rate, so these don't show that the later refusals are as fast as those.
 
 Executing an ordinary booking took a median of 3.27 µs before validators could serve pulls and 3.17 µs after, in 14 alternating runs of the
 inventory's `measure` example. The least were 2.50 and 2.48 µs.
