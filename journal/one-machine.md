@@ -1,8 +1,9 @@
 # One machine, after 0.1.0
 
 **The problem.** The pacemaker, the tempo and the transport were tuned on separate machines, and private gateways weren't measured end to end.
-The aim was that `holiday` on `tessera` at 25,000/s, on one 32-core machine, be no slower than 0.1.0 (207feaa). **It was missed.** The system
-was somewhat slower before private gateways, and is much slower with them.
+The aim was that `holiday` on `tessera` at 25,000/s, on one 32-core machine, be no slower than 0.1.0 (207feaa). **It was narrowly missed.** The system
+was somewhat slower before private gateways, and much slower with them. Cheaper extracts and a new pace took back most of that, and
+[the last section](#where-it-stands) has the result.
 
 Each table is from a fresh virtual machine with 32 AMD EPYC cores, with the builds in turn. Times are in ms. *Cores* are those of the validators,
 and *GiB* their memory at the end. *Blocks* are those of the busy partitions in a second. *Timeouts* count log lines of all validators since the
@@ -73,9 +74,61 @@ They do show that 207feaa keeps up with a third of its CPU gone, and that the ne
   Sending a resting standby four saved 0.7 and 0.4 cores in the two pairs of runs of a70444b. The median was lower in both and p99 in one.
   The price is that a standby on one host notices a silent leader up to 225 ms later. Failover there wasn't timed again.
 
-The rest of the two cores that were lost before private gateways is unexplained.
+No single cause was found for the rest of the two cores. [A block's profile](block-roofline.md) is flat, and follows the number of wake-ups.
+
+## The pace
+
+With cheaper extracts the machine was only a little busier than under 0.1.0, yet waits were far longer. Counting each partition's blocks showed why.
+The base chains kept 19 blocks a second, on 6.7 cores, while the two shared partitions paused until they had 11 to 16. That saved little, since most of
+their cost is the bookings': they used 10.4 cores at 11 blocks a second, and 12.0 at 20. The base chains' polkas were hardly late, probably because the
+scheduler runs threads with little work first. So the partitions that could have freed cores never saw the shortage.
+
+These runs are of 4ba838a with switches, on Zen 3, for 11 s at 25,000/s. Cells are p50/p99, and the histories weren't checked.
+
+| After a small block | `tessera` | Blocks, shared and base | `tessera-flat` |
+|---|---|---|---|
+| up to 1.6 intervals, as it was | 509/2,681, 361/661 | 11 and 18, 16 and 19 | 864/2,126 |
+| up to 2.2 or 2.5, which blocks of this size didn't reach | 397/718, 422/758, 366/704, 335/545 | 13 to 18, and 19 | 1,083/5,145 |
+| the same, with the polkas' baseline held to 8 ms | 355/568 | 15 and 19 | |
+| twice the stretch for its size | 345/545, 311/447 | 18 and 16, 20 and 17 | 667/1,810 |
+
+The second row is in effect the first again, and shows the noise. Those runs were also meant to vary the least interval, but the localnet sets that itself,
+and the switch did nothing. Only the last row slowed the base chains, and it was the best. Four changes followed:
+
+- **A much quieter partition leaves two and a half times the busiest one's real gaps.** It so slows down when that one does. With 8% of the bookings it can wait about
+  100 ms before it sets the whole network's p99. Its own clients pay: their median is about 30 ms above 0.1.0's.
+- **A leader pauses for less of the queue after a large block**, down to 40% of it. A pause makes the next block larger, and later still.
+- **The window is at least 2 MiB.** It guards links, and one host has none. Lateness from a lack of CPU kept it small, and blocks with it.
+- **The localnet's interval counts voters.** A block of 45 equal validators costs 93 ms of CPU, nearly as much as one of `tessera`'s, and they had 13 ms where that has 32. They now
+  have 23, and `tessera-flat` 51.
+
+They were measured only together, and with later changes to execution.
+
+## Where it stands
+
+bce3f39 and 207feaa, in turn on Zen 3, with `benchmarks/measure --patience-ms 8000 --rate 25000 --seconds 15 --check`. Nothing was missed, and every history passed.
+
+| Build | p50 | p99 | Base chains' p99 | Cores | Gateways' cores | GiB | Timeouts | CPU that the host took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 207feaa | 284, 284, 278 | 413, 527, 370 | 368, 425, 345 | 18.4 | 4.8 | 11 | 1,406, 1,633, 813 | 2%, 0, 1% |
+| bce3f39 | 310, 289, 419 | 480, 408, 749 | 416, 400, 531 | 19.5, 19.5, 18.4 | 4.3, 4.4, 3.7 | 18 to 19 | 27, 237, 337 | 1%, 0, 12% |
+
+In the two undisturbed runs p99 is within 0.1.0's range, and the median is 5 to 30 ms higher. The shared partitions make 22 to 24 blocks a second, and the base chains 9 or 10.
+Two more settings had one run each. With 3.2 times the gaps, up to 167 ms, it was 287/408. With a third of every pause it was 374/861, while the host took 5%.
+
+The other runs of bce3f39 were on the same machine, for 15 s and unchecked. *Before* is one run of 4ba838a on another such machine, for 11 s.
+
+| | Aim | p50/p99 | CPU that the host took | Cores | Before |
+|---|---|---|--:|--:|---|
+| 45 of equal weight, 25,000/s | p99 320 on 7 cores | 264/349, 262/354, 300/416 | 1%, 0, 14% | 17.7, 17.4, 15.9 | 308/494 on 19.3 cores |
+| The same, 90,000/s offered, no reads | 150,000/s | 1,016/4,723 at 83,500/s | 0 | 19.8 | 61,100/s, with a switch on |
+| `tessera-flat`, 25,000/s | p99 335 | 569/1,198, 475/827 | 7%, 2% | 19.5, 20.0 | 864/2,126 |
+| `rush` on `tessera`, 25,000/s | p99 400 | overloaded: 17,900/s, and 18,686 turned away | 0 | | 14,100/s, with a switch on |
+
+All four aims are missed. Seven cores can't go with a p99 of 320: at 93 ms for a block, they would pay for 15 blocks a second in each partition and for no booking. Mysticeti
+wasn't run again.
 
 ## What to try next
 
-- Cut a booking's shares while it is executed, from values that are at hand, instead of reading its record back.
-- Allow a leader on one host a longer silence, at the price of slower failover there.
+- Memory is 7 GiB above 0.1.0's, and `rush` ends at 27 GiB with 95 snapshots begun. First touches of memory are slow in these virtual machines.
+- The pace spends whatever CPU there is on more blocks. With 45 validators, `--block-interval-ms 32` or more should save cores for a few milliseconds.
