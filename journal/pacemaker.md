@@ -150,6 +150,9 @@ With `--hardware one-host --all-partitions` and two seeds each, no validator cas
 | Half the cores are gone for 10 s | 520, 527 | 308, 307 |
 | Three times the rate comes for 3 s | 602, 625 | 308, 308 |
 
+A real `small` localnet on eight shared cores at 15,000/s, with `benchmarks/measure --fault half-the-cores`, changed no leader in two runs. Each
+second's p99 rose from about 320 and 300 to at most 477 and 467, and was back within a second of the cores.
+
 On separate machines, 70 s with a handoff at the end of a tenure had p99 329 and p99.9 349, and 40 s without one 329 and 335.
 
 `benchmarks/measure --network small --rate 2000 --seconds 20 --fault replace-hotel --check` replaces all four of hotel's validators at once.
