@@ -15,6 +15,8 @@ use crate::view::Context;
 /// After this long a booking goes without. It outlasts a source's going dark, and the claims of an account that pulls a
 /// unit as often as it may.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// For this much of that, a booking waits for a source that seems dark, since the fault may be its gateway's and be over.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(3);
 
 pub struct Errand {
     pub write: Box<Write>,
@@ -136,6 +138,7 @@ impl Errand {
             };
         }
         let app = context.replica.app();
+        let is_early = Instant::now() + (PATIENCE - BENEFIT_OF_DOUBT) < self.pulling().until;
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
             let is_open = |senders: &BTreeMap<_, Sender>, ledger| {
                 senders.get(&ledger).is_some_and(|sender| !sender.is_dark(context.now_ms))
@@ -148,6 +151,8 @@ impl Errand {
                     if legs.iter().all(|leg| !context.ledgers().contains(&leg.ledger) || is_open(senders, leg.ledger)) {
                         let supply = self.look(context);
                         self.sights.supplies.push((context.partition, supply));
+                    } else if is_early {
+                        return self.wait(step, context);
                     }
                 }
                 Step::Decide => match self.decide(context) {
@@ -155,10 +160,13 @@ impl Errand {
                     None => self.pulling().attempts += 1,
                 },
                 Step::Ask(ledger, ask) if is_open(senders, ledger) => self.ask(ledger, ask, senders, context),
+                Step::Ask(..) if is_early => return self.wait(step, context),
                 Step::Ask(..) => {}
                 Step::Hear(ledger, ticket) => match ticket.get() {
                     Some(&answer) => self.hear(answer, context),
-                    None if is_open(senders, ledger) => return self.wait(Step::Hear(ledger, ticket), context),
+                    None if is_early || is_open(senders, ledger) => {
+                        return self.wait(Step::Hear(ledger, ticket), context);
+                    }
                     None => {}
                 },
                 Step::Await(transit) if transit.from != transit.to => {

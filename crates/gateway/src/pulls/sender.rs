@@ -71,7 +71,7 @@ impl Sender {
             }
             match context.replica.submit(entry) {
                 Ok(hash) => _ = self.batches.insert(hash, batch),
-                Err(_) => batch.abandon(),
+                Err(_) => batch.lose(),
             }
         }
     }
@@ -96,17 +96,22 @@ impl Sender {
             Output::Decided { ledger, hash, .. } if *ledger == self.ledger => self
                 .batches
                 .extract_if(.., |_, batch| batch.blocks.contains(hash))
-                .for_each(|(_, batch)| batch.abandon()),
-            Output::Dropped(hash) => self.batches.remove(hash).into_iter().for_each(Batch::abandon),
-            Output::Restored => std::mem::take(&mut self.batches).into_values().for_each(Batch::abandon),
+                .for_each(|(_, batch)| batch.close(Reason::Expired)),
+            Output::Dropped(hash) => self.batches.remove(hash).into_iter().for_each(Batch::lose),
+            Output::Restored => std::mem::take(&mut self.batches).into_values().for_each(Batch::lose),
             _ => {}
         }
     }
 }
 
 impl Batch {
-    /// Those that have no answer yet will get none.
-    fn abandon(self) {
-        self.awaited.into_iter().for_each(|(ticket, _)| _ = ticket.set(Err(Reason::Expired)));
+    /// Its fate is unknown, and the source may be asked again.
+    fn lose(self) {
+        self.close(Reason::Busy);
+    }
+
+    /// Gives this reason to those that have no answer yet.
+    fn close(self, reason: Reason) {
+        self.awaited.into_iter().for_each(|(ticket, _)| _ = ticket.set(Err(reason)));
     }
 }
