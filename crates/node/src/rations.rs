@@ -101,7 +101,14 @@ impl Rations {
         if overdrawn || (is_fetch(&message) && !self.count_fetch(from)) {
             return false;
         }
+        let has_started = || replica.sets().ledgers().iter().any(|&ledger| replica.has_started(ledger));
+        let old_sets =
+            (matches!(message, Message::Handovers(_)) && !has_started()).then(|| replica.sets().latest_ids());
         replica.receive(from, message, now);
+        // A newcomer has nothing better to do than to verify true handovers, and there may be years of them.
+        if old_sets.is_some_and(|old| old != replica.sets().latest_ids()) {
+            return true;
+        }
         let factor = if replica.rejected_entries() > rejected { WASTE_FACTOR } else { 1 };
         let spent = cpu_time().saturating_sub(before) * factor;
         self.debts.charge(payers.into_iter().flatten(), spent, now.monotonic);
