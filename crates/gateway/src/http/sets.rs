@@ -149,7 +149,8 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Js
 pub struct DirectoryOptions {
     /// How many additions the caller has.
     #[serde(default)]
-    after: u32,
+    #[param(maximum = 65_535)]
+    after: u16,
 }
 
 /// The ledgers and partitions that were added since the genesis, each with every earlier ledger's certified approval.
@@ -164,7 +165,7 @@ pub async fn get_directory(
     _: Caller,
     options: Result<Query<DirectoryOptions>, QueryRejection>,
 ) -> Result<Json<Directory>, Failure> {
-    Ok(Json(directory(&api, options?.after as usize).await?))
+    Ok(Json(directory(&api, options?.after.into()).await?))
 }
 
 /// Approvals carry handovers and can be large, so they stay on the disk.
