@@ -16,7 +16,8 @@ Each figure is one minute of the loopback interface's bytes, in a network namesp
 | Dormant partitions | 8.85 | 1,648 |
 | And a TCP keepalive after 50 s, not 10 | 4.1 | 573 |
 
-WAN_ROWS
+With WAN delay, and both in the fifth quiet minute, 0.1.0 sent 50.0 and this build 4.05. The first booking after that took 173 ms, against 159 to 170 for others; in 0.1.0 it
+was 161 against 158 to 168. Each is one run. On one host peers use TCP, so the datagrams' copies and acknowledgements are not in these figures.
 
 I had expected the roll calls to be what remained. The packets averaged 62 bytes, which gave the keepalives of 4,600 connections away.
 

@@ -56,10 +56,11 @@ One validator made 50,000 changes of its weight in 25 minutes, on a 32-core mach
 | A validator's restart, until it is ready | 0.16 to 0.18 |
 | A gateway's restart | 0.49 to 0.87 |
 | A new gateway, from a checkpoint | 0.88 to 1.9 |
-| A new gateway, from the genesis, once | GENESIS_S |
+| A new gateway, from the genesis to the last handover, once | 354 |
 
-The validator then had 18 MB of anonymous memory, 20 MB of log and snapshots, and 197 MB of handovers. Larger sets were not measured.
+The validator then had 18 MB of anonymous memory, 20 MB of log and snapshots, and 197 MB of handovers. Larger sets were not measured. The last row is of a later
+build, whose validator couldn't restore the earlier build's snapshot, so that gateway never became ready.
 
 **What I missed at first.** A new gateway verified only 54 handovers a second, and mostly slept: its own rate limiter gave the sending validator a quarter of the thread.
-True handovers are now free until a replica has started, which gave about 115. Each still costs three pairings and two syncs. The localnet's supervisor also verified
+True handovers are now free until a replica has started, which gave about 140. Each still costs three pairings and two syncs. The localnet's supervisor also verified
 the whole history before it came up, and now takes its own gateway's checkpoint.
