@@ -55,7 +55,7 @@ pub fn bend_ballot(ballot: &mut Ballot, tape: &mut Tape) {
 /// `blocks` are those that it may name instead.
 pub fn bend_statement(statement: &mut Statement, blocks: &[Header], tape: &mut Tape) {
     match (tape.below(4), tape.any(blocks)) {
-        (0, _) => statement.kind = tape.pick(&[Kind::OneB, Kind::TwoA, Kind::Wish, Kind::Snapshot]),
+        (0, _) => statement.kind = tape.pick(&[Kind::OneB, Kind::TwoA, Kind::Timeout, Kind::Snapshot]),
         (1, _) => statement.height = tape.number(statement.height),
         (2, Some(header)) => (statement.height, statement.block) = (header.draft.height, header.hash()),
         _ => bend_ballot(&mut statement.ballot, tape),

@@ -125,9 +125,9 @@ fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
             absent.0 = vec![(bits >> 8) as u8; bits.count_zeros() as usize % 4];
         }
         (4.., Message::Proposal(proposal)) => bend_block(&mut Arc::make_mut(proposal).block, tape),
-        (1, Message::Vote(_, seals)) => bend::list(seals, tape),
+        (1, Message::Vote(_, macs)) => bend::list(macs, tape),
         (2.., Message::Vote(vote, _)) => forge::bend_statement(&mut vote.statement, blocks, tape),
-        (1.., Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. }) => {
+        (1.., Message::Quorum(quorum) | Message::AuthenticatedPolka { polka: quorum, .. }) => {
             forge::bend_quorum(quorum, blocks, tape)
         }
         (1 | 2, Message::Submit(entry) | Message::Complain(entry)) => *message = Message::Complain(entry.clone()),
@@ -173,7 +173,9 @@ fn sign(message: &mut Message, from: &Identity, cluster: &mut Cluster, seat: usi
             }
         }
         Message::Vote(vote, _) => forge::secret_of(from).into_iter().for_each(|voter| sign_vote(vote, voter)),
-        Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. } => forge::sign_quorum(quorum, &sets),
+        Message::Quorum(quorum) | Message::AuthenticatedPolka { polka: quorum, .. } => {
+            forge::sign_quorum(quorum, &sets)
+        }
         Message::Status(status) => {
             sign_all(&mut status.quorums);
             status.your_vote.iter_mut().for_each(|vote| sign_vote(vote, secret(SEATS[seat])));

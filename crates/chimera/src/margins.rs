@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use chimera_trust::WHOLE;
+use chimera_types::trust::WHOLE;
 use chimera_types::{LedgerId, Network, ValidatorSet};
 use serde::Serialize;
 

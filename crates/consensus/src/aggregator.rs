@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Quorum, Seal, Sets, Share, Signers, Statement, Vote,
+    Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Mac, Quorum, Sets, Share, Signers, Statement, Vote,
 };
 
 use crate::durations::{TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX};
@@ -19,7 +19,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 fn lifetime(kind: Kind) -> Duration {
     match kind {
-        Kind::Wish => TIMEOUT_LIFETIME,
+        Kind::Timeout => TIMEOUT_LIFETIME,
         Kind::OneB | Kind::TwoA => Duration::from_secs(60),
         Kind::Snapshot => Duration::from_secs(600),
     }
@@ -29,7 +29,7 @@ struct Tally {
     committee: Arc<Committee>,
     opener: Identity,
     shares: BTreeMap<usize, (Share, Duration)>,
-    seals: BTreeMap<usize, Vec<Seal>>,
+    macs: BTreeMap<usize, Vec<Mac>>,
     /// The ledgers whose quorum was already given out.
     formed: Vec<LedgerId>,
     /// Of how many ledgers over a third was given out.
@@ -54,7 +54,7 @@ pub(crate) struct Aggregator {
 
 impl Aggregator {
     /// Counts a vote, and returns whether that leaves a quorum of all the ballot's ledgers to give out.
-    pub fn add(&mut self, voter: Identity, vote: &Vote, seals: Option<Vec<Seal>>, sets: &Sets, now: Duration) -> bool {
+    pub fn add(&mut self, voter: Identity, vote: &Vote, macs: Option<Vec<Mac>>, sets: &Sets, now: Duration) -> bool {
         let statement = &vote.statement;
         let Some(tally) = self.tally_for(voter, statement, sets) else { return false };
         let Some(member) = tally.committee.index_of(&voter) else { return false };
@@ -63,7 +63,7 @@ impl Aggregator {
         if tally.formed.len() == all || tally.passed_on {
             return false;
         }
-        tally.seals.extend(seals.map(|seals| (member, seals)));
+        tally.macs.extend(macs.map(|macs| (member, macs)));
         let quorate = tally.committee.quorate(tally.shares.keys().copied()).len();
         if statement.kind == Kind::TwoA && (tally.formed.len() + 1..all).contains(&quorate) {
             self.audit_at(statement, now + PARTIAL_DELAY);
@@ -83,12 +83,12 @@ impl Aggregator {
                 return None;
             }
             *opened += 1;
-            let (shares, seals, formed) = Default::default();
+            let (shares, macs, formed) = Default::default();
             let tally = Tally {
                 committee,
                 opener: voter,
                 shares,
-                seals,
+                macs,
                 formed,
                 vouched: 0,
                 shown: None,
@@ -113,13 +113,13 @@ impl Aggregator {
         self.open.get(statement).is_some_and(|tally| tally.passed_on)
     }
 
-    /// For each validator of this aggregator's region, the sum of the seals of a polka's signers, if they all sent theirs.
-    pub fn seals(&mut self, polka: &Quorum) -> Option<Vec<Seal>> {
-        let mut seals = std::mem::take(&mut self.open.get_mut(&polka.statement)?.seals);
+    /// For each validator of this aggregator's region, the sum of the MACs of a polka's signers, if they all sent theirs.
+    pub fn macs(&mut self, polka: &Quorum) -> Option<Vec<Mac>> {
+        let mut macs = std::mem::take(&mut self.open.get_mut(&polka.statement)?.macs);
         let mut signers = polka.signers.iter();
-        let first = seals.remove(&signers.next()?)?;
+        let first = macs.remove(&signers.next()?)?;
         signers.try_fold(first, |mut sums, signer| {
-            sums.iter_mut().zip(seals.get(&signer)?).for_each(|(sum, &seal)| *sum = *sum ^ seal);
+            sums.iter_mut().zip(macs.get(&signer)?).for_each(|(sum, &mac)| *sum = *sum ^ mac);
             Some(sums)
         })
     }

@@ -5,7 +5,7 @@
 //! so the polka is real and a 2a is safe. It doesn't show that the aggregate signature is good, which matters only when
 //! the polka must be shown to a new leader, and is checked then.
 
-use chimera_types::{Identity, Kind, Quorum, Seal, SealKeys, Statement};
+use chimera_types::{Identity, Kind, Mac, MacKeys, Quorum, Statement};
 
 use crate::Message;
 use crate::acceptor::Chains;
@@ -17,19 +17,19 @@ use crate::placement::Placement;
 use crate::safety::certs::Authenticated;
 use crate::safety::chain::Chain;
 
-fn keys<'a>(cx: &Context, placement: &'a Placement) -> &'a [Option<SealKeys>] {
-    let keys = |peer: Identity| SealKeys::new(cx.config.network.scheme(), &cx.config.secret, &peer);
-    placement.seal_keys.get_or_init(|| placement.members().map(keys).collect())
+fn keys<'a>(cx: &Context, placement: &'a Placement) -> &'a [Option<MacKeys>] {
+    let keys = |peer: Identity| MacKeys::new(cx.config.network.scheme(), &cx.config.secret, &peer);
+    placement.mac_keys.get_or_init(|| placement.members().map(keys).collect())
 }
 
 /// This validator's MACs on a 1b, for the members of an aggregator's region in their order.
-pub(crate) fn make(cx: &Context, aggregator: &Identity, statement: &Statement) -> Vec<Seal> {
+pub(crate) fn make(cx: &Context, aggregator: &Identity, statement: &Statement) -> Vec<Mac> {
     let placement = cx.members.placement_of(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
     let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(aggregator)?))) else {
         return Vec::new();
     };
     let (keys, digest) = (keys(cx, placement), statement.digest(&cx.config.network, cx.config.partition));
-    let mac = |&seat: &usize| keys[seat].as_ref().map_or(Seal::default(), |keys| keys.make(&digest));
+    let mac = |&seat: &usize| keys[seat].as_ref().map_or(Mac::default(), |keys| keys.make(&digest));
     placement.regions[rank].seats.iter().map(mac).collect()
 }
 
@@ -42,10 +42,10 @@ pub(crate) fn expected(cx: &Context, statement: &Statement) -> Option<usize> {
 /// Sends a polka to each of `to` that this aggregator has MACs for, and leaves the others in `to`.
 pub(crate) fn send(cx: &Context, outbox: &mut Outbox, sums: &mut Aggregator, polka: &Quorum, to: &mut Vec<Identity>) {
     let Some(placement) = cx.members.placement_of(&polka.statement.ballot.sets) else { return };
-    let Some((rank, macs)) = placement.region_of(&cx.me).zip(sums.seals(polka)) else { return };
-    for (member, seal) in placement.regions[rank].members.iter().zip(macs) {
+    let Some((rank, macs)) = placement.region_of(&cx.me).zip(sums.macs(polka)) else { return };
+    for (member, mac) in placement.regions[rank].members.iter().zip(macs) {
         if let Some(place) = to.iter().position(|peer| peer == member) {
-            outbox.send([to.swap_remove(place)], Message::SealedPolka { polka: polka.clone(), seal });
+            outbox.send([to.swap_remove(place)], Message::AuthenticatedPolka { polka: polka.clone(), mac });
         }
     }
 }
@@ -56,7 +56,7 @@ pub(crate) fn check(
     chain: &Chain,
     pacemaker: &Pacemaker,
     polka: &Quorum,
-    mac: Seal,
+    mac: Mac,
 ) -> Option<Authenticated> {
     let statement = Some(&polka.statement).filter(|s| s.kind == Kind::OneB && suffice(cx, chain, pacemaker, s))?;
     Authenticated::check(cx.sets(), keys(cx, cx.members.placement(&statement.ballot)), polka, mac)
@@ -90,7 +90,7 @@ mod tests {
         let (polka, me) = (quorum(one_b(2, second), 0..8), modules.cx.me);
         let place = modules.cx.members.everyone().regions[0].members.iter().position(|member| *member == me).unwrap();
         let mac_of = |voter| make(&context(voter), &me, &polka.statement)[place];
-        let sum = |voters: u8| (0..voters).map(mac_of).fold(Seal::default(), |sum, mac| sum ^ mac);
+        let sum = |voters: u8| (0..voters).map(mac_of).fold(Mac::default(), |sum, mac| sum ^ mac);
         let passes = |m: &Modules, voters| check(&m.cx, &m.chain, &m.pacemaker, &polka, sum(voters)).is_some();
         assert!(!passes(&modules, 8));
         modules.chain.raise(&verified(one_b(1, first), 0..8));

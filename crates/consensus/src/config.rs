@@ -65,7 +65,7 @@ pub struct Timing {
     pub window: Height,
     /// The bytes that each ledger of a shared partition may make a replica hold by working solo. It must be the same on
     /// every replica too.
-    pub allowance: u64,
+    pub quota_bytes: u64,
     /// All of the partition's validators in the genesis share one host, and so its cores and its disk.
     pub on_one_host: bool,
 }
@@ -100,7 +100,7 @@ impl Default for Timing {
             read_interval: Duration::from_millis(10),
             timeout: Duration::from_millis(500),
             window: WINDOW,
-            allowance: 512 << 20,
+            quota_bytes: 512 << 20,
             on_one_host: false,
         }
     }

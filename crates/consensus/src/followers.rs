@@ -122,7 +122,7 @@ impl Followers {
         self.subscriptions.contains_key(peer)
     }
 
-    /// Those who want proposals, or else everyone who wants tickets and decisions.
+    /// Those who want proposals, or else everyone who wants timeout certificates and decisions.
     pub fn subscribers(&self, to_proposals: bool) -> impl Iterator<Item = Identity> + '_ {
         let wants = move |(_, subscription): &(_, &Subscription)| subscription.to_proposals || !to_proposals;
         self.subscriptions.iter().filter(wants).map(|(peer, _)| *peer)

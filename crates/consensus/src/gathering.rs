@@ -4,7 +4,7 @@
 //! without a pairing. Validators believe a polka for its MACs and followers verify a decision themselves. The aggregator
 //! *audits* a sum, which finds any voter with a bad signature, when a receiver says that it is spoiled.
 
-use chimera_types::{Hash, Identity, Kind, LedgerId, Quorum, Seal, Statement, Vote};
+use chimera_types::{Hash, Identity, Kind, LedgerId, Mac, Quorum, Statement, Vote};
 
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
@@ -37,7 +37,7 @@ pub(crate) enum Sum {
 
 impl Gathering<'_> {
     /// Counts a vote under known sets.
-    pub fn count(&mut self, from: Identity, vote: &Vote, macs: Vec<Seal>) -> Sum {
+    pub fn count(&mut self, from: Identity, vote: &Vote, macs: Vec<Mac>) -> Sum {
         let (Facts { cx, chain, pacemaker, .. }, statement) = (self.facts, &vote.statement);
         if statement.kind == Kind::OneB
             && !self.penalties.is_caught(&from)
@@ -57,7 +57,7 @@ impl Gathering<'_> {
         {
             return Sum::Unaudited(sum);
         }
-        if statement.kind == Kind::Wish && !pacemaker.is_news(cx, &statement.ballot) {
+        if statement.kind == Kind::Timeout && !pacemaker.is_news(cx, &statement.ballot) {
             return Sum::Useless;
         }
         self.aggregator.audit(statement, cx.sets()).map_or(Sum::Useless, Sum::Audited)

@@ -100,7 +100,7 @@ impl<D: Disk> Learner<'_, D> {
 
     fn is_news(&self, statement: &Statement, ledgers: &[LedgerId]) -> bool {
         match statement.kind {
-            Kind::Wish => self.pacemaker.is_news(self.cx, &statement.ballot),
+            Kind::Timeout => self.pacemaker.is_news(self.cx, &statement.ballot),
             Kind::Snapshot => !self.cx.mirrors && self.storage.snapshots().is_news(statement),
             Kind::OneB | Kind::TwoA => self.chain.is_news(statement, ledgers),
         }
@@ -177,7 +177,7 @@ impl<D: Disk> Learner<'_, D> {
     /// Joins the timeout votes that a collector shows, if they are enough. Returns them if they are a quorum.
     pub fn on_timeouts(&mut self, from: Identity, votes: Quorum) -> Option<Quorum> {
         let (cx, statement, sets) = (self.cx, &votes.statement, self.cx.sets());
-        let plain = statement.kind == Kind::Wish && statement.ballot.sets.len() == 1 && votes.enclosed.is_empty();
+        let plain = statement.kind == Kind::Timeout && statement.ballot.sets.len() == 1 && votes.enclosed.is_empty();
         let voters = sets.signatories(&votes).ok().filter(|_| plain)?;
         let is_quorum = !voters.quorate(votes.signers.iter()).is_empty();
         let shunned = statement.ballot.is_joint()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Network, Quorum, Seal, Secret,
+    Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Mac, Network, Quorum, Secret,
     SetId, Signature, Signers, Statement, Step, Vote,
 };
 
@@ -16,12 +16,12 @@ use crate::acceptor::Mark;
 pub enum Message {
     /// The 1a.
     Proposal(Arc<Proposal>),
-    /// With a 1b come the voter's seals for the receiving hub's region.
-    Vote(Vote, Vec<Seal>),
-    /// A polka, and the sum of its signers' seals for the receiver.
-    SealedPolka {
+    /// With a 1b come the voter's MACs for the receiving aggregator's region.
+    Vote(Vote, Vec<Mac>),
+    /// A polka, and the sum of its signers' MACs for the receiver.
+    AuthenticatedPolka {
         polka: Quorum,
-        seal: Seal,
+        mac: Mac,
     },
     Quorum(Quorum),
     /// An entry for the leader.
@@ -38,7 +38,7 @@ pub enum Message {
     },
     /// Tells a peer that it is a stranger here, so that it introduces itself again.
     Unknown,
-    /// Subscribes for a few seconds to tickets and decisions, and to proposals if asked.
+    /// Subscribes for a few seconds to timeout certificates and decisions, and to proposals if asked.
     Follow {
         proposals: bool,
         /// The follower will renew it only rarely, since nothing is happening.
@@ -83,7 +83,7 @@ pub enum Message {
         handover: Arc<Handover>,
         line: Hash,
     },
-    /// Tells a hub that its sum of the signatures on this statement is wrong.
+    /// Tells an aggregator that its sum of the signatures on this statement is wrong.
     Spoiled(Statement),
     /// The 1b votes of over a third of a ledger, which the leader relays for a block whose time others may doubt.
     PartialPolka(Quorum),
@@ -134,7 +134,10 @@ impl Message {
     pub(crate) fn is_light(&self) -> bool {
         match self {
             Message::Vote(vote, _) => matches!(vote.statement.kind, Kind::OneB | Kind::TwoA),
-            Message::SealedPolka { .. } | Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } => true,
+            Message::AuthenticatedPolka { .. }
+            | Message::Ask { .. }
+            | Message::Answer { .. }
+            | Message::Ping { .. } => true,
             _ => false,
         }
     }
@@ -147,7 +150,7 @@ impl Message {
             Message::Proposal(proposal) => is_latest(&proposal.ballot) && proposal.quorums.iter().all(is_plain),
             Message::Heartbeat(heartbeat) => heartbeat.quorums.iter().all(is_plain),
             Message::Vote(vote, _) => is_latest(&vote.statement.ballot),
-            Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. } => is_plain(quorum),
+            Message::Quorum(quorum) | Message::AuthenticatedPolka { polka: quorum, .. } => is_plain(quorum),
             Message::Ack { lack, .. } => !matches!(lack, Lack::Proposals { resend: true, .. }),
             Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } | Message::Pong { .. } => true,
             _ => false,
@@ -181,7 +184,7 @@ pub struct Proposal {
     pub more: bool,
     /// By the leader, over all of the above.
     pub signature: Signature,
-    /// What a voter needs to know first: a ticket, a polka or a decision. They prove themselves.
+    /// What a voter needs to know first: a timeout certificate, a polka or a decision. They prove themselves.
     pub quorums: Vec<Quorum>,
 }
 
@@ -259,7 +262,7 @@ pub struct Status {
     /// Asks for the receiver's status in return.
     pub reply: bool,
     pub sides: Vec<SideStatus>,
-    /// The highest ticket, polka and decision of each ledger, and the newest snapshot's quorum.
+    /// The highest timeout certificate, polka and decision of each ledger, and the newest snapshot's quorum.
     pub quorums: Vec<Quorum>,
     /// The receiver's latest vote as the sender saw it, which shows up a disk that was rolled back.
     pub your_vote: Option<Vote>,

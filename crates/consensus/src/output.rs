@@ -73,8 +73,8 @@ pub enum Note {
     LedgerForked(LedgerId),
     /// A ledger signed two validator sets under one number. The partition stays solo for good.
     RivalSets(LedgerId),
-    /// A ledger has spent half of its allowance. Until it merges, it orders only what brings its items home.
-    Thrifty(LedgerId),
+    /// A ledger has spent half of its quota. Until it merges, it orders only what brings its items home.
+    Restricted(LedgerId),
     /// More is held than correct ledgers could have caused, so joint ballots get no vote.
     Overdrawn,
     /// The partition's ledgers have agreed on the rules with this number, and this program is too old for them.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chimera_types::{Card, Committee, Hash, Identity, Member, Network, PartitionId, SealKeys, Signers};
+use chimera_types::{Card, Committee, Hash, Identity, MacKeys, Member, Network, PartitionId, Signers};
 
 use crate::overlay::Standbys;
 
@@ -42,7 +42,7 @@ pub(crate) struct Placement {
     pub on_one_host: bool,
     pub standbys: Standbys,
     /// This replica's keys with each member, made when it first votes.
-    pub seal_keys: OnceLock<Vec<Option<SealKeys>>>,
+    pub mac_keys: OnceLock<Vec<Option<MacKeys>>>,
 }
 
 /// A partition's place when hosts are dealt out. Bundles are the bulk of the load, and most join two ledgers.
@@ -111,7 +111,7 @@ impl Placement {
         let standbys = Standbys::new(network, &committee, &regions);
         let rank_of = |member: &Member| regions.iter().take_while(|region| region.name != member.card.region).count();
         let ranks = committee.members().iter().map(rank_of).collect();
-        Placement { on_one_host, standbys, committee, regions, ranks, seal_keys: OnceLock::new() }
+        Placement { on_one_host, standbys, committee, regions, ranks, mac_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {

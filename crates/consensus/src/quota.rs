@@ -1,7 +1,7 @@
 //! Bounds what a shared partition's replica holds, whatever a ledger signs.
 //!
 //! Blocks leave memory only when every ledger has settled them, and the log only when every ledger has signed a
-//! snapshot. So each ledger has an allowance for the time until then, and a replica ignores one that goes far beyond. A
+//! snapshot. So each ledger has a quota for the time until then, and a replica ignores one that goes far beyond. A
 //! correct ledger never does: it is *restricted* from halfway on, and keeps the rest for bringing its items home.
 
 use std::collections::{BTreeMap, btree_map};
@@ -19,7 +19,7 @@ use crate::{Note, Output};
 const BLOCK_BYTES: u64 = 4_096;
 const QUORUM_BYTES: u64 = 512;
 const RECORD_BYTES: u64 = 512;
-/// The limits, in eighths of the allowance. Leaders hold back before voters object, since their counts differ a little.
+/// The limits, in eighths of the quota. Leaders hold back before voters object, since their counts differ a little.
 const RESTRICTED_LEADER: u64 = 4;
 const RESTRICTED_VOTER: u64 = 5;
 const PROPOSALS_MAX: u64 = 8;
@@ -65,7 +65,7 @@ struct Charge {
 }
 
 pub(crate) struct Quota {
-    allowance: u64,
+    quota_bytes: u64,
     ledgers: usize,
     usage: BTreeMap<Payer, u64>,
     /// For each block in the tree that isn't settled.
@@ -84,9 +84,9 @@ pub(crate) struct Quota {
 
 /// The limits.
 impl Quota {
-    pub fn new(allowance: u64, ledgers: usize) -> Quota {
+    pub fn new(quota_bytes: u64, ledgers: usize) -> Quota {
         Quota {
-            allowance,
+            quota_bytes,
             ledgers,
             usage: BTreeMap::new(),
             charges: BTreeMap::new(),
@@ -102,7 +102,7 @@ impl Quota {
 
     fn eighths(&self, count: u64) -> u64 {
         // A base chain prunes all that it decides, and has no partner.
-        if self.ledgers == 1 { u64::MAX } else { (self.allowance / 8).saturating_mul(count) }
+        if self.ledgers == 1 { u64::MAX } else { (self.quota_bytes / 8).saturating_mul(count) }
     }
 
     fn owes(&self, payer: Payer, eighths: u64) -> bool {
@@ -111,7 +111,7 @@ impl Quota {
 
     /// A faulty leader can fill a base chain's log too.
     fn has_logged(&self, eighths: u64) -> bool {
-        self.logged >= (self.allowance / 8).saturating_mul(eighths)
+        self.logged >= (self.quota_bytes / 8).saturating_mul(eighths)
     }
 
     /// Room for every ledger's solo chain, and for the joint blocks.
@@ -255,7 +255,7 @@ impl Quota {
         true
     }
 
-    /// Bringing items home must not use up the allowance, however many they are.
+    /// Bringing items home must not use up the quota, however many they are.
     pub fn on_decided(&mut self, node: &Node) {
         if let Some(charge) = self.charges.get_mut(&node.hash).filter(|_| node.draft().links.len() == 1) {
             let (payer, refund) = (charge.payer, std::mem::take(&mut charge.refundable));
@@ -309,7 +309,7 @@ impl Quota {
                 self.restricted.remove(&ledger);
             } else if let btree_map::Entry::Vacant(attempts) = self.restricted.entry(ledger) {
                 attempts.insert(0);
-                outbox.note(Note::Thrifty(ledger));
+                outbox.note(Note::Restricted(ledger));
             }
         }
         if !self.may_be_overweight() {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Party,
-    Position, Proof, Quorum, Seal, SetId, Sets, Signature, Statement, Vote,
+    Application, Ballot, Block, Disk, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Mac,
+    Party, Position, Proof, Quorum, SetId, Sets, Signature, Statement, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -122,7 +122,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             _ if !is_known => self.with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message)),
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
-            Message::SealedPolka { polka, seal } => self.on_authenticated_polka(from, polka, seal),
+            Message::AuthenticatedPolka { polka, mac } => self.on_authenticated_polka(from, polka, mac),
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
             Message::Spoiled(statement) => self.gathering().on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
@@ -167,7 +167,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Whether a message is part of a validator's ordinary work on blocks, and can cost little unless it is real. A
-    /// driver should ration all others by the time that they take.
+    /// driver should limit all others by the time that they take.
     pub fn is_routine(&self, from: &Identity, message: &Message) -> bool {
         let is_routine = match message {
             Message::Blocks { .. } => self.fetcher.was_asked(from),
@@ -445,7 +445,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.
-    pub fn is_hub(&self) -> bool {
+    pub fn relays(&self) -> bool {
         self.overlay.feeds_others() || self.overlay.is_aggregator(&self.cx)
     }
 
@@ -731,20 +731,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
 /// Votes, quorums, and what follows from them.
 impl<A: Application, D: Disk> Replica<A, D> {
-    fn on_vote(&mut self, from: Identity, vote: Vote, macs: Vec<Seal>) {
+    fn on_vote(&mut self, from: Identity, vote: Vote, macs: Vec<Mac>) {
         let (statement, Statement { kind, ballot, .. }) = (&vote.statement, &vote.statement);
         if ballot.sets.len() > self.cx.ledgers().len() {
             return;
         } else if ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
             return self.prompt(from);
-        } else if *kind == Kind::Wish && !self.pacemaker.is_ahead(ballot) {
+        } else if *kind == Kind::Timeout && !self.pacemaker.is_ahead(ballot) {
             return self.inform(from);
         }
-        let is_repeated = *kind == Kind::Wish && self.aggregator.has_vote(&from, statement);
+        let is_repeated = *kind == Kind::Timeout && self.aggregator.has_vote(&from, statement);
         let (audit_at, sum) = (self.aggregator.deadline(), self.gathering().count(from, &vote, macs));
         match sum {
             Sum::Unaudited(sum) => self.pass_on(&sum),
-            Sum::Audited(cert) if *kind == Kind::Wish => self.on_timeout_quorum(cert),
+            Sum::Audited(cert) if *kind == Kind::Timeout => self.on_timeout_quorum(cert),
             Sum::Audited(cert) => {
                 self.fetcher.hint(from);
                 self.learn(cert);
@@ -792,7 +792,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    fn on_authenticated_polka(&mut self, from: Identity, polka: Quorum, mac: Seal) {
+    fn on_authenticated_polka(&mut self, from: Identity, polka: Quorum, mac: Mac) {
         match authenticators::check(&self.cx, &self.chain, &self.pacemaker, &polka, mac) {
             Some(polka) => self.believe(&polka),
             None => self.on_quorum(from, polka),
@@ -801,7 +801,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn believe(&mut self, polka: &Authenticated) {
         learner!(self).believe(polka);
-        voting!(self).lock_on(&polka.quorum().statement, Record::Sealed(polka.quorum().clone()));
+        voting!(self).lock_on(&polka.quorum().statement, Record::Authenticated(polka.quorum().clone()));
     }
 
     /// Verifies the highest polkas that were believed for their MACs, so that this replica's status has them.
@@ -835,7 +835,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(payer) = self.quota.payer_of_quorum(quorum, signers) else { return };
         match statement.kind {
             Kind::Snapshot => return self.on_snapshot_quorum(quorum),
-            Kind::Wish => return self.follow_view(quorum, signers, payer),
+            Kind::Timeout => return self.follow_view(quorum, signers, payer),
             Kind::OneB | Kind::TwoA => {}
         }
         let trusted = learner!(self).trusted(statement, signers);
@@ -1257,7 +1257,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             parked: ParkedFetches::default(),
             penalties: Penalties::default(),
             proposer: Proposer::default(),
-            quota: Quota::new(cx.config.timing.allowance, cx.ledgers().len()),
+            quota: Quota::new(cx.config.timing.quota_bytes, cx.ledgers().len()),
             reader: Reader::new(&cx.config.nonce),
             rejoin: Rejoin::new(cx.config.nonce, cx.ledgers().iter().map(|&l| (l, survey.standing(l))).collect()),
             storage: Storage::new(disk, &survey),
@@ -1279,7 +1279,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
         self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
         for &ledger in self.cx.ledgers() {
-            self.chain.recall_unverified(ledger, survey.sealed.get(&ledger).cloned());
+            self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
         }
         self.storage.recall_snapshots(survey);
         survey.bases().any(|base| self.storage.has_pieces(base) && self.restore(base));

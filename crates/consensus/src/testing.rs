@@ -164,7 +164,7 @@ impl Application for Stub {
         let (account, era, work, _): (u8, u8, u64, u64) = borsh::from_slice(bytes).map_err(|_| Rejection::Invalid)?;
         match era.cmp(&self.era) {
             Ordering::Less => Err(Rejection::Stale),
-            Ordering::Equal => Ok(Admission { owner: None, author: Some(party(account)), work, vital: false }),
+            Ordering::Equal => Ok(Admission { owner: None, author: Some(party(account)), work, essential: false }),
             Ordering::Greater => Err(Rejection::Early),
         }
     }

@@ -13,7 +13,7 @@ use chimera_types::{Entry, LedgerId, Quorum};
 use crate::Inventory;
 use crate::entries::Opened;
 
-/// The ledgers that are known to have signed rival sets. Couriers add to it while they only read the state.
+/// The ledgers that are known to have signed rival sets. Relayers add to it while they only read the state.
 #[derive(Default)]
 pub struct Disputes(Mutex<BTreeSet<LedgerId>>);
 

@@ -157,20 +157,20 @@ impl Inventory {
             _ => self.screen_carried(&opened, entry)?,
         };
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
-            return Ok(Admission { owner, author, work, vital: false });
+            return Ok(Admission { owner, author, work, essential: false });
         };
         let brings_units = matches!(&opened, Opened::Import(import) if import.brings_units());
         if (opened.takes_room() && self.is_full(&side.state)) || (brings_units && self.is_crowded(&side.state)) {
             return Err(Rejection::Early);
         }
-        let vital = match &opened {
+        let essential = match &opened {
             Opened::Batch(batch) => batch.head.author.operator().is_some() && self.has_new_key(side),
             // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
             Opened::Import(_) => !brings_units || side.state.summary.is_congested(),
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
-        Ok(Admission { owner, author, work, vital })
+        Ok(Admission { owner, author, work, essential })
     }
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.

@@ -23,7 +23,7 @@ use crate::track::Track;
 /// How long after its deadline a hold lapses. The block's time may be ahead of one correct clock by the tolerance, and
 /// that clock ahead of a reader's by as much. By then no ledger's reader shows the hold as live.
 pub const LAPSE_WAIT_MS: u64 = 2 * CLOCK_TOLERANCE_MS + OVERDUE_GRACE_MS;
-/// Solo blocks use up an allowance. So those made only for holds are this far apart, or this share of the time since
+/// Solo blocks use up a quota. So those made only for holds are this far apart, or this share of the time since
 /// the last joint block. That makes about 800 in the day that the longest hold lasts.
 const GAP_MS_MIN: u64 = 1_000;
 const GAP_DIVISOR: u64 = 100;

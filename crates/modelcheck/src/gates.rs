@@ -42,7 +42,7 @@ pub fn sufficient(exhibits: &[Exhibit], mut passes: impl FnMut(&[&Exhibit]) -> b
 
 /// The least sets of facts on which this validator endorses the proposal.
 pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statement) -> Vec<Facts> {
-    let ticket = Message::Quorum(world.ticket(&one_b.ballot));
+    let timeout_certificate = Message::Quorum(world.timeout_certificate(&one_b.ballot));
     let ancestry = ancestry(world, one_b.block);
     let mut all: Vec<Hash> = world.nodes.iter().map(|node| node.hash).collect();
     all.sort_by_key(|hash| *hash != one_b.block);
@@ -58,7 +58,8 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
         let mut replica = stand_ins::replica(&world.network, secret, "here");
         let handovers = Message::Handovers(shown.iter().filter_map(|e| world.handover(&e.quorum)).collect());
         let quorums = shown.iter().map(|exhibit| Message::Quorum(exhibit.quorum.clone()));
-        for message in [handovers, ticket.clone()].into_iter().chain(blocks.iter().cloned()).chain(quorums) {
+        for message in [handovers, timeout_certificate.clone()].into_iter().chain(blocks.iter().cloned()).chain(quorums)
+        {
             replica.receive(secret.identity(), message, Now::default());
         }
         stand_ins::start_together(&mut replica, world.secrets.keys());

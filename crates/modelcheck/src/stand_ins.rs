@@ -97,7 +97,7 @@ impl Inert {
 
 impl Application for Inert {
     fn admit(&mut self, _: &Entry) -> Result<Admission, Rejection> {
-        Ok(Admission { owner: None, author: None, work: 1, vital: false })
+        Ok(Admission { owner: None, author: None, work: 1, essential: false })
     }
 
     fn execute(&mut self, _: &Draft, entries: &[Entry]) -> Result<Execution, String> {

@@ -212,10 +212,10 @@ impl World {
         }
     }
 
-    pub fn ticket(&self, ballot: &Ballot) -> Quorum {
+    pub fn timeout_certificate(&self, ballot: &Ballot) -> Quorum {
         let committee = self.committee(&ballot.sets);
-        let wish = Statement { kind: Kind::Wish, ballot: ballot.clone(), height: 0, block: Hash::ZERO };
-        self.sign(wish, &committee, &(0..committee.members().len()).collect::<Vec<_>>())
+        let timeout = Statement { kind: Kind::Timeout, ballot: ballot.clone(), height: 0, block: Hash::ZERO };
+        self.sign(timeout, &committee, &(0..committee.members().len()).collect::<Vec<_>>())
     }
 
     /// Every proposal's polka and decisions, signed by one group for each combination of ledgers that a group can be.

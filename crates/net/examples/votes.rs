@@ -1,6 +1,6 @@
-//! Measures the transport's CPU for each message and the error of injected delay, on the traffic of a hub.
+//! Measures the transport's CPU for each message and the error of injected delay, on the traffic of an aggregator.
 //!
-//! `votes MEMBERS ROUND_TRIP_MS BLOCK_BYTES`: a hub sends a block to every member 50 times a second, for five
+//! `votes MEMBERS ROUND_TRIP_MS BLOCK_BYTES`: an aggregator sends a block to every member 50 times a second, for five
 //! seconds, and each member answers with a vote. Members' round trips are spread from one to two times the given one.
 
 use std::error::Error;
@@ -40,21 +40,21 @@ fn member(mut endpoint: Endpoint) -> std::io::Result<()> {
     loop {
         endpoint.poll(None, &mut events)?;
         for event in events.drain(..) {
-            if let Event::Frame(hub, _) = event {
-                endpoint.send(hub, stamped(VOTE_BYTES));
+            if let Event::Frame(aggregator, _) = event {
+                endpoint.send(aggregator, stamped(VOTE_BYTES));
             }
         }
     }
 }
 
 /// Returns how late each vote was, in microseconds.
-fn lead(hub: &mut Endpoint, members: &[(Identity, f64)], blocks: u32, size: usize) -> std::io::Result<Vec<f64>> {
+fn lead(aggregator: &mut Endpoint, members: &[(Identity, f64)], blocks: u32, size: usize) -> std::io::Result<Vec<f64>> {
     let (start, mut events, mut late_us) = (Instant::now(), Vec::new(), Vec::new());
     for number in 1..=blocks {
         let block = stamped(size);
-        members.iter().for_each(|(member, _)| hub.send(*member, block.clone()));
+        members.iter().for_each(|(member, _)| aggregator.send(*member, block.clone()));
         while let Some(left) = (INTERVAL * number).checked_sub(start.elapsed()) {
-            hub.poll(Some(left), &mut events)?;
+            aggregator.poll(Some(left), &mut events)?;
             for event in events.drain(..) {
                 let Event::Frame(from, vote) = event else { continue };
                 let round_trip_ms = members.iter().find(|(member, _)| *member == from).map_or(0.0, |(_, ms)| *ms);
@@ -83,24 +83,24 @@ fn main() -> Result<(), Box<dyn Error>> {
     let settings =
         |number| Settings { conditions: Some(file.path().into()), ..Settings::new(Hash::ZERO, secret(number)) };
 
-    let (mut hub, mut acceptors) = (Transport::new(settings(0))?.endpoint(0)?, Vec::new());
+    let (mut aggregator, mut acceptors) = (Transport::new(settings(0))?.endpoint(0)?, Vec::new());
     for number in 1..=count {
         let (transport, listener) = (Transport::new(settings(number))?, TcpListener::bind("127.0.0.1:0")?);
-        hub.know(secret(number).identity(), vec![listener.local_addr()?.to_string()]);
+        aggregator.know(secret(number).identity(), vec![listener.local_addr()?.to_string()]);
         let mut endpoint = transport.endpoint(0)?;
         endpoint.know(secret(0).identity(), Vec::new());
         acceptors.push(transport.listen(listener, |_| {})?);
         std::thread::spawn(|| member(endpoint));
     }
 
-    lead(&mut hub, &members, WARM_UP_BLOCKS, size)?;
-    let (cpu, waits) = (clock(ClockId::ProcessCPUTime), hub.traffic().waits);
-    let mut late_us = lead(&mut hub, &members, BLOCKS, size)?;
-    let (cpu, waits) = (clock(ClockId::ProcessCPUTime) - cpu, hub.traffic().waits - waits);
+    lead(&mut aggregator, &members, WARM_UP_BLOCKS, size)?;
+    let (cpu, waits) = (clock(ClockId::ProcessCPUTime), aggregator.traffic().waits);
+    let mut late_us = lead(&mut aggregator, &members, BLOCKS, size)?;
+    let (cpu, waits) = (clock(ClockId::ProcessCPUTime) - cpu, aggregator.traffic().waits - waits);
     late_us.sort_by(f64::total_cmp);
     let votes = late_us.len();
     println!(
-        "{:.1} CPU-µs a message, both ends; {:.2} hub waits a vote; votes late by {:.0} / {:.0} / {:.0} µs (min / p50 / p99)",
+        "{:.1} CPU-µs a message, both ends; {:.2} aggregator waits a vote; votes late by {:.0} / {:.0} / {:.0} µs (min / p50 / p99)",
         cpu.as_secs_f64() * 1e6 / (2 * votes) as f64,
         waits as f64 / votes as f64,
         late_us[0],

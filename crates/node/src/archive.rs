@@ -13,12 +13,12 @@ use chimera_store::StoreError;
 use chimera_types::{Epoch, HandoverArchive, Hash, LedgerId, SetId, Sets, Step, encode};
 use parking_lot::Mutex;
 
-use crate::fate::Fate;
 use crate::files::{self, Existing, PRIVATE};
+use crate::shutdown::Shutdown;
 
 /// About a year of hourly changes among a hundred validators.
 pub(crate) const FOREIGN_BYTES_MAX: u64 = 256 << 20;
-/// A snapshot is due every eighty handovers, and a partner that is solo can't fit many more into its allowance.
+/// A snapshot is due every eighty handovers, and a partner that is solo can't fit many more into its quota.
 const ANCHORED_MAX: Epoch = 1_024;
 const FILES_PER_FOLDER: Epoch = 1_000;
 const BLOCK_BYTES: u64 = 4 << 10;
@@ -29,7 +29,7 @@ pub(crate) struct DiskArchive {
     path: PathBuf,
     served: BTreeSet<LedgerId>,
     foreign_bytes_max: u64,
-    fate: Arc<Fate>,
+    shutdown: Arc<Shutdown>,
     shelves: Mutex<BTreeMap<LedgerId, Shelf>>,
 }
 
@@ -98,7 +98,12 @@ fn write(file: &Path, step: &Step) -> Result<()> {
 }
 
 impl DiskArchive {
-    pub fn open(path: PathBuf, served: BTreeSet<LedgerId>, foreign_bytes_max: u64, fate: Arc<Fate>) -> Result<Self> {
+    pub fn open(
+        path: PathBuf,
+        served: BTreeSet<LedgerId>,
+        foreign_bytes_max: u64,
+        shutdown: Arc<Shutdown>,
+    ) -> Result<Self> {
         let mut shelves = BTreeMap::<LedgerId, Shelf>::new();
         for (ledger, folder) in numbered(&path)? {
             let shelf = shelves.entry(ledger).or_default();
@@ -109,7 +114,7 @@ impl DiskArchive {
                 }
             }
         }
-        Ok(DiskArchive { path, served, foreign_bytes_max, fate, shelves: shelves.into() })
+        Ok(DiskArchive { path, served, foreign_bytes_max, shutdown, shelves: shelves.into() })
     }
 
     /// Each ledger's newest step.
@@ -212,7 +217,7 @@ impl HandoverArchive for DiskArchive {
         if let Err(error) = write(&file, step) {
             let (directory, cause) = (self.path.display().to_string(), format!("{error:#}"));
             let is_full = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::StorageFull;
-            return self.fate.end(Err(match error.downcast_ref().is_some_and(is_full) {
+            return self.shutdown.end(Err(match error.downcast_ref().is_some_and(is_full) {
                 true => StoreError::Full { directory }.into(),
                 false => StoreError::Io { directory, action: "keep a handover", cause }.into(),
             }));

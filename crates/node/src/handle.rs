@@ -13,8 +13,8 @@ use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
-use crate::fate::Fate;
 use crate::metrics::Metrics;
+use crate::shutdown::Shutdown;
 use crate::{Config, Role};
 use crate::{Connected, Handovers};
 
@@ -41,7 +41,7 @@ pub(crate) struct Shared<R> {
     pub metrics: Metrics,
     pub connected: Connected,
     pub loads: crate::load::Loads,
-    pub fate: Arc<Fate>,
+    pub shutdown: Arc<Shutdown>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
     pub handovers: RwLock<BTreeMap<PartitionId, Arc<Handovers>>>,
@@ -101,13 +101,13 @@ impl<R> Handle<R> {
     pub fn grow(&self, network: Arc<Network>, config: &Config, role: Role) -> Result<()> {
         let duties = Duties::new(network, config, role, &self.0.identity)?;
         if let Some(Err(error)) = self.0.grow.get().map(|grow| grow(duties)) {
-            self.0.fate.end(Err(error));
+            self.0.shutdown.end(Err(error));
         }
         Ok(())
     }
 
     pub fn has_ended(&self) -> bool {
-        self.0.fate.has_ended()
+        self.0.shutdown.has_ended()
     }
 
     pub fn identity(&self) -> Identity {
@@ -125,10 +125,10 @@ impl<R> Handle<R> {
 
     /// Blocks until the node is told to stop, or fails. After a failure the process should exit.
     pub fn wait(&self) -> Result<()> {
-        self.0.fate.wait()
+        self.0.shutdown.wait()
     }
 
     pub fn stop(&self) {
-        self.0.fate.end(Ok(()));
+        self.0.shutdown.end(Ok(()));
     }
 }

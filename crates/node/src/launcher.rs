@@ -10,12 +10,12 @@ use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
 use chimera_types::{Checkpoint, PartitionId, Secret, Sets};
 
-use crate::courier::Slot;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::partition::Partition;
 use crate::peers::NewestSets;
+use crate::relayer::Slot;
 use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica, Role};
 
 type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
@@ -113,8 +113,8 @@ impl<H: Hook> Launcher<H> {
     }
 
     fn start(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
-        let (mut threads, fate) = (lock(&self.threads), &self.shared.fate);
-        if threads.contains_key(&partition) || fate.has_ended() {
+        let (mut threads, shutdown) = (lock(&self.threads), &self.shared.shutdown);
+        if threads.contains_key(&partition) || shutdown.has_ended() {
             return Ok(());
         }
         let network = self.shared.network();
@@ -122,11 +122,11 @@ impl<H: Hook> Launcher<H> {
         let failed = || format!("cannot start partition {name}");
         let endpoint = self.transport.endpoint(partition).with_context(failed)?;
         let (waker, (requests, queue)) = (endpoint.waker(), sync_channel(REQUESTS_QUEUED_MAX));
-        fate.wake_at_end(partition, waker.clone());
+        shutdown.wake_at_end(partition, waker.clone());
         let launcher = self.clone();
         let work = move || {
             Partition::open(launcher.clone(), partition, endpoint, queue)?.run()?;
-            if launcher.shared.fate.has_ended() {
+            if launcher.shared.shutdown.has_ended() {
                 return Ok(());
             }
             lock(&launcher.threads).remove(&partition);
@@ -135,7 +135,7 @@ impl<H: Hook> Launcher<H> {
         };
         // The level makes warnings name their partition even when the log shows nothing less.
         let span = tracing::error_span!(parent: None, "replica", partition = name);
-        let handle = span.in_scope(|| fate.spawn(name.into(), work)).with_context(failed)?;
+        let handle = span.in_scope(|| shutdown.spawn(name.into(), work)).with_context(failed)?;
         threads.insert(partition, Thread { handle, requests, waker });
         Ok(())
     }

@@ -2,17 +2,15 @@
 //!
 //! Each partition has a thread, which owns its [`Replica`], its connections and a [`Hook`] through which the HTTP API
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
-//! parcels of their [`Courier`]s.
+//! parcels of their [`Relayer`]s.
 
 mod archive;
 mod backup;
 mod census;
 mod config;
-mod courier;
 mod data_dir;
 mod directory;
 mod duties;
-mod fate;
 mod files;
 mod frames;
 mod handle;
@@ -25,9 +23,11 @@ mod old_handovers;
 mod owner;
 mod partition;
 mod peers;
-mod rations;
+mod rate_limiter;
+mod relayer;
 mod report;
 pub mod roll;
+mod shutdown;
 mod storage;
 
 pub use backup::back_up;
@@ -36,9 +36,7 @@ pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
-pub use courier::{Courier, Parcel};
 pub use directory::{directory_path, extend_network, read_directory, read_network};
-pub use fate::DiskFailure;
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
     sync_path, write_file, write_key,
@@ -48,3 +46,5 @@ pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize, is_initialized};
 pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;
+pub use relayer::{Parcel, Relayer};
+pub use shutdown::DiskFailure;

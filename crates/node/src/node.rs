@@ -93,7 +93,7 @@ impl<R: Send + 'static> Node<R> {
         claim(&data, validates)?;
         data.take_on(network.clone(), validates)?;
 
-        let (connected, fate, doors, handovers, grow) = Default::default();
+        let (connected, shutdown, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
         let partition_count = network.partitions().len().into();
         let shared = Arc::new(Shared {
@@ -105,7 +105,7 @@ impl<R: Send + 'static> Node<R> {
             metrics,
             connected,
             loads: Default::default(),
-            fate,
+            shutdown,
             doors,
             handovers,
         });

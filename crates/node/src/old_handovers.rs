@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::Replica;
 use crate::archive::DiskArchive;
-use crate::fate::Fate;
+use crate::shutdown::Shutdown;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(1_500);
 /// A validator drops the questions of a stranger that has had its share of time.
@@ -105,7 +105,7 @@ impl Keeper {
     }
 
     /// Must be called as soon as the sets have `changed`, before any client can hear of that.
-    pub fn turn(&mut self, replica: &Replica, changed: bool, fate: &Arc<Fate>, now: Duration) -> Result<()> {
+    pub fn turn(&mut self, replica: &Replica, changed: bool, shutdown: &Arc<Shutdown>, now: Duration) -> Result<()> {
         if !changed && now < self.due {
             return Ok(());
         }
@@ -116,7 +116,7 @@ impl Keeper {
         }
         if self.thread.is_none() && replica.sets().latest_ids() != replica.sets().first_ids() {
             let handovers = self.handovers.clone();
-            self.thread = Some(fate.spawn("handovers".into(), move || {
+            self.thread = Some(shutdown.spawn("handovers".into(), move || {
                 handovers.tend();
                 Ok(())
             })?);

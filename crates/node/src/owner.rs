@@ -69,7 +69,7 @@ fn is_foreign(folder: &Path, network: &Arc<Network>, partition: PartitionId) -> 
     for position in store.recovered() {
         let verdict = match Record::read(&mut store, position) {
             Some(Record::Handover(handover)) if handover.set.id.epoch == 1 => sets.adopt(&handover).map(drop),
-            Some(Record::Quorum(quorum) | Record::Sealed(quorum)) => sets.verify(&quorum).map(drop),
+            Some(Record::Quorum(quorum) | Record::Authenticated(quorum)) => sets.verify(&quorum).map(drop),
             _ => continue,
         };
         match verdict {

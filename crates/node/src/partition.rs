@@ -20,10 +20,10 @@ use crate::launcher::Launcher;
 use crate::load::Load;
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
-use crate::rations::Rations;
+use crate::rate_limiter::RateLimiter;
 use crate::report::Report;
 use crate::storage::{Letter, Storage};
-use crate::{Courier, Hook, Replica, SharedReplica, random};
+use crate::{Hook, Relayer, Replica, SharedReplica, random};
 
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
 /// How long a partition that a peer woke may take to learn that this validator is one of its members.
@@ -38,11 +38,11 @@ pub(crate) struct Partition<H: Hook> {
     endpoint: Endpoint,
     peers: Peers,
     keeper: Keeper,
-    rations: Rations,
+    rate_limiter: RateLimiter,
     frames: Frames,
     storage: Storage,
     /// Only a validator has one.
-    courier: Option<Courier>,
+    relayer: Option<Relayer>,
     hook: H,
     requests: Receiver<H::Request>,
     report: Report,
@@ -117,7 +117,7 @@ impl<H: Hook> Partition<H> {
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
-        let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.fate.clone())?);
+        let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
         let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
         let keeper = Keeper::new(archive, &replica);
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
@@ -131,11 +131,11 @@ impl<H: Hook> Partition<H> {
             replica,
             peers: Peers::new(launcher.config.seeds.clone()),
             keeper,
-            rations: Rations::default(),
+            rate_limiter: RateLimiter::default(),
             frames: Frames::default(),
-            storage: Storage::start(shared.fate.clone(), endpoint.waker(), meters.clone())?,
+            storage: Storage::start(shared.shutdown.clone(), endpoint.waker(), meters.clone())?,
             endpoint,
-            courier: launcher.validates().then(|| Courier::new(shared.identity)),
+            relayer: launcher.validates().then(|| Relayer::new(shared.identity)),
             requests,
             report: Report::new(meters, id, shared.connected.clone()),
             load: Load::new(shared.loads.clone(), id),
@@ -158,7 +158,7 @@ impl<H: Hook> Partition<H> {
 
     fn repeat_turns(&mut self) -> Result<()> {
         let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
-        while !self.launcher.shared.fate.has_ended() {
+        while !self.launcher.shared.shutdown.has_ended() {
             let unfinished = self.turn()?;
             let now = self.started.elapsed();
             if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
@@ -198,8 +198,8 @@ impl<H: Hook> Partition<H> {
     }
 
     fn deadline(&self) -> Duration {
-        let courier = self.courier.as_ref().and_then(Courier::deadline);
-        [self.hook.deadline(), courier].into_iter().flatten().fold(self.replica.deadline(), Duration::min)
+        let relayer = self.relayer.as_ref().and_then(Relayer::deadline);
+        [self.hook.deadline(), relayer].into_iter().flatten().fold(self.replica.deadline(), Duration::min)
     }
 
     /// Returns whether work is left for another turn at once.
@@ -253,10 +253,10 @@ impl<H: Hook> Partition<H> {
     fn receive(&mut self, from: Identity, frame: &Bytes, now: Now) {
         match borsh::from_slice(frame) {
             Ok(message) => {
-                if matches!(message, Message::Proposal(_)) && self.replica.is_hub() {
+                if matches!(message, Message::Proposal(_)) && self.replica.relays() {
                     self.frames.keep(&message, frame);
                 }
-                if !self.rations.deliver(&mut self.replica, from, message, now) {
+                if !self.rate_limiter.deliver(&mut self.replica, from, message, now) {
                     self.report.meters.peer_messages_dropped.inc();
                 }
             }
@@ -271,7 +271,7 @@ impl<H: Hook> Partition<H> {
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self) -> Result<bool> {
         let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
-        self.keeper.turn(&self.replica, changed, &self.launcher.shared.fate, self.replica.now().monotonic)?;
+        self.keeper.turn(&self.replica, changed, &self.launcher.shared.shutdown, self.replica.now().monotonic)?;
         if changed {
             self.launcher.notice_membership(self.replica.sets())?;
         }
@@ -288,7 +288,7 @@ impl<H: Hook> Partition<H> {
         }
         let now = self.now();
         self.endpoint.flush();
-        let may_wait = !self.replica.is_hub();
+        let may_wait = !self.replica.relays();
         self.storage.write(self.replica.disk_mut(), may_wait, now.monotonic)?;
         self.release_synced();
         self.endpoint.flush();
@@ -297,7 +297,7 @@ impl<H: Hook> Partition<H> {
                 self.load.on_block(block.size(), block.header.draft.time_ms);
             }
             self.report.observe(&self.replica, output);
-            self.courier.iter_mut().for_each(|courier| courier.observe(output));
+            self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));
             self.hook.output(&mut self.replica, output, now);
         }
         Ok(!news.is_empty())
@@ -318,9 +318,9 @@ impl<H: Hook> Partition<H> {
     }
 
     fn exchange_parcels(&mut self, now: Now) {
-        let Some(courier) = &mut self.courier else { return };
-        self.launcher.take_parcels(self.id).for_each(|parcel| courier.accept(parcel));
-        for (to, parcel) in courier.turn(&mut self.replica, now.monotonic) {
+        let Some(relayer) = &mut self.relayer else { return };
+        self.launcher.take_parcels(self.id).for_each(|parcel| relayer.accept(parcel));
+        for (to, parcel) in relayer.turn(&mut self.replica, now.monotonic) {
             self.launcher.leave_parcel(to, parcel);
         }
     }

@@ -93,7 +93,7 @@ impl Report {
                     "a ledger signed two validator sets under one number: no more bundles here"
                 );
             }
-            Output::Noted(Note::Thrifty(ledger)) => {
+            Output::Noted(Note::Restricted(ledger)) => {
                 warn!(ledger = name(*ledger), "a ledger has long been solo: it orders only moves home until it merges");
             }
             Output::Noted(Note::Overdrawn) => error!("a ledger has made this replica hold too much: no more bundles"),

@@ -13,9 +13,9 @@ use chimera_net::Waker;
 use chimera_store::{Job, Pieces, Store, Ticket};
 use chimera_types::{Identity, Shelf};
 
-use crate::fate::Fate;
 use crate::metrics::Meters;
 use crate::random;
+use crate::shutdown::Shutdown;
 
 /// Writes that no message waits for go out after this long, or at this size.
 const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ const STALL_CHECK_PERIOD: Duration = Duration::from_millis(2);
 pub(crate) type Letter = (Vec<Identity>, Message);
 
 pub(crate) struct Storage {
-    fate: Arc<Fate>,
+    shutdown: Arc<Shutdown>,
     waker: Waker,
     runner: Arc<Runner>,
     jobs: SyncSender<Job>,
@@ -62,11 +62,12 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn start(fate: Arc<Fate>, waker: Waker, meters: Meters) -> Result<Storage> {
+    pub fn start(shutdown: Arc<Shutdown>, waker: Waker, meters: Meters) -> Result<Storage> {
         let (jobs, queue) = sync_channel::<Job>(1);
-        let runner = Arc::new(Runner { fate: fate.clone(), meters, write_us: 0.into(), sweepers: Mutex::default() });
+        let runner =
+            Arc::new(Runner { shutdown: shutdown.clone(), meters, write_us: 0.into(), sweepers: Mutex::default() });
         let (done, own) = (waker.clone(), runner.clone());
-        let writer = fate.spawn("log".into(), move || {
+        let writer = shutdown.spawn("log".into(), move || {
             for job in queue {
                 own.run(job)?;
                 done.interrupt();
@@ -74,7 +75,7 @@ impl Storage {
             Ok(())
         })?;
         Ok(Storage {
-            fate,
+            shutdown,
             waker,
             runner,
             jobs,
@@ -108,7 +109,7 @@ impl Storage {
         }
         let bytes = store.buffered_bytes();
         let overflowing = bytes > BUFFERED_BYTES_MAX || self.held.len() > HELD_MESSAGES_MAX;
-        while overflowing && store.completed() < self.taken && !self.fate.has_ended() {
+        while overflowing && store.completed() < self.taken && !self.shutdown.has_ended() {
             std::thread::sleep(STALL_CHECK_PERIOD);
         }
         let awaited = self.held.back().is_some_and(|(ticket, _)| *ticket > self.taken);
@@ -138,17 +139,17 @@ impl Storage {
         let (since, logged) = std::mem::replace(&mut self.logged, (Instant::now(), 0));
         let bytes_per_s = (SNAPSHOT_PACE * logged as f64 / since.elapsed().as_secs_f64()).max(SNAPSHOT_BYTES_PER_S_MIN);
         let (finished, manifest) = sync_channel(1);
-        let (fate, waker, meters) = (self.fate.clone(), self.waker.clone(), self.runner.meters.clone());
+        let (shutdown, waker, meters) = (self.shutdown.clone(), self.waker.clone(), self.runner.meters.clone());
         let number = self.snapshots_begun.fetch_add(1, Relaxed) + 1;
         let begun = self.snapshots_begun.clone();
-        let thread = self.fate.spawn("snapshot".into(), move || {
+        let thread = self.shutdown.spawn("snapshot".into(), move || {
             lower_priority();
             let (start, mut shared) = (Instant::now(), Vec::new());
             let mut due = start;
             // Returns whether to go on.
             let mut pace = |bytes: usize, bytes_per_s: f64| {
                 due += Duration::from_secs_f64(bytes as f64 / bytes_per_s);
-                let is_wanted = || !fate.has_ended() && begun.load(Relaxed) == number;
+                let is_wanted = || !shutdown.has_ended() && begun.load(Relaxed) == number;
                 while Instant::now() < due && is_wanted() {
                     std::thread::sleep(SNAPSHOT_CHECK_PERIOD);
                 }
@@ -204,7 +205,7 @@ impl Storage {
             && let Some(scrub) = store.next_scrub()
         {
             let (done, checked) = sync_channel(1);
-            let thread = self.fate.spawn("scrub".into(), move || {
+            let thread = self.shutdown.spawn("scrub".into(), move || {
                 lower_priority();
                 let _ = done.send(scrub.run());
                 Ok(())
@@ -233,7 +234,7 @@ fn lower_priority() {
 
 /// Runs jobs, on the log's thread or on the partition's.
 struct Runner {
-    fate: Arc<Fate>,
+    shutdown: Arc<Shutdown>,
     meters: Meters,
     /// A moving average of how long writes take, in microseconds.
     write_us: AtomicU64,
@@ -254,7 +255,7 @@ impl Runner {
         if sweepers.len() >= SWEEPERS_MAX {
             return Ok(litter.clear()?);
         }
-        sweepers.push(self.fate.spawn("sweeper".into(), move || Ok(litter.clear()?))?);
+        sweepers.push(self.shutdown.spawn("sweeper".into(), move || Ok(litter.clear()?))?);
         Ok(())
     }
 

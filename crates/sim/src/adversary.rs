@@ -24,7 +24,7 @@ pub enum Adversary {
     Withholder,
     /// Proposes wrong outcomes, signs bad shares, and gives false heights and standings.
     Liar,
-    /// Sends bad shares with good seals, and bad 2a shares, each to only some hubs.
+    /// Sends bad shares with good MACs, and bad 2a shares, each to only some aggregators.
     Spoiler,
     /// Serves forged snapshots, pieces and blocks.
     Forger,
@@ -138,7 +138,7 @@ impl World {
                     continue;
                 }
                 (Adversary::Withholder, Message::Proposal(_), _) if peer.0[0] % 3 == me.0[0] % 3 => continue,
-                (Adversary::Withholder, Message::Quorum(_) | Message::SealedPolka { .. }, _)
+                (Adversary::Withholder, Message::Quorum(_) | Message::AuthenticatedPolka { .. }, _)
                     if self.dice.percent(40) =>
                 {
                     self.send_later(seat, peer, message.clone(), 3 * SECOND);
@@ -185,7 +185,7 @@ impl World {
             let ballot = proposal.ballot.clone();
             let vote =
                 self.vote_of(seat, Statement { kind, ballot, height: header.draft.height, block: header.hash() });
-            proposal.route.aggregators.iter().for_each(|hub| self.send(seat, hub, vote.clone(), 0));
+            proposal.route.aggregators.iter().for_each(|aggregator| self.send(seat, aggregator, vote.clone(), 0));
         }
     }
 
@@ -283,10 +283,10 @@ impl World {
         match &mut message {
             Message::Vote(vote, _) if self.dice.percent(2) => vote.share.0[0] ^= 1,
             Message::Quorum(quorum) if self.dice.percent(10) => quorum.statement.kind = Kind::TwoA,
-            // Good seals on a bad signature make locks that nobody can prove.
-            Message::SealedPolka { polka, .. } if self.dice.percent(70) => polka.signature.0[0] ^= 1,
-            Message::SealedPolka { seal, .. } => seal.0 ^= 1,
-            Message::Vote(_, seals) if self.dice.percent(5) => seals.iter_mut().for_each(|seal| seal.0 ^= 1),
+            // Good MACs on a bad signature make locks that nobody can prove.
+            Message::AuthenticatedPolka { polka, .. } if self.dice.percent(70) => polka.signature.0[0] ^= 1,
+            Message::AuthenticatedPolka { mac, .. } => mac.0 ^= 1,
+            Message::Vote(_, macs) if self.dice.percent(5) => macs.iter_mut().for_each(|mac| mac.0 ^= 1),
             Message::Answer { heights, .. } => {
                 heights.iter_mut().for_each(|(_, height)| *height = self.dice.pick(&[0, 0, Height::MAX]));
             }
@@ -303,14 +303,14 @@ impl World {
 
     /// It begins only after a while, since a replica ignores a voter that it has caught.
     fn spoil(&mut self, truth: &Message) -> Option<Message> {
-        let Message::Vote(vote, seals) = truth else { return None };
+        let Message::Vote(vote, macs) = truth else { return None };
         let (spell, mut vote) = (self.now / SECOND % 4, vote.clone());
         let chosen = match vote.statement.kind {
             Kind::OneB => spell % 2 == 1,
             _ => spell >= 2,
         };
         vote.share.0[0] ^= 1;
-        (chosen && self.dice.percent(60)).then(|| Message::Vote(vote, seals.clone()))
+        (chosen && self.dice.percent(60)).then(|| Message::Vote(vote, macs.clone()))
     }
 
     fn forge(&mut self, truth: &Message) -> Option<Message> {

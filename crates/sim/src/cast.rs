@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use chimera_ops::Author;
-use chimera_trust::{WHOLE, Weight, omissible};
+use chimera_types::trust::{WHOLE, Weight, omissible};
 use chimera_types::*;
 
 use crate::adversary::Adversary;

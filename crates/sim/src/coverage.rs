@@ -142,17 +142,17 @@ paths! {
     /// A leader ordered one account's backlog, and another's batch passed it.
     AccountFlood,
     /// A wholly Byzantine ledger certified large blocks without end.
-    Gluttony,
+    Exhaustion,
     /// A faulty leader proposed such blocks.
     Overfed,
     /// A replica stopped voting in joint ballots because of them.
     Overdrawn,
-    /// A correct ledger spent half of its allowance.
-    Thrifty,
+    /// A correct ledger spent half of its quota.
+    Restricted,
     /// It brought its units home after that.
-    CameHomeThrifty,
+    CameHomeRestricted,
     /// It merged after that.
-    MergedThrifty,
+    MergedRestricted,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
     SoldAlone,
 }

@@ -93,7 +93,7 @@ impl Storm {
         }
     }
 
-    /// A thrifty ledger lets nobody rejoin until it has merged.
+    /// A restricted ledger lets nobody rejoin until it has merged.
     pub fn spare_disks(&mut self) {
         self.mix.retain(|fault| !matches!(fault, Fault::Wipe | Fault::Damage | Fault::Rollback));
     }
@@ -260,7 +260,7 @@ impl World {
 
     /// Loses one kind of message, which leaves polkas and locks that only a few know of.
     fn starve(&mut self, until: Micros) {
-        let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Wish]);
+        let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Timeout]);
         let traffic = self.dice.pick(&[Traffic::Votes(kind), Traffic::Quorums(kind), Traffic::Proposals]);
         let groups = [EVERYONE, EVERYONE, self.some(), !self.any_quorum()];
         let (from, to) = (self.dice.pick(&groups), self.dice.pick(&groups));

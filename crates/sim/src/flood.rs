@@ -14,7 +14,7 @@ const DRIZZLE: usize = 6;
 const BURST_GAP: Micros = 20 * SECOND;
 
 impl World {
-    /// Sends one peer a mix of near misses of a real proposal. That is a hub, mostly.
+    /// Sends one peer a mix of near misses of a real proposal. That is an aggregator, mostly.
     pub fn flood(&mut self, seat: Seat, proposal: &Proposal) {
         let anyone = self.dice.pick(&self.cast.cards).identity;
         let to = self
@@ -34,7 +34,7 @@ impl World {
             let statement = self.near_miss(proposal);
             let quorum = self.dice.percent(20).then(|| self.false_quorum(seat, statement.clone())).flatten();
             let message = match quorum {
-                Some(polka) if self.dice.percent(30) => Message::SealedPolka { polka, seal: Seal::default() },
+                Some(polka) if self.dice.percent(30) => Message::AuthenticatedPolka { polka, mac: Mac::default() },
                 Some(quorum) => Message::Quorum(quorum),
                 None => self.vote_of(seat, statement),
             };
@@ -45,7 +45,7 @@ impl World {
     /// It names the real block at no wrong place, and no other block in a 1b at the real one, which would expel it.
     fn near_miss(&mut self, proposal: &Proposal) -> Statement {
         let (header, mut ballot) = (&proposal.block.header, proposal.ballot.clone());
-        let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Wish, Kind::Snapshot]);
+        let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA, Kind::Timeout, Kind::Snapshot]);
         ballot.term = ballot.term.saturating_add(self.dice.pick(&[0, 0, 0, 1, 2, 1_000, u32::MAX]));
         let (ahead, junk) = (self.dice.within(1..1 << 40), Hash::of("junk", &self.dice.within(0..u64::MAX)));
         let (height, block) = match self.dice.below(10) {

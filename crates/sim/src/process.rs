@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Config, History, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
-use chimera_node::{Courier, Parcel, Replica};
+use chimera_node::{Parcel, Relayer, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
 use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret};
 
@@ -67,7 +67,7 @@ pub struct Process {
 /// A replica, and what its driver keeps.
 pub struct Host {
     pub replica: Replica,
-    pub courier: Courier,
+    pub relayer: Relayer,
     /// Messages that wait for the log to be synced.
     pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
     pub job: Option<Job>,
@@ -216,11 +216,11 @@ impl World {
         let ledgers =
             self.network.ledgers_of(partition).iter().filter(|&&ledger| !exempt && self.cast.is_sound(ledger));
         let backlog = ledgers.map(|&ledger| (ledger, self.chains.seen(partition, ledger))).collect();
-        let mut courier = Courier::new(process.secret.identity());
-        process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| courier.accept(parcel));
+        let mut relayer = Relayer::new(process.secret.identity());
+        process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| relayer.accept(parcel));
         let host = Host {
             replica,
-            courier,
+            relayer,
             held: VecDeque::new(),
             job: None,
             timer_at: None,

@@ -357,7 +357,8 @@ impl World {
     fn lacks_overlap(&self, sets: &[SetId]) -> bool {
         let reaches = |&from: &SetId, &to: &SetId| {
             let both = self.chains.weights_of(from).iter().copied().zip(self.chains.weights_of(to).iter().copied());
-            chimera_trust::margin(&both.filter(|pair| *pair != (0, 0)).collect::<Vec<_>>()) >= self.rules.policy(from).0
+            chimera_types::trust::margin(&both.filter(|pair| *pair != (0, 0)).collect::<Vec<_>>())
+                >= self.rules.policy(from).0
         };
         let apart =
             |one: &SetId| sets.iter().any(|other| other != one && !(reaches(one, other) && reaches(other, one)));

@@ -22,8 +22,8 @@ const SERVED_BLOCKS_MAX: usize = 512;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Trick {
-    /// A ticket for another ballot, and wishes for the next joint term.
-    Unrest,
+    /// A timeout certificate for another ballot, and votes for the next joint term.
+    NewViews,
     /// A quorum on a block that doesn't exist.
     Phantom,
     /// A handover at a block that no chain has, which the saboteurs follow too.
@@ -55,7 +55,7 @@ pub struct Plot {
 impl Plot {
     pub fn draw(dice: &mut Dice, theme: Theme) -> Plot {
         use Trick::*;
-        let all = [Unrest, Phantom, Handover, Stuffing, RivalSets, LateRivalSet, Fork, Merge, Snapshot];
+        let all = [NewViews, Phantom, Handover, Stuffing, RivalSets, LateRivalSet, Fork, Merge, Snapshot];
         let mut tricks: Vec<_> = dice.shuffled(all).into_iter().take(dice.pick(&[0, 1, 2, all.len()])).collect();
         match theme {
             Theme::Sabotage { sets: true } => tricks.push(dice.pick(&[RivalSets, RivalSets, LateRivalSet])),
@@ -76,9 +76,9 @@ impl World {
         let (ballot, decided) = (self.rogue_ballot(seat)?, self.replica(seat)?.decided(rogue).0);
         let kind = self.dice.pick(&[Kind::OneB, Kind::TwoA, Kind::TwoA]);
         let (kind, height, block) = match trick {
-            Trick::Unrest => {
-                self.wish_for_next_term(seat);
-                (Kind::Wish, 0, Hash::ZERO)
+            Trick::NewViews => {
+                self.vote_for_next_term(seat);
+                (Kind::Timeout, 0, Hash::ZERO)
             }
             Trick::Phantom | Trick::Snapshot => {
                 let height = decided.saturating_add(self.dice.pick(&[0, 1, 1_000, Height::MAX]));
@@ -199,11 +199,11 @@ impl World {
         sets.verify(&quorum).is_ok().then_some(quorum)
     }
 
-    fn wish_for_next_term(&mut self, seat: Seat) -> Option<()> {
+    fn vote_for_next_term(&mut self, seat: Seat) -> Option<()> {
         let (status, sets) = (self.replica(seat)?.status(), self.replica(seat)?.sets().latest_ids());
         let partners = status.ledgers.iter().filter(|side| self.cast.is_sound(side.set.ledger));
         let ballot = Ballot { term: partners.map(|side| side.term).max()?.saturating_add(1), round: 0, sets };
-        let statement = Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO };
+        let statement = Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO };
         for process in self.cast.adversaries.keys().copied().collect::<Vec<_>>() {
             let seat = Seat { process, ..seat };
             if self.replica(seat).is_some() {
@@ -240,7 +240,7 @@ impl World {
     }
 
     fn keep_fork(&mut self, header: &Header) -> Option<Hash> {
-        (self.plot.forks.len() < FORKED_BLOCKS_MAX || self.feast.is_some()).then(|| {
+        (self.plot.forks.len() < FORKED_BLOCKS_MAX || self.exhaustion.is_some()).then(|| {
             self.plot.forks.insert(header.hash(), Arc::new(Block { header: header.clone(), entries: Vec::new() }));
             header.hash()
         })

@@ -40,7 +40,7 @@ impl World {
         if matches!(self.theme, Theme::Sabotage { sets: false })
             || (self.theme == Theme::Chance && self.dice.percent(12))
         {
-            self.withstand_a_feast()?;
+            self.withstand_a_exhaustion()?;
         } else {
             if self.cast.rogue.is_none() {
                 self.withstand_meddlers()?;
@@ -99,7 +99,7 @@ impl World {
 
     /// P6: adversaries do their best to fill a partition. Its replicas stay small, a ledger brings its units home, and
     /// if its partners were only dark, they merge again.
-    fn withstand_a_feast(&mut self) -> Verdict {
+    fn withstand_a_exhaustion(&mut self) -> Verdict {
         let ledger = self.any_sound_ledger();
         let suits = |partition: &PartitionId| {
             let ledgers = self.network.ledgers_of(*partition);
@@ -110,7 +110,7 @@ impl World {
         self.order_all_moved(ledger, home, partition);
         self.demand("units are sent out", |world| world.all_answered(|order| order.partition == home))?;
         self.await_transfers("units arrive", ledger)?;
-        self.begin_feast(partition, ledger)?;
+        self.begin_exhaustion(partition, ledger)?;
         self.storm.spare_disks();
         self.storm.begin(self.now, self.dice.within(SECOND..4 * SECOND));
         while self.now < self.storm.until {
@@ -125,18 +125,18 @@ impl World {
         }
         self.demand("the adversaries are sated", World::is_sated)?;
         self.check_holdings()?;
-        let thrifty = self.coverage.count(Path::Thrifty) > 0;
+        let restricted = self.coverage.count(Path::Restricted) > 0;
         self.bring_home(ledger)?;
         self.check_holdings()?;
         self.reconnect();
-        if thrifty {
-            self.coverage.reach(Path::CameHomeThrifty);
+        if restricted {
+            self.coverage.reach(Path::CameHomeRestricted);
         }
         if self.cast.rogue.is_none() {
-            self.end_feast();
+            self.end_exhaustion();
             self.calm_down()?;
-            if thrifty {
-                self.coverage.reach(Path::MergedThrifty);
+            if restricted {
+                self.coverage.reach(Path::MergedRestricted);
             }
         }
         Ok(())

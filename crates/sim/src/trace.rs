@@ -33,7 +33,7 @@ fn message(message: &Message) -> String {
             let stalled = if beat.stalled { " stalled" } else { "" };
             format!("Heartbeat {} tip {:?}{stalled}{}", ballot(&beat.ballot), beat.tip, quorums(&beat.quorums))
         }
-        Message::SealedPolka { polka, .. } => format!("SealedPolka {}", statement(&polka.statement)),
+        Message::AuthenticatedPolka { polka, .. } => format!("AuthenticatedPolka {}", statement(&polka.statement)),
         Message::Vote(vote, _) => format!("Vote {}", statement(&vote.statement)),
         Message::Quorum(quorum) => format!("Quorum {} by {:?}", statement(&quorum.statement), quorum.signers.0),
         Message::Timeouts(votes) => format!("Timeouts {} by {:?}", statement(&votes.statement), votes.signers.0),

@@ -60,7 +60,7 @@ impl World {
         replica.tick(now);
         for output in replica.outputs() {
             self.trace_output(seat, &output);
-            self.host(seat).courier.observe(&output);
+            self.host(seat).relayer.observe(&output);
             self.take_output(seat, output)?;
         }
         self.note_readiness(seat);
@@ -71,7 +71,7 @@ impl World {
         // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
         let soonest = self.now + MS / 10;
         let host = self.host(seat);
-        let due = host.courier.deadline().into_iter().fold(host.replica.deadline(), Duration::min);
+        let due = host.relayer.deadline().into_iter().fold(host.replica.deadline(), Duration::min);
         self.wake(seat, soonest.max(due.as_micros() as Micros));
         Ok(())
     }
@@ -81,10 +81,10 @@ impl World {
             return;
         }
         let (now, host) = (Duration::from_micros(self.now), self.host(seat));
-        for (partition, parcel) in host.courier.turn(&mut host.replica, now) {
+        for (partition, parcel) in host.relayer.turn(&mut host.replica, now) {
             let there = Seat { partition, ..seat };
             if self.replica(there).is_some() {
-                self.host(there).courier.accept(parcel);
+                self.host(there).relayer.accept(parcel);
                 self.wake(there, self.now);
             } else {
                 self.processes[seat.process].parcels.push((partition, parcel));
@@ -161,9 +161,9 @@ impl World {
             Note::InvalidBlock(_) if !peaceful => Path::InvalidBlock,
             Note::LedgerForked(ledger) if !self.cast.is_sound(ledger) => Path::PartnerForked,
             Note::RivalSets(ledger) if !self.cast.is_sound(ledger) => Path::RivalSets,
-            Note::Thrifty(ledger) if self.feast.is_some() && self.cast.is_sound(ledger) => Path::Thrifty,
-            Note::Thrifty(_) if self.feast.is_some() => return Ok(()),
-            Note::Overdrawn if self.feast.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
+            Note::Restricted(ledger) if self.exhaustion.is_some() && self.cast.is_sound(ledger) => Path::Restricted,
+            Note::Restricted(_) if self.exhaustion.is_some() => return Ok(()),
+            Note::Overdrawn if self.exhaustion.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
             Note::TimedOut(_) | Note::RefusedVote(..) => return Ok(()),
             // A ledger beyond its bound can certify a snapshot of another fork of its base chain.
             Note::Diverged(_) if !self.has_a_sound_ledger(seat.partition) => return Ok(()),

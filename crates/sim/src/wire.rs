@@ -73,7 +73,7 @@ impl Trouble {
             }
             (Traffic::Partition(partition) | Traffic::Besides(partition, ..), _) => partition == seat.partition,
             (Traffic::Votes(kind), Message::Vote(vote, _)) => vote.statement.kind == kind,
-            (Traffic::Quorums(kind), Message::Quorum(quorum) | Message::SealedPolka { polka: quorum, .. }) => {
+            (Traffic::Quorums(kind), Message::Quorum(quorum) | Message::AuthenticatedPolka { polka: quorum, .. }) => {
                 quorum.statement.kind == kind
             }
             _ => false,

@@ -13,8 +13,8 @@ use crate::cast::Cast;
 use crate::chains::Chains;
 use crate::clients::Clients;
 use crate::dice::Dice;
+use crate::exhaustion::Exhaustion;
 use crate::faults::Storm;
-use crate::gluttony::Feast;
 use crate::meddling::Meddling;
 use crate::process::{Process, ProcessId};
 use crate::pulling::Pulls;
@@ -74,7 +74,7 @@ pub struct World {
     pub storm: Storm,
     pub plot: Plot,
     pub meddling: Meddling,
-    pub feast: Option<Feast>,
+    pub exhaustion: Option<Exhaustion>,
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
@@ -110,7 +110,7 @@ impl World {
             storm: Storm::draw(&mut dice, theme),
             plot: Plot::draw(&mut dice, theme),
             meddling: Meddling::default(),
-            feast: None,
+            exhaustion: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),

@@ -33,7 +33,7 @@ pub struct Admission {
     /// The cost of executing it, in touches of a pool, of about 0.2 µs each.
     pub work: u64,
     /// Its ledger needs it to bring its items home or change its validators, and nobody else can make another such.
-    pub vital: bool,
+    pub essential: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

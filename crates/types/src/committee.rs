@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use chimera_trust::Weight;
+use crate::trust::Weight;
 
 use crate::keys::DecodedKey;
 use crate::{Aggregate, Card, Hash, Identity, LedgerId, Scheme, Signers, ValidatorSet};
@@ -47,7 +47,7 @@ impl Committee {
             }
             totals.push(set.validators.iter().map(|v| u64::from(v.weight)).sum());
         }
-        let quorums = totals.iter().copied().map(chimera_trust::quorum).collect();
+        let quorums = totals.iter().copied().map(crate::trust::quorum).collect();
         let members: Vec<Member> = members.into_values().collect();
         let prefixes = members.iter().map(|member| prefix_of(&member.card.identity)).collect();
         let weights = members.iter().flat_map(|member| &member.weights).copied().collect();

@@ -371,7 +371,7 @@ impl Sets {
         }
         let mut ledgers = voters.quorate(quorum.signers.iter());
         ledgers.retain(|&ledger| self.foreign(quorum).all(|set| set.id.ledger != ledger));
-        if statement.kind != Kind::Wish {
+        if statement.kind != Kind::Timeout {
             let serving = |id: &&SetId| self.served_at(**id, statement.height);
             ledgers.retain(|&ledger| statement.ballot.sets.iter().filter(serving).any(|id| id.ledger == ledger));
         }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
+use crate::trust::{WHOLE, Weight};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_trust::{WHOLE, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::{Aggregate, Epoch, Hash, Identity, LedgerId, Scheme, Secret, Signature, VoteKey};
@@ -144,7 +144,7 @@ impl ValidatorSet {
     pub fn margin_toward(&self, other: &ValidatorSet) -> u32 {
         let own = self.validators.iter().map(|v| (v.weight, other.weight_of(&v.card.identity)));
         let foreign = other.validators.iter().filter(|v| self.weight_of(&v.card.identity) == 0);
-        chimera_trust::margin(&own.chain(foreign.map(|v| (0, v.weight))).collect::<Vec<_>>())
+        crate::trust::margin(&own.chain(foreign.map(|v| (0, v.weight))).collect::<Vec<_>>())
     }
 
     pub fn connected_to(&self, other: &ValidatorSet) -> bool {

@@ -46,7 +46,8 @@ pub enum Kind {
     TwoA,
     /// A timeout vote. It asks to enter the ballot's term and round, names no block, and counts only for the one set that
     /// it names.
-    Wish,
+    #[serde(rename = "wish")]
+    Timeout,
     /// Vouches for the digest of a snapshot, in place of a block. Its term and round are 0.
     Snapshot,
 }
@@ -66,7 +67,7 @@ pub struct Statement {
 impl Statement {
     /// Whether it is one ledger's timeout vote for a term, the only statement of round 0 that may leave out the others.
     pub fn is_timeout_for_term(&self) -> bool {
-        self.kind == Kind::Wish && self.ballot.is_joint() && self.ballot.sets.len() == 1
+        self.kind == Kind::Timeout && self.ballot.is_joint() && self.ballot.sets.len() == 1
     }
 
     pub fn digest(&self, network: &Network, partition: PartitionId) -> Hash {

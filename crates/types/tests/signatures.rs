@@ -1,4 +1,4 @@
-use chimera_types::{Hash, Identity, Scheme, SealKeys, Secret};
+use chimera_types::{Hash, Identity, MacKeys, Scheme, Secret};
 use curve25519_dalek::constants::EIGHT_TORSION;
 
 #[test]
@@ -31,7 +31,7 @@ fn every_spelling_of_a_point_of_small_order_is_a_weak_key() {
     let unreduced = [0xed, 0xee].map(|low| std::array::from_fn(|at| if at == 0 { low } else { 0xff }));
     for mut bytes in EIGHT_TORSION.map(|point| point.compress().0).into_iter().chain(unreduced) {
         for _sign in 0..2 {
-            assert!(Identity(bytes).is_weak() && SealKeys::new(Scheme::Bls, &secret, &Identity(bytes)).is_none());
+            assert!(Identity(bytes).is_weak() && MacKeys::new(Scheme::Bls, &secret, &Identity(bytes)).is_none());
             bytes[31] ^= 0x80;
         }
     }

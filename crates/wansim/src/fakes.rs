@@ -63,7 +63,7 @@ impl Application for Counter {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (author, bookings) = weigh(entry).ok_or(Rejection::Invalid)?;
         self.spent_ns += BATCH_NS + bookings * ADMISSION_NS;
-        Ok(Admission { owner: None, author: Some(author), work: bookings * BOOKING_WORK, vital: false })
+        Ok(Admission { owner: None, author: Some(author), work: bookings * BOOKING_WORK, essential: false })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {

@@ -78,8 +78,8 @@ impl World {
         let region = processes[leader].region;
         let farthest = (0..self.layout.regions.len()).max_by_key(|&other| self.layout.round_trips_ms[region][other]);
         let far = |process: &usize| Some(processes[*process].region) == farthest;
-        let hubs = self.tally.aggregators.iter().filter_map(|id| self.seat_of.get(&(*id, self.partitions[0].0)));
-        let aggregator = hubs.map(|&seat| self.seats[seat].process).find(far).unwrap_or(leader);
+        let aggregators = self.tally.aggregators.iter().filter_map(|id| self.seat_of.get(&(*id, self.partitions[0].0)));
+        let aggregator = aggregators.map(|&seat| self.seats[seat].process).find(far).unwrap_or(leader);
         let gateway = (0..processes.len()).filter(far).find(|&process| processes[process].is_gateway());
         let validators: Vec<_> = (0..processes.len()).filter(|&process| !processes[process].is_gateway()).collect();
         let on = |machine: usize| -> Vec<usize> {

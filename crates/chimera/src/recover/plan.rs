@@ -92,7 +92,7 @@ pub fn is_quorum(set: &ValidatorSet, is_one: impl Fn(&Identity) -> bool) -> bool
     let weights =
         set.validators.iter().map(|validator| (is_one(&validator.card.identity), u64::from(validator.weight)));
     let total = weights.clone().map(|(_, weight)| weight).sum();
-    weights.filter(|(counts, _)| *counts).map(|(_, weight)| weight).sum::<u64>() >= chimera_trust::quorum(total)
+    weights.filter(|(counts, _)| *counts).map(|(_, weight)| weight).sum::<u64>() >= chimera_types::trust::quorum(total)
 }
 
 /// The same validators in the next epoch.

@@ -50,7 +50,7 @@ impl Topology {
             let weights = self.seats.iter().filter_map(|seat| seat.weights.get(ledger));
             let mut weights: Vec<_> = weights.map(|&weight| u64::from(weight)).collect();
             weights.sort_unstable();
-            let (quorum, mut sum) = (chimera_trust::quorum(weights.iter().sum()), 0);
+            let (quorum, mut sum) = (chimera_types::trust::quorum(weights.iter().sum()), 0);
             let completes = |weight: &u64| {
                 sum += weight;
                 sum >= quorum

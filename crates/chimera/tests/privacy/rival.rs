@@ -10,7 +10,7 @@ use chimera_net::{Endpoint, Event, Settings, Transport};
 use chimera_types::{Block, Entry, Hash, Height, Identity, Network, PartitionId, Secret, encode};
 
 const ROUND: Duration = Duration::from_millis(200);
-/// Validators ration a peer's questions, so more would only be dropped.
+/// Validators limit a peer's questions, so more would only be dropped.
 const PIECES_PER_ROUND: usize = 64;
 /// How far from a guide's end it takes any bytes for a piece's hash.
 const GUESSES_MAX: usize = 128;

@@ -53,7 +53,7 @@ impl Executor {
         }
         let undecided = tree.chain(ledger, &parent).take_while(|node| node.height() > around.chain.decided(ledger).0);
         let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
-        let passes = |entry| screen(around.cx, around.app, entry).is_ok_and(|admission| admission.vital);
+        let passes = |entry| screen(around.cx, around.app, entry).is_ok_and(|admission| admission.essential);
         whole.entry_hashes.iter().all(|hash| seen.insert(hash)) && whole.block.entries.iter().all(passes)
     }
 }

@@ -96,7 +96,7 @@ pub(crate) struct Route {
     /// How late this replica may be sent the ledger's blocks.
     pub lag: Duration,
     pub has_caught_up: bool,
-    /// The ledger orders only vital entries.
+    /// The ledger orders only essential entries.
     pub is_restricted: bool,
     /// The newest proposal, and the decided block.
     pub proposed: Option<Hash>,
@@ -118,7 +118,7 @@ pub(crate) struct Surroundings<'a> {
 pub(crate) fn screen(cx: &Context, app: &mut dyn Application, entry: &Entry) -> Result<Admission, Rejection> {
     let admission = match entry {
         _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
-        Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, vital: false },
+        Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, essential: false },
         Entry::SnapshotRequest => return Err(Rejection::Invalid),
         _ => app.admit(entry)?,
     };
@@ -131,7 +131,7 @@ impl Surroundings<'_> {
     fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let admission = screen(self.cx, self.app, entry)?;
         let is_restricted = admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted);
-        if is_restricted && !admission.vital { Err(Rejection::Early) } else { Ok(admission) }
+        if is_restricted && !admission.essential { Err(Rejection::Early) } else { Ok(admission) }
     }
 
     /// A marker makes a ledger spend blocks, so only its own validators may send one.
@@ -322,14 +322,14 @@ impl Mempool {
         &mut self,
         cx: &Context,
         ballot: &Ballot,
-        vital_only: bool,
+        essential_only: bool,
         aim: Aim,
         ancestors: impl Iterator<Item = &'a Node>,
     ) -> Picked {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
-        self.queue.pick(ballot, vital_only, aim, cx.now.monotonic)
+        self.queue.pick(ballot, essential_only, aim, cx.now.monotonic)
     }
 
     /// A polka has formed, which shows a leader how well validators keep up.
@@ -430,7 +430,7 @@ impl Mempool {
             let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
             if item
                 .admission
-                .take_if(|a| !a.vital && a.owner.is_some_and(|owner| restricted.contains(&owner)))
+                .take_if(|a| !a.essential && a.owner.is_some_and(|owner| restricted.contains(&owner)))
                 .is_some()
             {
                 (item.offered_at, item.included_in) = (None, None);
@@ -534,8 +534,8 @@ impl Mempool {
         self.by_hash.contains_key(hash)
     }
 
-    pub fn has_work_for(&self, cx: &Context, ballot: &Ballot, vital_only: bool) -> bool {
-        self.queue.has_work_for(ballot, vital_only, cx.now.monotonic)
+    pub fn has_work_for(&self, cx: &Context, ballot: &Ballot, essential_only: bool) -> bool {
+        self.queue.has_work_for(ballot, essential_only, cx.now.monotonic)
     }
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.

@@ -183,7 +183,7 @@ impl Queue {
     pub fn sweep(&mut self, now: Duration, essential_only: &[LedgerId]) {
         self.throttle.sweep(now);
         let old = self.entries.values().take_while(|queued| now >= queued.born_at + LIFETIME);
-        let is_barred = |a: Admission| !a.vital && a.owner.is_some_and(|owner| essential_only.contains(&owner));
+        let is_barred = |a: Admission| !a.essential && a.owner.is_some_and(|owner| essential_only.contains(&owner));
         let barred =
             self.entries.values().take_while(|_| !essential_only.is_empty()).filter(|q| is_barred(q.admission));
         for hash in old.chain(barred).map(|queued| queued.hash).collect::<Vec<_>>() {
@@ -192,27 +192,27 @@ impl Queue {
     }
 
     /// The entry of a flow that is next for this ballot.
-    fn head_of(&self, flow: &FlowQueue, ballot: &Ballot, vital_only: bool) -> Option<&Queued> {
+    fn head_of(&self, flow: &FlowQueue, ballot: &Ballot, essential_only: bool) -> Option<&Queued> {
         let fits = |owner: Option<LedgerId>| owner.map_or(ballot.is_joint(), |owner| ballot.rank(owner).is_some());
         let heads = flow.lanes.iter().filter(|((_, owner), _)| fits(*owner)).filter_map(|(_, lane)| {
             let mut entries = lane.arrivals.iter().map(|arrival| (arrival, &self.entries[arrival]));
-            let (arrival, head) = entries.find(|(_, queued)| queued.admission.vital || !vital_only)?;
+            let (arrival, head) = entries.find(|(_, queued)| queued.admission.essential || !essential_only)?;
             Some(((lane.served + head.cost(), arrival), head))
         });
         heads.min_by_key(|(turn, _)| *turn).map(|(_, head)| head)
     }
 
-    pub fn has_work_for(&self, ballot: &Ballot, vital_only: bool, now: Duration) -> bool {
+    pub fn has_work_for(&self, ballot: &Ballot, essential_only: bool, now: Duration) -> bool {
         self.flows
             .iter()
-            .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, vital_only).is_some())
+            .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, essential_only).is_some())
     }
 
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
-    pub fn pick(&mut self, ballot: &Ballot, vital_only: bool, aim: Aim, now: Duration) -> Picked {
+    pub fn pick(&mut self, ballot: &Ballot, essential_only: bool, aim: Aim, now: Duration) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
             let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
-            queue.head_of(flow, ballot, vital_only).map(|head| (flow.served + head.cost(), id, head.hash))
+            queue.head_of(flow, ballot, essential_only).map(|head| (flow.served + head.cost(), id, head.hash))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
         let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
@@ -245,7 +245,7 @@ mod tests {
     /// The entry's first byte names the party, and its second the sender. Operators are never throttled.
     fn push(queue: &mut Queue, [account, sender]: [u8; 2], work: u64) -> Hash {
         let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
-        let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, vital: false };
+        let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, essential: false };
         let (hash, sender, payer) = (entry.hash(), Identity([sender; 32]), Payer::Party(Party::Operator(account)));
         queue.push(Queued {
             entry,

@@ -22,7 +22,7 @@ struct Bench {
 fn timeout_quorum(ledger: LedgerId, (term, round): View) -> Quorum {
     let ballot = Ballot { term, round, sets: vec![SetId { ledger, epoch: 0 }] };
     Quorum::new(
-        Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO },
+        Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO },
         Signers::default(),
         Aggregate([0; 48]),
     )

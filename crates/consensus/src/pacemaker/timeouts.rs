@@ -131,7 +131,7 @@ pub(super) fn cast(cx: &Context, outbox: &mut Outbox, address: &Address, exit: E
     // The highest goes first, so that its certificate is the first to form.
     for (term, round) in (1..=steps).rev().map(|steps| exit.after(view, steps)) {
         let ballot = Ballot { term, round, sets: vec![cx.sets().latest(ledger).id] };
-        let statement = Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO };
+        let statement = Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO };
         let network = &cx.config.network;
         let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
         outbox.send(to.iter().copied(), Message::Vote(Vote { statement, share }, Vec::new()));

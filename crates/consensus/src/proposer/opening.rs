@@ -59,7 +59,7 @@ pub(super) fn choose(tree: &Tree, ballot: &Ballot, tips: &[Tip], locks: &[(Ledge
 }
 
 /// A reported lock above every provable polka, to try building on. It comes of a faulty aggregator, which passed on good
-/// seals with a bad signature, of a damaged disk that held the only copy of a polka, or of a lying reporter. Successive
+/// MACs with a bad signature, of a damaged disk that held the only copy of a polka, or of a lying reporter. Successive
 /// ballots try each highest claim in turn, and only the leader's own lock, until one wins a polka.
 fn unproven_lock(tree: &Tree, ballot: &Ballot, tip: &Tip, reported: impl Iterator<Item = Mark>) -> Option<Mark> {
     let (ledger, best) = (tip.ledger, tip.polka?);

@@ -189,7 +189,7 @@ impl Rejoin {
             others.filter(|other| counts(standing(&other.card.identity))).map(|other| u64::from(other.weight)).sum()
         };
         let own = u64::from(set.weight_of(&me));
-        let quorum = chimera_trust::quorum(own + weight(&|_| true));
+        let quorum = chimera_types::trust::quorum(own + weight(&|_| true));
         let heard = own + weight(&|standing| standing.is_some_and(|standing| standing != Standing::Lost)) >= quorum;
         let waited = hearing.and_then(|hearing| hearing.asked_at).is_some_and(|at| now >= at + WITNESS_WAIT);
         let needed = weight(&|standing| standing.is_none_or(|standing| standing == Standing::Ready)) < quorum;

@@ -1,6 +1,6 @@
 //! Sums of votes that have been checked. The chain and the voter take no others, and only this file can make one.
 
-use chimera_types::{Committee, LedgerId, Quorum, Seal, SealKeys, Sets, Statement};
+use chimera_types::{Committee, LedgerId, Mac, MacKeys, Quorum, Sets, Statement};
 
 /// Votes whose signature is right. They need not be a quorum.
 #[derive(Clone)]
@@ -77,11 +77,11 @@ pub(crate) struct Authenticated(Quorum);
 
 impl Authenticated {
     /// `mac` must be the sum of the signers' codes for this replica. `keys` are its keys with each of the ballot's voters.
-    pub fn check(sets: &Sets, keys: &[Option<SealKeys>], polka: &Quorum, mac: Seal) -> Option<Authenticated> {
+    pub fn check(sets: &Sets, keys: &[Option<MacKeys>], polka: &Quorum, mac: Mac) -> Option<Authenticated> {
         let digest = polka.statement.digest(sets.network(), sets.partition());
-        let add = |sum: Seal, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
+        let add = |sum: Mac, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
         Authenticated::counted(sets, polka.clone())
-            .filter(|_| polka.signers.iter().try_fold(Seal::default(), add) == Some(mac))
+            .filter(|_| polka.signers.iter().try_fold(Mac::default(), add) == Some(mac))
     }
 
     /// Each signer's vote came to this replica over the signer's own connection, in this life or a logged one.
@@ -117,13 +117,13 @@ mod tests {
     #[test]
     fn codes_authenticate_a_polka_whatever_its_signature_but_only_with_every_signers() {
         let cx = context(0);
-        let keys = |own, peer| SealKeys::new(Scheme::Simulated, own, &peer);
+        let keys = |own, peer| MacKeys::new(Scheme::Simulated, own, &peer);
         let own: Vec<_> = cx.members.everyone().members().map(|peer| keys(secret(0), peer)).collect();
         let digest = votes(0..8).statement.digest(cx.sets().network(), cx.sets().partition());
         let passes = |named: u8, coding: u8| {
             let codes = (0..coding).map(|voter| keys(secret(voter), cx.me).unwrap().make(&digest));
             let polka = Quorum { signature: votes(0..1).signature, ..votes(0..named) };
-            Authenticated::check(cx.sets(), &own, &polka, codes.fold(Seal::default(), |sum, code| sum ^ code)).is_some()
+            Authenticated::check(cx.sets(), &own, &polka, codes.fold(Mac::default(), |sum, code| sum ^ code)).is_some()
         };
         assert_eq!([passes(8, 8), passes(8, 7), passes(6, 6)], [true, false, false]);
     }

@@ -117,8 +117,8 @@ impl<D: Disk> Storage<D> {
     pub fn log_votes(&mut self, cx: &Context, chain: &Chain, voter: &Voter, rejoin: &Rejoin) -> Position {
         let best = cx.mine().iter().filter_map(|&ledger| chain.best(ledger));
         let polkas = distinct(best.chain(self.stranded.polkas()));
-        let sealed = distinct(cx.ledgers().iter().filter_map(|&ledger| chain.unverified(ledger)));
-        self.log(Record::Voter { votes: voter.record().clone(), lost: rejoin.lost_ledgers(), polkas, sealed })
+        let authenticated = distinct(cx.ledgers().iter().filter_map(|&ledger| chain.unverified(ledger)));
+        self.log(Record::Voter { votes: voter.record().clone(), lost: rejoin.lost_ledgers(), polkas, authenticated })
     }
 
     /// Logs all that outlives blocks again, and returns where that begins.

@@ -76,7 +76,7 @@ impl Modules {
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
             penalties: Penalties::default(),
-            quota: Quota::new(cx.config.timing.allowance, 2),
+            quota: Quota::new(cx.config.timing.quota_bytes, 2),
             rejoin: Rejoin::new(Hash::ZERO, [A, B].map(|ledger| (ledger, Standing::Ready)).into()),
             storage,
             voter: Voter::from_log(Acceptor::default(), cx.ledgers()),

@@ -12,7 +12,7 @@ use crate::{Manifest, Payer};
 pub enum Record {
     /// A block that was executed. Its parents come before it, unless they were written again after damage.
     Block(Arc<Block>),
-    /// A ticket, polka, decision or snapshot quorum that was verified.
+    /// A timeout certificate, polka, decision or snapshot quorum that was verified.
     Quorum(Quorum),
     /// All votes so far. The last such record counts. It is logged as a part of [`Record::Voter`].
     Votes(Acceptor),
@@ -23,8 +23,8 @@ pub enum Record {
     Snapshot(Arc<Manifest>),
     /// Begins the log of a key that has never voted, which is then intact although it has no votes.
     Born,
-    /// A polka that was believed for its seal. Its signature was not verified.
-    Sealed(Quorum),
+    /// A polka that was believed for its MAC. Its signature was not verified.
+    Authenticated(Quorum),
     /// A valid handover under a number that another has taken.
     Rival(Arc<Handover>),
     /// Who pays for the block before this record, if not the usual payer.
@@ -35,8 +35,8 @@ pub enum Record {
         lost: Vec<LedgerId>,
         /// The highest polkas. This log may be the only one to have them, and a lock without its polka can stall a ledger.
         polkas: Vec<Quorum>,
-        /// The same for those that were believed for their seals.
-        sealed: Vec<Quorum>,
+        /// The same for those that were believed for their MACs.
+        authenticated: Vec<Quorum>,
     },
     /// The gaps in this log whose records have been written again, or were never needed. The last such record counts.
     Repaired(Vec<Range<Position>>),

@@ -35,8 +35,8 @@ pub(crate) struct Survey {
     pub handovers: Vec<Arc<Handover>>,
     pub steps: Vec<Step>,
     pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
-    /// The last sealed polka of each ledger.
-    pub sealed: BTreeMap<LedgerId, Quorum>,
+    /// The last authenticated polka of each ledger.
+    pub authenticated: BTreeMap<LedgerId, Quorum>,
     /// The blocks, quorums and payers to replay, with the blocks' heights.
     pub chain: Vec<(Position, Height)>,
     pub gaps: Vec<Range<Position>>,
@@ -71,8 +71,8 @@ impl Survey {
                 self.certificates.insert(quorum.statement.height, quorum);
             }
             Record::Quorum(_) | Record::Payer(..) => self.chain.push((position, Height::MAX)),
-            Record::Voter { votes, lost, polkas, sealed } => {
-                sealed.into_iter().for_each(|polka| self.add(position, Record::Sealed(polka)));
+            Record::Voter { votes, lost, polkas, authenticated } => {
+                authenticated.into_iter().for_each(|polka| self.add(position, Record::Authenticated(polka)));
                 self.polkas = polkas;
                 [Record::Votes(votes), Record::Lost(lost)].into_iter().for_each(|half| self.add(position, half))
             }
@@ -83,13 +83,20 @@ impl Survey {
             Record::Lost(ledgers) => (self.lost, self.lost_at) = (Some(ledgers), position),
             Record::Born => self.add(
                 position,
-                Record::Voter { votes: Acceptor::default(), lost: Vec::new(), polkas: Vec::new(), sealed: Vec::new() },
+                Record::Voter {
+                    votes: Acceptor::default(),
+                    lost: Vec::new(),
+                    polkas: Vec::new(),
+                    authenticated: Vec::new(),
+                },
             ),
             Record::Handover(handover) => self.handovers.push(handover),
             Record::Step(step) => self.steps.push(step),
             Record::Rival(rival) => _ = self.rivals.insert(rival.set.id.ledger, rival),
             Record::Snapshot(manifest) => _ = self.manifests.insert(manifest.header.draft.height, manifest),
-            Record::Sealed(polka) => self.sealed.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone()))),
+            Record::Authenticated(polka) => {
+                self.authenticated.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
+            }
             Record::Repaired(gaps) => self.repaired = gaps,
         }
     }
@@ -138,7 +145,7 @@ mod tests {
             votes: Acceptor::default(),
             lost: lost.to_vec(),
             polkas: Vec::new(),
-            sealed: Vec::new(),
+            authenticated: Vec::new(),
         };
         assert_eq!(standing(vec![Record::Born, voter(&[])], 15..20), Standing::Starting);
         assert_eq!(standing(vec![Record::Born, voter(&[])], 25..30), Standing::Lost);

@@ -42,7 +42,7 @@ pub struct Cluster {
     pub shy_of_snapshots: BTreeSet<usize>,
     pub tape: Tape,
     timing: Timing,
-    hubs: Vec<Identity>,
+    aggregators: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
     proven: BTreeMap<Hash, (Duration, Proven)>,
     pub decided: BTreeMap<(LedgerId, Height), Hash>,
@@ -118,7 +118,7 @@ impl Cluster {
             shy_of_snapshots: BTreeSet::new(),
             tape: Tape::default(),
             timing: Timing::default(),
-            hubs: Vec::new(),
+            aggregators: Vec::new(),
             proven: BTreeMap::new(),
             decided: BTreeMap::new(),
         };
@@ -147,8 +147,8 @@ impl Cluster {
         self.replica(GATEWAY).status().ledgers[0].leader.name[1..].parse().unwrap()
     }
 
-    pub fn is_hub(&self, index: usize) -> bool {
-        self.hubs.contains(&self.secrets[index].identity())
+    pub fn is_aggregator(&self, index: usize) -> bool {
+        self.aggregators.contains(&self.secrets[index].identity())
     }
 
     pub fn start(&mut self, index: usize) {
@@ -264,7 +264,7 @@ impl Cluster {
                         let gateway = self.secrets[GATEWAY].identity();
                         *self.proposals_sent.entry(index).or_default() +=
                             to.iter().filter(|&&peer| peer != gateway).count();
-                        self.hubs.clone_from(&proposal.route.aggregators);
+                        self.aggregators.clone_from(&proposal.route.aggregators);
                     }
                     let to = to.iter().filter_map(|peer| self.secrets.iter().position(|s| s.identity() == *peer));
                     for peer in to {

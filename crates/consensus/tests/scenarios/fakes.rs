@@ -88,7 +88,7 @@ impl Application for Tape {
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
-        Ok(Admission { owner, author: Some(author), work, vital: owner.is_some() })
+        Ok(Admission { owner, author: Some(author), work, essential: owner.is_some() })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {

@@ -239,8 +239,8 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
         };
         let (mark, next) = (Mark::of(&statement, A).unwrap(), Ballot { term: 1, ..statement.ballot.clone() });
         let polka = quorum(statement, &[locked, voter, gone][..2 + usize::from(is_provable)]);
-        let wish = Statement { kind: Kind::Wish, ballot: next, height: 0, block: Hash::ZERO };
-        let ticket = quorum(wish, &[locked, voter, gone]);
+        let timeout = Statement { kind: Kind::Timeout, ballot: next, height: 0, block: Hash::ZERO };
+        let timeout_certificate = quorum(timeout, &[locked, voter, gone]);
 
         for index in [locked, voter] {
             let lock =
@@ -251,8 +251,8 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
             };
             let logged = |header: &Header| Record::Block(Arc::new(Block { header: header.clone(), entries: vec![] }));
             let mut records = vec![logged(&block), votes(mark)];
-            records.extend((index == locked).then(|| Record::Sealed(polka.clone())));
-            records.push(Record::Quorum(ticket.clone()));
+            records.extend((index == locked).then(|| Record::Authenticated(polka.clone())));
+            records.push(Record::Quorum(timeout_certificate.clone()));
             records.extend([logged(&rival), votes(Mark { rank: (0, 1, 0), block: rival.hash(), ..mark })]);
             records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[index]));
         }
@@ -316,7 +316,7 @@ fn a_lock_whose_polka_is_lost_is_decided_though_no_polka_of_its_rank_is_left() {
     let [locked, voter] = [1, 2].map(|step| (gone + step) % 4);
     let header = child(&[(A, &tip)], tip.draft.time_ms + 2, Rules::LATEST);
     let mark = Mark { rank: (0, 1, 0), height: header.draft.height, block: header.hash() };
-    let certificate = cluster.quorum(Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO }, 0..4);
+    let certificate = cluster.quorum(Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO }, 0..4);
     let decided = Mark { rank: (0, 0, 0), height: tip.draft.height, block: tip.hash() };
     for (index, lock) in [(locked, mark), (voter, decided)] {
         let votes = BTreeMap::from([(A, Votes { voted: Some(mark), lock: Some(lock) })]);
@@ -342,16 +342,16 @@ fn the_polka_behind_a_lock_outlasts_restarts_while_its_block_is_lost() {
     let [locked, voter] = [1, 2].map(|step| (gone + step) % 4);
     let header = child(&[(A, &tip)], tip.draft.time_ms + 2, Rules::LATEST);
     let mark = Mark { rank: (0, 1, 0), height: header.draft.height, block: header.hash() };
-    let wish = Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO };
-    let statement = Statement { kind: Kind::OneB, height: mark.height, block: mark.block, ..wish.clone() };
-    let (certificate, polka) = (cluster.quorum(wish, 0..4), cluster.quorum(statement, [gone, locked, voter]));
+    let timeout = Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO };
+    let statement = Statement { kind: Kind::OneB, height: mark.height, block: mark.block, ..timeout.clone() };
+    let (certificate, polka) = (cluster.quorum(timeout, 0..4), cluster.quorum(statement, [gone, locked, voter]));
     let decided = Mark { rank: (0, 0, 0), height: tip.draft.height, block: tip.hash() };
     Record::Block(Arc::new(Block { header, entries: vec![] })).append_to(&mut cluster.disks[voter]);
     for (index, lock, polkas) in [(locked, mark, vec![polka]), (voter, decided, vec![])] {
         let votes = BTreeMap::from([(A, Votes { voted: Some(mark), lock: Some(lock) })]);
         let votes = borsh::from_slice(&encode(&votes)).unwrap();
         let records =
-            [Record::Quorum(certificate.clone()), Record::Voter { votes, lost: vec![], polkas, sealed: vec![] }];
+            [Record::Quorum(certificate.clone()), Record::Voter { votes, lost: vec![], polkas, authenticated: vec![] }];
         records.iter().for_each(|record| _ = record.append_to(&mut cluster.disks[index]));
     }
     cluster.now += Duration::from_secs(60);

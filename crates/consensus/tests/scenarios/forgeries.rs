@@ -63,7 +63,7 @@ impl Scene {
             ballot: self.statement(Kind::OneB).ballot,
             block: Arc::new(self.block.clone()),
             route: Route {
-                aggregators: [self.leader, self.target].map(|hub| secret(hub).identity()).into(),
+                aggregators: [self.leader, self.target].map(|aggregator| secret(aggregator).identity()).into(),
                 ..Route::default()
             },
             more: false,
@@ -89,12 +89,12 @@ impl Scene {
         }
     }
 
-    /// Its signature is false, so only its seals can convince.
-    fn sealed_polka(&self, named: Range<usize>, sealing: Range<usize>) -> Message {
+    /// Its signature is false, so only its MACs can convince.
+    fn authenticated_polka(&self, named: Range<usize>, sealing: Range<usize>) -> Message {
         let polka = self.quorum(self.statement(Kind::OneB), named, 0..1);
         let (digest, to) = (polka.statement.digest(self.sets.network(), self.sets.partition()), secret(self.target));
-        let seal = |index| SealKeys::new(Scheme::Simulated, &secret(index), &to.identity()).unwrap().make(&digest);
-        Message::SealedPolka { polka, seal: sealing.map(seal).fold(Seal::default(), |sum, seal| sum ^ seal) }
+        let mac = |index| MacKeys::new(Scheme::Simulated, &secret(index), &to.identity()).unwrap().make(&digest);
+        Message::AuthenticatedPolka { polka, mac: sealing.map(mac).fold(Mac::default(), |sum, mac| sum ^ mac) }
     }
 }
 
@@ -106,12 +106,12 @@ fn only_the_leaders_proposal_gets_a_vote() {
 }
 
 #[test]
-fn a_polka_needs_the_seal_of_each_signer_and_a_quorum_of_each_ledger() {
+fn a_polka_needs_the_mac_of_each_signer_and_a_quorum_of_each_ledger() {
     let mut scene = Scene::new();
     assert!(scene.votes(Kind::OneB, scene.proposal(scene.leader)));
-    assert!(!scene.votes(Kind::TwoA, scene.sealed_polka(EVERYONE, 0..7)));
-    assert!(!scene.votes(Kind::TwoA, scene.sealed_polka(0..6, 0..6)));
-    assert!(scene.votes(Kind::TwoA, scene.sealed_polka(EVERYONE, EVERYONE)));
+    assert!(!scene.votes(Kind::TwoA, scene.authenticated_polka(EVERYONE, 0..7)));
+    assert!(!scene.votes(Kind::TwoA, scene.authenticated_polka(0..6, 0..6)));
+    assert!(scene.votes(Kind::TwoA, scene.authenticated_polka(EVERYONE, EVERYONE)));
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn a_chain_longer_than_its_partner_can_hold_unexecuted_is_merged() {
 #[test]
 fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
     let mut cluster = disjoint();
-    cluster.restart_with(Timing { allowance: 4 << 20, ..Timing::default() });
+    cluster.restart_with(Timing { quota_bytes: 4 << 20, ..Timing::default() });
     cluster.cut.extend(4..8);
     // Each marker asks A to pad its chain with a window of blocks.
     for marker in 0..40 {
@@ -42,7 +42,7 @@ fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
         cluster.replica(0).submit(entry).unwrap();
         cluster.run(1_000);
     }
-    assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Thrifty(A)));
+    assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Restricted(A)));
     assert!(cluster.replica(GATEWAY).decided(A).0 < 700);
     for number in 0..300 {
         let own = cluster.submit(Command::Own(A, number));
@@ -60,7 +60,7 @@ fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
 #[test]
 fn bundles_wait_while_a_ledger_signs_no_snapshot_and_the_log_is_long() {
     let mut cluster = disjoint();
-    cluster.restart_with(Timing { allowance: 1 << 20, ..Timing::default() });
+    cluster.restart_with(Timing { quota_bytes: 1 << 20, ..Timing::default() });
     cluster.shy_of_snapshots.extend(4..8);
     let mut step = 0;
     while (0..4).filter(|&index| cluster.notes.contains(&(index, Note::Overdrawn))).count() < 2 {
@@ -83,7 +83,7 @@ fn bundles_wait_while_a_ledger_signs_no_snapshot_and_the_log_is_long() {
 #[test]
 fn catching_up_on_more_than_every_allowance_at_once_is_no_overdraft() {
     let mut cluster = disjoint();
-    cluster.restart_with(Timing { allowance: 1 << 18, ..Timing::default() });
+    cluster.restart_with(Timing { quota_bytes: 1 << 18, ..Timing::default() });
     let laggard = (cluster.leader() + 1) % 8;
     cluster.cut.insert(laggard);
     for number in 0..250 {

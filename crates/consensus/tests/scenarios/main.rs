@@ -11,8 +11,8 @@ mod long_solo;
 mod pacemaker;
 mod partner;
 mod relays;
-mod reserves;
 mod retired;
+mod standbys;
 mod verdicts;
 mod waste;
 

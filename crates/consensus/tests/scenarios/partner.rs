@@ -155,9 +155,9 @@ fn a_validator_trusts_its_log_for_no_ledger_whose_handover_its_chain_does_not_le
     assert_eq!(standings, [Some(Standing::Ready), Some(Standing::Starting)]);
 }
 
-/// B wishes for a term and goes dark. Its ticket reaches A `solo_ms` after A has gone solo. Returns whether A then decides
+/// B votes for a term and goes dark. Its timeout certificate reaches A `solo_ms` after A has gone solo. Returns whether A then decides
 /// its own business within `limit_ms`.
-fn outlasts_a_late_ticket(solo_ms: u64, limit_ms: u64) -> bool {
+fn outlasts_a_late_timeout_certificate(solo_ms: u64, limit_ms: u64) -> bool {
     let mut cluster = disjoint();
     cluster.cut.extend(4..8);
     cluster.submit(Command::Own(A, 1));
@@ -167,10 +167,11 @@ fn outlasts_a_late_ticket(solo_ms: u64, limit_ms: u64) -> bool {
     cluster.run(solo_ms);
     let (term, sets) = (cluster.replica(0).status().ledgers[0].term + 1, cluster.replica(0).sets().clone());
     let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
-    let ticket = quorum(&sets, Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO }, 0..8);
+    let timeout_certificate =
+        quorum(&sets, Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO }, 0..8);
     let now = Now { monotonic: cluster.now, wall_ms: cluster.now.as_millis() as u64 };
     for index in 0..4 {
-        cluster.replica(index).receive(secret(4).identity(), Message::Quorum(ticket.clone()), now);
+        cluster.replica(index).receive(secret(4).identity(), Message::Quorum(timeout_certificate.clone()), now);
         assert!(cluster.replica(index).is_joint());
     }
     let own = cluster.submit(Command::Own(A, 2));
@@ -179,9 +180,9 @@ fn outlasts_a_late_ticket(solo_ms: u64, limit_ms: u64) -> bool {
 }
 
 #[test]
-fn a_late_ticket_holds_up_a_solo_ledger_only_briefly() {
-    assert!(outlasts_a_late_ticket(0, 1_500));
-    assert!(outlasts_a_late_ticket(2_000, 3_000));
+fn a_late_timeout_certificate_holds_up_a_solo_ledger_only_briefly() {
+    assert!(outlasts_a_late_timeout_certificate(0, 1_500));
+    assert!(outlasts_a_late_timeout_certificate(2_000, 3_000));
 }
 
 #[test]

@@ -27,17 +27,17 @@ fn each_validator_gets_one_copy_of_a_block_and_passes_on_three_at_most() {
 fn relays_that_vote_and_pass_nothing_on_are_bypassed() {
     let mut cluster = busy_cluster();
     let leader = cluster.leader();
-    let relays = (0..GATEWAY).filter(|&index| !cluster.is_hub(index));
+    let relays = (0..GATEWAY).filter(|&index| !cluster.is_aggregator(index));
     cluster.withholding = relays.collect();
     assert!(cluster.load(3_000, |cluster, ms| cluster.fetches *= usize::from(ms != 2_500)) < 600);
-    assert_eq!(cluster.fetches, 0, "the hubs should be serving everyone by now");
+    assert_eq!(cluster.fetches, 0, "the aggregators should be serving everyone by now");
     assert_eq!(cluster.leader(), leader);
     let decided = cluster.replica(GATEWAY).decided(A);
     assert!((0..GATEWAY).all(|index| cluster.replica(index).decided(A) == decided));
 }
 
 #[test]
-fn a_hub_feeds_the_one_beyond_it_until_it_fails_to() {
+fn an_aggregator_feeds_the_one_beyond_it_until_it_fails_to() {
     // Clients make r0 the best place for a leader, and r1 lies on its way to r2.
     let places = [("clients", 0u32), ("r0", 60), ("r1", 100), ("r2", 140)];
     let from = |here: u32| places.iter().map(|&(name, there)| (name.into(), here.abs_diff(there))).collect();
@@ -48,13 +48,13 @@ fn a_hub_feeds_the_one_beyond_it_until_it_fails_to() {
     cluster.proposals_sent.clear();
     cluster.load(500, |_, _| {});
     let blocks = (cluster.replica(GATEWAY).decided(A).0 - before) as usize;
-    assert_eq!(cluster.proposals_sent[&leader], 2 * blocks, "one copy for r1's hub, and one for its own region");
+    assert_eq!(cluster.proposals_sent[&leader], 2 * blocks, "one copy for r1's aggregator, and one for its own region");
 
-    cluster.withholding = (1..GATEWAY).step_by(3).filter(|&index| cluster.is_hub(index)).collect();
+    cluster.withholding = (1..GATEWAY).step_by(3).filter(|&index| cluster.is_aggregator(index)).collect();
     assert_eq!(cluster.withholding.len(), 1);
     assert!(cluster.load(2_000, |_, _| {}) < 600);
     assert_eq!(cluster.leader(), leader);
-    assert!(cluster.withholding.iter().all(|&index| !cluster.is_hub(index)));
+    assert!(cluster.withholding.iter().all(|&index| !cluster.is_aggregator(index)));
 }
 
 /// Two aggregators that each took the other for their audience passed such a polka back and forth without end.

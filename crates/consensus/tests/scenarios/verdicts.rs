@@ -10,7 +10,7 @@ use crate::fakes::Command;
 fn a_verdict_that_one_reachable_replica_has_reaches_all_within_a_second() {
     let lit: Vec<_> = (0..10).chain([GATEWAY]).collect();
     for &holder in &lit {
-        // B's 2a votes reach nobody, until a hub's sum of them reaches only the holder.
+        // B's 2a votes reach nobody, until an aggregator's sum of them reaches only the holder.
         let mut cluster = Cluster::new(0..10, 10..14);
         cluster.losing = Some(|from, message| {
             (10..14).contains(&from) && matches!(message, Message::Vote(vote, _) if vote.statement.kind == Kind::TwoA)

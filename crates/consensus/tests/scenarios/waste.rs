@@ -9,8 +9,8 @@ use crate::cluster::{A, Cluster, GATEWAY, secret};
 use crate::disjoint;
 use crate::fakes::{Command, Tape};
 
-const ALLOWANCE: usize = 1 << 20;
-const WASTE_BYTES: usize = ALLOWANCE / 2;
+const QUOTA_BYTES: usize = 1 << 20;
+const WASTE_BYTES: usize = QUOTA_BYTES / 2;
 
 /// The leader proposes a large block to `victims`. It is valid, but its time keeps them from voting for it.
 fn waste(cluster: &mut Cluster, victims: &[usize]) {
@@ -27,11 +27,11 @@ fn waste(cluster: &mut Cluster, victims: &[usize]) {
         ..gateway.block(&parent).unwrap().header.draft.clone()
     };
     let header = Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft };
-    let (block, hubs) = (Arc::new(Block { header, entries }), vec![leader.identity()]);
+    let (block, aggregators) = (Arc::new(Block { header, entries }), vec![leader.identity()]);
     let mut proposal = Proposal {
         ballot,
         block,
-        route: Route { aggregators: hubs, ..Route::default() },
+        route: Route { aggregators, ..Route::default() },
         more: false,
         signature: Signature([0; 64]),
         quorums: Vec::new(),
@@ -44,8 +44,8 @@ fn waste(cluster: &mut Cluster, victims: &[usize]) {
 /// Leaders waste three times what a log may hold, and bundles commit in between.
 fn outlasts_waste(mut cluster: Cluster, victims: &[usize]) {
     cluster.tape.snapshot_every = Height::MAX;
-    cluster.restart_with(Timing { allowance: ALLOWANCE as u64, ..Timing::default() });
-    for _ in 0..3 * 16 * ALLOWANCE / WASTE_BYTES {
+    cluster.restart_with(Timing { quota_bytes: QUOTA_BYTES as u64, ..Timing::default() });
+    for _ in 0..3 * 16 * QUOTA_BYTES / WASTE_BYTES {
         waste(&mut cluster, victims);
         let bundle = cluster.submit(Command::Bundle(cluster.now.as_millis() as u64));
         let deadline = cluster.now + std::time::Duration::from_secs(60);
@@ -55,7 +55,7 @@ fn outlasts_waste(mut cluster: Cluster, victims: &[usize]) {
         }
         cluster.run(1_000);
         // The log reaches back to the snapshot before the last.
-        assert!(victims.iter().all(|&victim| cluster.disks[victim].bytes() < 2 * 16 * ALLOWANCE));
+        assert!(victims.iter().all(|&victim| cluster.disks[victim].bytes() < 2 * 16 * QUOTA_BYTES));
     }
     assert!(cluster.notes.iter().all(|(_, note)| *note != Note::Overdrawn), "{:?}", cluster.notes);
 }

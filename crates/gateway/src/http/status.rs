@@ -228,7 +228,7 @@ fn weight(set: &ValidatorSet) -> u64 {
 }
 
 fn quorum(set: &ValidatorSet) -> u64 {
-    chimera_trust::quorum(weight(set))
+    chimera_types::trust::quorum(weight(set))
 }
 
 fn percent(hundredths: u32) -> f64 {

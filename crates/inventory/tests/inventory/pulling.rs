@@ -45,7 +45,7 @@ fn send(world: &mut World, from: &str, command: Command) -> Option<Reason> {
     let chain = world.chain(from);
     let entry = batch(chain, &[command]);
     let admission = chain.app.admit(&entry).unwrap();
-    assert_eq!((admission.owner, admission.vital), (Some(HOTEL), false));
+    assert_eq!((admission.owner, admission.essential), (Some(HOTEL), false));
     let block = chain.commit(vec![entry]);
     let refusal = refusal(chain, block);
     world.carry();

@@ -59,18 +59,18 @@ fn a_solo_block_takes_what_is_settled_and_never_calls_a_free_unit_sold_out() {
     unsettled(chain, vec![chain.batch(&[amend("cancel", "c", "a")])]);
     let mut solo = |op: &Value| {
         let batch = patient(chain, op, Height::MAX);
-        let vital = chain.app.admit(&batch).unwrap().vital;
+        let essential = chain.app.admit(&batch).unwrap().essential;
         let block = chain.solo(HOTEL, vec![batch]);
-        (chain.outcome(block, (0, 0), op, &[HOTEL]), vital)
+        (chain.outcome(block, (0, 0), op, &[HOTEL]), essential)
     };
     let (all, _) = solo(&move_all("all"));
     assert_eq!((all.moved[0].units.to_string(), all.unsettled), ("3-9".into(), true));
     let (again, _) = solo(&move_all("again"));
     assert_eq!((again.status, again.reason, again.pages), (Status::Refused, Some(Reason::Unsettled), Some(1)));
-    // Anybody could replay one that stores nothing, so it must not use the room that is kept for vital entries.
+    // Anybody could replay one that stores nothing, so it must not use the room that is kept for essential entries.
     let op = move_rooms("listed", 1, "hotel+rail", "hotel");
-    let (listed, vital) = solo(&op);
-    assert_eq!((listed.status, listed.reason, vital), (Status::Pending, Some(Reason::Unsettled), false));
+    let (listed, essential) = solo(&op);
+    assert_eq!((listed.status, listed.reason, essential), (Status::Pending, Some(Reason::Unsettled), false));
 
     let _merge_and_child = [(); 2].map(|()| chain.commit(vec![]));
     assert_eq!(units(&world.order(op)), [[0]]);

@@ -70,10 +70,10 @@ fn only_what_brings_units_home_and_nobody_can_repeat_is_vital() {
     let stock = send_stock(&mut world, 0);
     let chain = world.main();
     let batch = chain.batch(&[all_home("home")]);
-    let vital = |chain: &mut Chain, entry| chain.app.admit(entry).unwrap().vital;
-    assert!(vital(chain, &batch) && !vital(chain, &stock));
+    let essential = |chain: &mut Chain, entry| chain.app.admit(entry).unwrap().essential;
+    assert!(essential(chain, &batch) && !essential(chain, &stock));
     chain.solo(HOTEL, vec![batch.clone()]);
-    assert!(!vital(chain, &batch));
+    assert!(!essential(chain, &batch));
 }
 
 #[test]
@@ -83,12 +83,12 @@ fn an_operation_whose_key_may_have_been_pruned_is_not_vital() {
         json!({"op": "move", "key": key, "ledger": "hotel", "pools": ["room"], "count": 1,
         "from": "hotel+rail", "to": "hotel"})
     };
-    let is_vital = |world: &mut World, operation| {
+    let is_essential = |world: &mut World, operation| {
         let batch = world.main().batch(&[operation]);
-        world.main().app.admit(&batch).unwrap().vital
+        world.main().app.admit(&batch).unwrap().essential
     };
-    assert!(is_vital(&mut world, home("before")));
+    assert!(is_essential(&mut world, home("before")));
     crate::retention::retire(&mut world, "hotel", "room");
-    assert!(!is_vital(&mut world, home("after")));
-    assert!(is_vital(&mut world, all_home("all")));
+    assert!(!is_essential(&mut world, home("after")));
+    assert!(is_essential(&mut world, all_home("all")));
 }

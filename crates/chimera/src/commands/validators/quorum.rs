@@ -64,7 +64,7 @@ pub fn shortfall(set: &ValidatorSet, prospects: &Prospects) -> Option<String> {
             }
         }
     }
-    let quorum = chimera_trust::quorum(total);
+    let quorum = chimera_types::trust::quorum(total);
     (running < quorum)
         .then(|| printable(&format!("weight {running} of {total} can vote, and it needs {quorum}{reasons}")))
 }

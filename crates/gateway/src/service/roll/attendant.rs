@@ -40,7 +40,10 @@ pub struct Attendant {
 pub(super) fn attendance(set: &ValidatorSet, is_present: impl Fn(&Identity) -> bool) -> Attendance {
     let (present, missing): (Vec<_>, Vec<_>) = set.validators.iter().partition(|v| is_present(&v.card.identity));
     let [here, away] = [&present, &missing].map(|part| part.iter().map(|v| u64::from(v.weight)).sum::<u64>());
-    Attendance { spare_weight: here as i64 - chimera_trust::quorum(here + away) as i64, missing: missing.len() as u32 }
+    Attendance {
+        spare_weight: here as i64 - chimera_types::trust::quorum(here + away) as i64,
+        missing: missing.len() as u32,
+    }
 }
 
 /// How this process stands toward each of the partition's ledgers.

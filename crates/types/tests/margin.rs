@@ -1,4 +1,4 @@
-use chimera_trust::{Weight, common_weight, margin, quorum};
+use chimera_types::trust::{Weight, common_weight, margin, quorum};
 use proptest::prelude::*;
 
 fn brute_force(weights: &[(Weight, Weight)]) -> u64 {

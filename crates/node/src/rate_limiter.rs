@@ -47,7 +47,7 @@ impl Payer {
 }
 
 #[derive(Default)]
-pub(crate) struct Rations {
+pub(crate) struct RateLimiter {
     debts: Debts,
     /// When the current turn began, and how often each peer has fetched in it.
     turn: Duration,
@@ -82,7 +82,7 @@ impl Debts {
     }
 }
 
-impl Rations {
+impl RateLimiter {
     /// Gives the replica a message, unless its sender has had its share. Returns whether it did.
     pub fn deliver(&mut self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
         // Blocks and votes are the partition's own work, and may take the whole thread.

@@ -23,19 +23,19 @@ struct Failure {
 
 /// Whether the node has ended. One partition's failure ends them all.
 #[derive(Default)]
-pub(crate) struct Fate {
-    state: Mutex<FateState>,
+pub(crate) struct Shutdown {
+    state: Mutex<ShutdownState>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct FateState {
+struct ShutdownState {
     end: Option<Result<(), Failure>>,
     sleepers: BTreeMap<PartitionId, Waker>,
 }
 
-impl Fate {
-    fn state(&self) -> MutexGuard<'_, FateState> {
+impl Shutdown {
+    fn state(&self) -> MutexGuard<'_, ShutdownState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -76,12 +76,12 @@ impl Fate {
         name: String,
         work: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> std::io::Result<JoinHandle<()>> {
-        let (fate, span) = (self.clone(), tracing::Span::current());
+        let (shutdown, span) = (self.clone(), tracing::Span::current());
         std::thread::Builder::new().name(name.clone()).spawn(move || {
             let _entered = span.enter();
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
             if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("the thread {name} panicked"))) {
-                fate.end(Err(error));
+                shutdown.end(Err(error));
             }
         })
     }

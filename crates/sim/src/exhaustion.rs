@@ -13,22 +13,22 @@ use crate::world::{Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
 
 /// Beyond what the run has needed so far.
-const ALLOWANCE_BYTES: u64 = 1 << 20;
+const QUOTA_BYTES: u64 = 1 << 20;
 const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
-/// What `docs/guarantees.md` promises, in allowances, for a partition of this many ledgers.
+/// What `docs/guarantees.md` promises, in quotas, for a partition of this many ledgers.
 const MEMORY_MAX: fn(u64) -> u64 = |ledgers| 2 * ledgers + 5;
 const LOG_MAX: fn(u64) -> u64 = |ledgers| 16 + MEMORY_MAX(ledgers);
 /// A Byzantine ledger may have too few saboteurs to certify anything.
 const SERVING_MAX: Micros = 60 * SECOND;
 const COURSE_BLOCKS: usize = 12;
-const TICKETS_PER_COURSE: u32 = 20;
+const TIMEOUT_CERTIFICATES_PER_COURSE: u32 = 20;
 
 static CROWD: LazyLock<Vec<Validator>> =
     LazyLock::new(|| GHOSTS.iter().map(|card| Validator { card: card.clone(), weight: 1 }).collect());
 
 /// An attack on one partition.
 #[derive(Clone, Copy)]
-pub struct Feast {
+pub struct Exhaustion {
     partition: PartitionId,
     victim: LedgerId,
     /// The bytes of made-up blocks that were offered.
@@ -39,36 +39,37 @@ pub struct Feast {
 }
 
 impl World {
-    /// Restarts every process with an allowance that a run can reach.
-    pub fn begin_feast(&mut self, partition: PartitionId, victim: LedgerId) -> Verdict {
+    /// Restarts every process with a quota that a run can reach.
+    pub fn begin_exhaustion(&mut self, partition: PartitionId, victim: LedgerId) -> Verdict {
         let drafts = self.chains.blocks.values().map(|known| &known.block.header.draft);
         let solo = |draft: &&Draft| draft.partition == partition && draft.links.len() == 1;
         let sound = drafts.filter(solo).filter(|draft| self.cast.is_sound(draft.links[0].set.ledger));
-        self.timing.allowance = ALLOWANCE_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
-        self.trace(|| format!("a feast in partition {partition}, with an allowance of {}", self.timing.allowance));
-        self.feast = Some(Feast { partition, victim, served: 0, markers: 0, began_at: self.now, is_over: false });
+        self.timing.quota_bytes = QUOTA_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
+        self.trace(|| format!("exhaustion in partition {partition}, with a quota of {}", self.timing.quota_bytes));
+        self.exhaustion =
+            Some(Exhaustion { partition, victim, served: 0, markers: 0, began_at: self.now, is_over: false });
         (0..self.processes.len()).for_each(|id| self.crash(id, false));
         self.heal()
     }
 
-    /// The allowance stays as it is.
-    pub fn end_feast(&mut self) {
-        self.feast.iter_mut().for_each(|feast| feast.is_over = true);
+    /// The quota stays as it is.
+    pub fn end_exhaustion(&mut self) {
+        self.exhaustion.iter_mut().for_each(|exhaustion| exhaustion.is_over = true);
     }
 
     /// Whether the adversaries have tried far more than any limit allows.
     pub fn is_sated(&self) -> Verdict {
-        let Some(Feast { partition, served, markers, began_at, .. }) = self.feast else { return Ok(()) };
+        let Some(Exhaustion { partition, served, markers, began_at, .. }) = self.exhaustion else { return Ok(()) };
         let ledgers = self.network.ledgers_of(partition).len() as u64;
-        let enough = 2 * LOG_MAX(ledgers) * self.timing.allowance;
+        let enough = 2 * LOG_MAX(ledgers) * self.timing.quota_bytes;
         let given_up = self.cast.rogue.is_none() || self.now >= began_at + SERVING_MAX;
         ensure!(given_up || served >= enough, "{served} bytes of {enough} were served");
-        ensure!(markers >= self.timing.allowance / 2_048, "{markers} markers were sent");
+        ensure!(markers >= self.timing.quota_bytes / 2_048, "{markers} markers were sent");
         Ok(())
     }
 
     pub fn gorge(&mut self) {
-        let Some(Feast { partition, is_over: false, .. }) = self.feast else { return };
+        let Some(Exhaustion { partition, is_over: false, .. }) = self.exhaustion else { return };
         let seats: Vec<_> = self.seats().filter(|seat| seat.partition == partition).collect();
         let adversary = |seat: &Seat| self.processes[seat.process].adversary;
         let saboteurs: Vec<_> = seats.iter().copied().filter(|s| adversary(s) == Some(Adversary::Saboteur)).collect();
@@ -85,7 +86,7 @@ impl World {
 
     /// Any of a ledger's validators can have it pad its chain, and anybody can have it order an old batch again.
     fn ask_for_needless_blocks(&mut self, seat: Seat) -> Option<()> {
-        let Feast { partition, victim, .. } = self.feast?;
+        let Exhaustion { partition, victim, .. } = self.exhaustion?;
         let here = self.chains.blocks.values().filter(|known| known.block.header.draft.partition == partition);
         let old = here.filter(|known| known.deciders.contains(&victim)).flat_map(|known| &known.block.entries);
         let of_victim = |entry: &&Entry| {
@@ -104,13 +105,13 @@ impl World {
         for entry in replay.into_iter().chain([marker, Entry::SnapshotRequest]) {
             self.send_to_group(seat, EVERYONE, &Message::Complain(entry));
         }
-        self.feast.as_mut()?.markers += self.timing.window;
+        self.exhaustion.as_mut()?.markers += self.timing.window;
         Some(())
     }
 
     /// The saboteurs' quorum on large blocks: on their own chain, on everybody's, or on the victim's under a merge.
     fn certify_a_course(&mut self, seat: Seat) -> Option<()> {
-        let (rogue, victim, ballot) = (self.cast.rogue?, self.feast?.victim, self.rogue_ballot(seat)?);
+        let (rogue, victim, ballot) = (self.cast.rogue?, self.exhaustion?.victim, self.rogue_ballot(seat)?);
         let host = self.dice.pick(&[rogue, rogue, victim]);
         let (parent, below) = self.recent(seat, host)?;
         let joint = !below.is_merge() && below.links.len() > 1 && self.dice.percent(30);
@@ -121,17 +122,18 @@ impl World {
         }
         let kind = if ballot.is_joint() { Kind::TwoA } else { self.dice.pick(&[Kind::OneB, Kind::TwoA]) };
         let quorum = self.certify(seat, Statement { kind, ballot, height: tip.draft.height, block: tip.hash() })?;
-        self.coverage.reach(Path::Gluttony);
+        self.coverage.reach(Path::Exhaustion);
         self.send_to_group(seat, EVERYONE, &Message::Quorum(quorum));
         Some(())
     }
 
     fn rush_through_rounds(&mut self, seat: Seat) -> Option<()> {
         let first = self.rogue_ballot(seat).filter(|ballot| !ballot.is_joint())?;
-        for step in 0..self.dice.pick(&[0, 0, 0, TICKETS_PER_COURSE]) {
+        for step in 0..self.dice.pick(&[0, 0, 0, TIMEOUT_CERTIFICATES_PER_COURSE]) {
             let ballot = Ballot { round: first.round.saturating_add(step), ..first.clone() };
-            let ticket = self.certify(seat, Statement { kind: Kind::Wish, ballot, height: 0, block: Hash::ZERO })?;
-            self.send_to_group(seat, EVERYONE, &Message::Quorum(ticket));
+            let timeout_certificate =
+                self.certify(seat, Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO })?;
+            self.send_to_group(seat, EVERYONE, &Message::Quorum(timeout_certificate));
         }
         Some(())
     }
@@ -140,8 +142,9 @@ impl World {
     pub fn overfeed(&mut self, seat: Seat, original: &Proposal) -> Option<()> {
         let header = &original.block.header;
         // Twins relay each other's large blocks, and following those with more would never end.
-        self.feast
-            .filter(|feast| feast.partition == seat.partition && !self.plot.forks.contains_key(&header.hash()))?;
+        self.exhaustion.filter(|exhaustion| {
+            exhaustion.partition == seat.partition && !self.plot.forks.contains_key(&header.hash())
+        })?;
         self.dice.percent(30).then_some(())?;
         for block in self.cook(seat, &original.ballot.sets, header.hash(), &header.draft)? {
             let proposal = self.signed(seat, original, Block::clone(&block));
@@ -164,7 +167,7 @@ impl World {
         };
         let headers = self.rehearse_line(seat, draft, &entries, COURSE_BLOCKS)?.into_iter();
         let blocks: Vec<_> = headers.map(|header| Arc::new(Block { header, entries: entries.clone() })).collect();
-        self.feast.as_mut()?.served += (COURSE_BLOCKS * entries[1].size()) as u64;
+        self.exhaustion.as_mut()?.served += (COURSE_BLOCKS * entries[1].size()) as u64;
         self.plot.forks.extend(blocks.iter().map(|block| (block.header.hash(), block.clone())));
         Some(blocks)
     }
@@ -181,20 +184,20 @@ impl World {
         Some(Entry::Handover(Arc::new(Handover { set: Arc::new(set), header, decision })))
     }
 
-    /// P6: no correct replica holds more than a fixed multiple of the allowance, in memory or in its log.
+    /// P6: no correct replica holds more than a fixed multiple of the quota, in memory or in its log.
     pub fn check_holdings(&self) -> Verdict {
-        let Some(Feast { partition, .. }) = self.feast else { return Ok(()) };
-        let (ledgers, allowance) = (self.network.ledgers_of(partition).len() as u64, self.timing.allowance);
+        let Some(Exhaustion { partition, .. }) = self.exhaustion else { return Ok(()) };
+        let (ledgers, quota_bytes) = (self.network.ledgers_of(partition).len() as u64, self.timing.quota_bytes);
         for process in self.processes.iter().filter(|process| process.adversary.is_none()) {
             let Some(host) = process.hosts.get(&partition) else { continue };
             let blocks = self.chains.blocks.keys().filter_map(|hash| host.replica.block(hash));
             let held = blocks.flat_map(|block| &block.entries).map(Entry::size).sum::<usize>() as u64;
             let name = &process.name;
-            ensure!(held <= MEMORY_MAX(ledgers) * allowance, "P6: {name} holds {held} bytes of blocks in memory");
+            ensure!(held <= MEMORY_MAX(ledgers) * quota_bytes, "P6: {name} holds {held} bytes of blocks in memory");
             let copy = Arc::new(process.disks[usize::from(partition)].copy());
             let mut log = Store::open_in(copy, Durability::Lazy).map_err(|error| error.to_string())?;
             let logged: usize = log.recovered().into_iter().filter_map(|at| log.read(at)).map(|r| r.len()).sum();
-            ensure!(logged as u64 <= LOG_MAX(ledgers) * allowance, "P6: {name} has {logged} bytes in its log");
+            ensure!(logged as u64 <= LOG_MAX(ledgers) * quota_bytes, "P6: {name} has {logged} bytes in its log");
         }
         Ok(())
     }

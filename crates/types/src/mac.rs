@@ -12,27 +12,27 @@ use crate::{Hash, Identity, Scheme, Secret};
 /// One sender's code on a digest, or the exclusive or of several senders' for the same recipient. Forging such a sum
 /// is as hard as forging one of its parts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Seal(pub u128);
+pub struct Mac(pub u128);
 
-impl BitXor for Seal {
-    type Output = Seal;
+impl BitXor for Mac {
+    type Output = Mac;
 
-    fn bitxor(self, other: Seal) -> Seal {
-        Seal(self.0 ^ other.0)
+    fn bitxor(self, other: Mac) -> Mac {
+        Mac(self.0 ^ other.0)
     }
 }
 
 /// The keys that one validator shares with one peer, for each direction.
 #[derive(Clone)]
-pub struct SealKeys {
+pub struct MacKeys {
     outgoing: Hash,
     incoming: Hash,
 }
 
-impl SealKeys {
+impl MacKeys {
     /// Agrees on keys by X25519 between the two identities, with no message. Fails if the peer's is no curve point,
     /// or one for which anybody could work the keys out.
-    pub fn new(scheme: Scheme, secret: &Secret, peer: &Identity) -> Option<SealKeys> {
+    pub fn new(scheme: Scheme, secret: &Secret, peer: &Identity) -> Option<MacKeys> {
         let shared = match scheme {
             Scheme::Bls => {
                 // An Ed25519 key's scalar is the first half of the SHA-512 of its seed, clamped.
@@ -44,21 +44,21 @@ impl SealKeys {
             Scheme::Simulated => [0; 32],
         };
         let key = |from: &Identity, to: &Identity| Hash::of("chimera/1/seal", &(shared, from, to));
-        Some(SealKeys { outgoing: key(&secret.identity(), peer), incoming: key(peer, &secret.identity()) })
+        Some(MacKeys { outgoing: key(&secret.identity(), peer), incoming: key(peer, &secret.identity()) })
     }
 
-    /// This validator's seal for the peer.
-    pub fn make(&self, digest: &Hash) -> Seal {
-        seal(&self.outgoing, digest)
+    /// This validator's MAC for the peer.
+    pub fn make(&self, digest: &Hash) -> Mac {
+        mac(&self.outgoing, digest)
     }
 
-    /// What the peer's seal for this validator must be.
-    pub fn expect(&self, digest: &Hash) -> Seal {
-        seal(&self.incoming, digest)
+    /// What the peer's MAC for this validator must be.
+    pub fn expect(&self, digest: &Hash) -> Mac {
+        mac(&self.incoming, digest)
     }
 }
 
-fn seal(key: &Hash, digest: &Hash) -> Seal {
+fn mac(key: &Hash, digest: &Hash) -> Mac {
     let code = blake3::keyed_hash(&key.0, &digest.0);
-    Seal(u128::from_le_bytes(std::array::from_fn(|i| code.as_bytes()[i])))
+    Mac(u128::from_le_bytes(std::array::from_fn(|i| code.as_bytes()[i])))
 }

@@ -1,8 +1,8 @@
 //! Carries transfers, handovers and evidence between one validator's partitions. It is pure, like the replicas.
 //!
-//! Each partition has a courier. The driver shows it every output, calls [`Courier::turn`] after every tick, and gives
-//! each parcel that this returns to [`Courier::accept`] of the partition named with it. Nothing is stored: after a
-//! restart the couriers derive the same parcels from the replicas' state.
+//! Each partition has a relayer. The driver shows it every output, calls [`Relayer::turn`] after every tick, and gives
+//! each parcel that this returns to [`Relayer::accept`] of the partition named with it. Nothing is stored: after a
+//! restart the relayers derive the same parcels from the replicas' state.
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
@@ -72,7 +72,7 @@ struct Exported {
     due_at: Option<Duration>,
 }
 
-pub struct Courier {
+pub struct Relayer {
     validator: Identity,
     exported: BTreeMap<LedgerId, Exported>,
     /// The base chain's last set that its other partitions were told of, and how many the network had then.
@@ -90,9 +90,9 @@ pub struct Courier {
     sealing: BTreeMap<LedgerId, (Export, Option<u64>)>,
 }
 
-impl Courier {
-    pub fn new(validator: Identity) -> Courier {
-        Courier {
+impl Relayer {
+    pub fn new(validator: Identity) -> Relayer {
+        Relayer {
             validator,
             exported: BTreeMap::new(),
             announced: None,
