@@ -57,6 +57,8 @@ then 14 of 1,200. The causes, in the order in which they were found:
     only after the storm, the seed's operations are answered in 6 s.
 13. Seed 8103111: half of a newcomer's peers were silent, each cost a piece one second, and by then the snapshot had been replaced. A peer that has delivered now takes over the
     last pieces from the others, which repeats at most about eight. Switched on in mid-stall, that ended it in under 2 s.
+14. Seed 8310088: a validator lost a piece of a snapshot whose quorum only it had seen, and its one peer had dropped that snapshot for a later one. It refused the peer's older
+    certified snapshot for ever, because it was repairing a newer. It now takes an older one that is offered in place of blocks.
 
 One failure had nothing to do with disks. A restarted validator starts a new read every 500 ms, only a *repeated* round went to more than the
 nearest quorum, and so one validator with false heights kept it from ever becoming ready.

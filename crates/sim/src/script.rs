@@ -270,6 +270,8 @@ impl World {
         let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
         let promised = |order: &Order| {
             let own = order.author.operator().filter(|_| !matches!(order.operation, Operation::Revoke(_)));
+            // A move that was rightly put off needs a verdict, which a Byzantine partner may never give.
+            let own = own.filter(|_| !order.is_unsettled);
             own.map_or(sound.contains(&order.partition), |ledger| rogue != Some(ledger))
         };
         self.demand("every operation is answered", |world| world.all_answered(promised))?;

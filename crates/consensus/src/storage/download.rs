@@ -44,9 +44,11 @@ impl<D: Disk> Storage<D> {
         let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
         let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
         let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
-        let (newer, tree) = (self.snapshots.downloading().is_none_or(|old| old.height() < height), around.chain.tree());
+        // Nobody may have what this disk's own snapshot lacks, if no peer has seen its quorum. An older one then serves too.
+        let replaces = |old: &Certified| old.height() < height || (for_blocks && old.height() > height);
+        let (is_wanted, tree) = (self.snapshots.downloading().is_none_or(replaces), around.chain.tree());
         self.wanted_pieces.on_refusal(&from, cx.now.monotonic);
-        if !asked || !newer || guide.is_some() != cx.mirrors || manifest.statement() != quorum.statement {
+        if !asked || !is_wanted || guide.is_some() != cx.mirrors || manifest.statement() != quorum.statement {
             return Ok(false);
         }
         if !self.would_install(tree, &manifest) {
