@@ -62,10 +62,11 @@ impl Router {
         party.map(|party| &party.gates).ok_or_else(|| self.not_ready(partition))
     }
 
-    /// The ledger's partitions, besides `own`, that are ready for its business.
-    pub fn ready_peers(&self, own: PartitionId, ledger: LedgerId) -> Vec<PartitionId> {
-        let ready = self.routes.iter().filter(|(_, route)| route.is_ready(Some(ledger)));
-        ready.map(|(partition, _)| partition as PartitionId).filter(|&partition| partition != own).collect()
+    /// The ledger's partitions, besides `own`, that run here. Some may still be catching up.
+    pub fn running_peers(&self, own: PartitionId, ledger: LedgerId) -> Vec<PartitionId> {
+        let mut peers = self.running();
+        peers.retain(|&partition| partition != own && self.route(partition).parties.contains_key(&Some(ledger)));
+        peers
     }
 
     pub fn connected(&self) -> Connected {

@@ -93,7 +93,7 @@ struct Turn<'a> {
 }
 
 fn peers(router: &Router, own: PartitionId) -> impl Fn(LedgerId) -> Vec<PartitionId> {
-    move |ledger| router.ready_peers(own, ledger)
+    move |ledger| router.running_peers(own, ledger)
 }
 
 fn batch(batchers: &mut [Batcher], write: Box<Write>, context: &mut Context) {
