@@ -43,3 +43,12 @@ The simulator's first runs stalled base chains for good in 9 of 96 seeds. The or
 network has, so a replica that restarted after an addition named another leader than its peers. The tests on real processes had passed,
 since they restart all at once. Every replica now gets the network as it was when its own partition was added, so nothing in consensus can
 depend on later ones.
+
+A new channel was at first billed to its block at the largest size that an introduction may have, 512 KB. With the simulator's small quota, three of
+those put a ledger over it for good when the newcomer never settled anything, and its units could not come home. That was 6 of about 460 seeds. It is now
+billed at its real size.
+
+## Figures
+
+One run of a development build on a busy machine, with seven validators and 200 bundles a second: `ledger add` took 2.8 s and `partition add` 2.2 s.
+None of 2,800 bundles was missed, and the history was sound. Each second's p99 was 163 to 329 ms before, 176 to 357 during, and 146 to 226 after.
