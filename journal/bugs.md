@@ -115,6 +115,9 @@ long `wait_ms` was never asked for again after 10 s, and failed although its led
 In the next 100,000, a faulty solo leader fed large blocks to one heavy voter, which became thrifty alone. Correct leaders put a marker in their first block, so it
 refused all that followed, and a move home waited for its own turn to lead. After two failed rounds, vital entries now go first.
 
+A leader with a twin sent two heartbeats in turn, and one of them always made it seem that the missing proposals were on their way. A restarted validator that lacked
+seven blocks therefore never fetched them, and its ledger needed its vote (seed 8309376). A feed that gets no higher is now waited for only as long as an answer to a fetch.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

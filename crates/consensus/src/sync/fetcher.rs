@@ -39,6 +39,8 @@ pub(crate) struct Fetcher {
     target: Option<Hash>,
     /// The newest proposal that could be executed, and when.
     fed: Option<(Height, Duration)>,
+    /// The highest that this has been since blocks began to be missing, and since when.
+    highest_fed: Option<(Height, Duration)>,
     /// An answer didn't help, so what is missing may fork below the blocks that were executed.
     from_root: bool,
     /// The feeders that have been asked since nothing was last missing.
@@ -109,6 +111,7 @@ impl Fetcher {
     pub fn finish(&mut self) {
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
         self.tried.clear();
+        self.highest_fed = None;
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -125,10 +128,19 @@ impl Fetcher {
         if let Some(peer) = self.asked.filter(|peer| !self.was_silent && detector.is_silent(cx, peer)) {
             self.give_up_on(&peer);
         }
+        let awaits_feed = self.awaits_feed(cx, detector, wanted);
+        now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay()) && !awaits_feed
+    }
+
+    /// Whether proposals will probably bring these blocks. A faulty leader can keep promising or repeating some, so a
+    /// feed that gets no higher is waited for only as long as an answer would be.
+    fn awaits_feed(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
+        let (Some((fed, at)), now) = (self.fed, cx.now.monotonic) else { return false };
+        self.highest_fed.take_if(|(highest, _)| fed > *highest);
+        let (_, since) = *self.highest_fed.get_or_insert((fed, now));
         let lag = if detector.expects_queues(cx) { crate::WINDOW / 2 } else { FEED_LAG_MAX };
-        let soon = |fed: Height| wanted.iter().all(|(height, _)| (fed + 1..=fed + lag).contains(height));
-        now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay())
-            && !self.fed.is_some_and(|(fed, at)| now < at + FEED_PATIENCE && soon(fed))
+        now < (at + FEED_PATIENCE).min(since + answer_timeout(cx, detector))
+            && wanted.iter().all(|(height, _)| (fed + 1..=fed + lag).contains(height))
     }
 
     /// Keeps to one block while that gets anywhere. Otherwise it draws one, often some ledger's highest decision, so
@@ -184,7 +196,7 @@ impl Fetcher {
         let above = self.cursor.max(if feeder == Some(peer) { recent } else { executed.unwrap_or(question.root) });
         self.was_silent = detector.is_silent(cx, &peer);
         (self.asked, self.target) = (Some(peer), Some(question.target));
-        self.next_at = Some(cx.now.monotonic + FETCH_TIMEOUT + 2 * (detector.margin(cx) - MARGIN_MIN));
+        self.next_at = Some(cx.now.monotonic + answer_timeout(cx, detector));
         // The answer may be large, so a probe shows sooner that none will come.
         detector.probe(cx, outbox, [peer]);
         outbox.send([peer], Message::Fetch { above, block: question.missing });
@@ -203,6 +215,10 @@ impl Fetcher {
             self.next_at = Some(self.next_at.map_or(now, |at| at.min(now + RETRY_DELAY)));
         }
     }
+}
+
+fn answer_timeout(cx: &Context, detector: &FailureDetector) -> Duration {
+    FETCH_TIMEOUT + 2 * (detector.margin(cx) - MARGIN_MIN)
 }
 
 #[cfg(test)]
@@ -230,6 +246,21 @@ mod tests {
         let aims: Vec<_> = (0..2_000).map(|_| fetcher.aim(&wanted, &[Some(wanted[19].1)], &holes).block).collect();
         let counts: Vec<_> = wanted.iter().map(|(_, hash)| aims.iter().filter(|aim| *aim == hash).count()).collect();
         assert!(counts[0] > 400 && counts[19] > 600 && !counts.contains(&0), "{counts:?}");
+    }
+
+    #[test]
+    fn only_a_feed_that_gets_higher_puts_off_fetching() {
+        let first_due = |heights: fn(Height) -> Height| {
+            let (mut fetcher, mut cx, detector) = (Fetcher::default(), context(0), FailureDetector::default());
+            (0..60).find(|&beat| {
+                cx.now.monotonic += FETCH_TIMEOUT / 15;
+                fetcher.on_fed(heights(beat), cx.now.monotonic);
+                fetcher.is_due(&cx, &detector, &[(16, Hash([1; 32]))])
+            })
+        };
+        assert_eq!(first_due(|beat| beat / 5), None);
+        assert_eq!(first_due(|_| 9), Some(15));
+        assert_eq!(first_due(|beat| 9 - beat % 2), Some(15));
     }
 
     #[test]
