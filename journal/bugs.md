@@ -118,6 +118,9 @@ refused all that followed, and a move home waited for its own turn to lead. Afte
 A leader with a twin sent two heartbeats in turn, and one of them always made it seem that the missing proposals were on their way. A restarted validator that lacked
 seven blocks therefore never fetched them, and its ledger needed its vote (seed 8309376). A feed that gets no higher is now waited for only as long as an answer to a fetch.
 
+A gateway blamed a validator for missing outcomes only if the block was under 1.5 s old by its own clock. One whose clock was 4.5 s ahead of the leader's kept a source
+that sent none, and answered nothing (seed 8311546). A proposal must now have its outcomes at any age.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

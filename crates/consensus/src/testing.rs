@@ -1,6 +1,7 @@
 //! What the modules' unit tests share: two ledgers of four validators, and blocks that nobody executes.
 
 mod modules;
+mod withholder;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use chimera_types::*;
 
 pub(crate) use self::modules::Modules;
+pub(crate) use self::withholder::Withholder;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::safety::certs::Verified;
@@ -147,6 +149,7 @@ pub fn context(index: u8) -> Context {
 pub struct Stub {
     pub era: u8,
     pub screenings: usize,
+    pub withholder: Option<Withholder>,
 }
 
 impl Stub {
@@ -181,6 +184,10 @@ impl Application for Stub {
 
     fn due_ms(&self) -> Option<u64> {
         None
+    }
+
+    fn views(&mut self) -> Option<&mut dyn Views> {
+        self.withholder.as_mut().map(|withholder| withholder as _)
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -253,7 +253,9 @@ impl Executor {
         let header = &whole.block.header;
         let applied = around.chain.tree().check_shape(&header.draft, &[]).and_then(|()| {
             let applied = around.app.views().ok_or("the application takes no extracts")?.apply(header, extract)?;
-            let is_recent = around.cx.now.wall_ms < header.draft.time_ms.saturating_add(OUTCOMES_KEPT_MS);
+            // Whoever passes on a proposal still has it in its tree, with its outcomes, whatever the clocks say.
+            let is_recent =
+                whole.is_proposed || around.cx.now.wall_ms < header.draft.time_ms.saturating_add(OUTCOMES_KEPT_MS);
             if !applied.has_outcomes && is_recent && applied.entries.iter().any(|e| around.mempool.contains(e)) {
                 around.app.discard(&whole.hash);
                 return Err(WITHHELD.into());

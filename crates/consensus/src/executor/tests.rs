@@ -4,7 +4,8 @@ use chimera_types::Statement;
 
 use super::*;
 use crate::Message;
-use crate::testing::{Forest, Modules, one_b, peer, verified};
+use crate::facts::facts;
+use crate::testing::{Forest, Modules, Stub, Withholder, one_b, peer, verified};
 
 /// A replica that has nothing, and two blocks of which a quorum of each ledger has cast this `kind` of vote on the second.
 fn behind(kind: Kind) -> (Modules, [Whole; 2]) {
@@ -39,4 +40,22 @@ fn a_block_that_fails_is_given_up_and_shows_the_state_wrong_only_if_every_ledger
         assert_eq!(modules.executor.reach(&mut surroundings!(modules), wanted), Err(failure));
         assert!(modules.executor.wanted(&surroundings!(modules)).is_empty());
     }
+}
+
+#[test]
+fn a_proposal_without_outcomes_is_blamed_on_its_sender_however_old_the_clock_makes_it() {
+    let (mut modules, [Whole { block, .. }, _]) = behind(Kind::TwoA);
+    let (routes, patience) = (facts!(modules).routes(), Duration::ZERO);
+    let Modules { mempool, cx, outbox, app, chain, .. } = &mut modules;
+    let around = &mut crate::mempool::Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience };
+    let entry = mempool.submit(around, Stub::batch(1, 0, 100, 0)).unwrap();
+    (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(entry)), true);
+    modules.cx.now.wall_ms = block.header.draft.time_ms + 4_500;
+
+    let extract = Block { header: block.header.clone(), entries: vec![Entry::Extract(Default::default())] };
+    let fetched = Whole::check(&modules.cx, extract.into(), Some(peer(1))).unwrap();
+    let proposed = Whole { is_proposed: true, ..fetched.clone() };
+    let mut execute = |whole| modules.executor.execute(&mut surroundings!(modules), whole, false);
+    assert_eq!(execute(proposed), Err(Failure::BadExtract(peer(1), WITHHELD.into())));
+    assert_eq!(execute(fetched), Ok(()));
 }
