@@ -142,6 +142,7 @@ fixed 192 seeds.
 | Seeds 0 to 299 reach every path. | A merge was dropped in about one run of 120, so any change had a 1 in 12 chance of failing the test. | Themes; see above. |
 | Each operation's signer is valid when it runs. | A batch is authorized as a whole, and may rotate its own key away. | Each batch's signer. |
 | A read knows a key until a committed block may have pruned it. | A read already misses what an undecided block has pruned, which is also after the week. | Until the replica's clock says that it may be pruned. |
+| A gateway's feeds equal a validator's until bookings are pruned. | An undecided block that had pruned only an operator's keys made one of them refuse the cursor (seed 8313162). | That one may refuse it, for as long as it has an undecided block. |
 | No correct validator's votes are evidence. | One on an old disk, in a wholly Byzantine ledger, wasn't excused as it is in a sound one. | It is. |
 | A rollback is within the bound if it is so in the sets in force. | An old disk goes back to a retired set. In 5 of 60,000 runs that validator alone was the set's quorum, so it asked nobody and answered from the past. | No rollback that makes the faulty a whole quorum of any past set. |
 | A saboteur that ignores its false sets answers every status. | It and a correct peer then answered each other at the speed of the network, and the run hit its limit of events. | It drops three statuses in ten. A correct replica still answers each status that it gets; the node's rations bound that. |

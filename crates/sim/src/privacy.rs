@@ -107,8 +107,14 @@ impl World {
                 && let Some(validator) = validator
             {
                 let right = validator.app().feed(audience, FeedCursor::default(), 1_000);
+                // An operator's keys are pruned apart from the bookings, and that too shows before it is decided.
+                let prunes_early = match (page.is_cursor_pruned, right.is_cursor_pruned) {
+                    (true, false) => self.has_undecided_block(own, seat.partition),
+                    (false, true) => self.has_undecided_block(validator, seat.partition),
+                    _ => false,
+                };
                 ensure!(
-                    (&page.changes, &page.moves) == (&right.changes, &right.moves),
+                    prunes_early || (&page.changes, &page.moves) == (&right.changes, &right.moves),
                     "{seat:?} shows {author:?} {page:?} for {right:?}"
                 );
                 compared |= !page.changes.is_empty();
@@ -118,6 +124,16 @@ impl World {
             self.coverage.reach(Path::FeedMirrored);
         }
         Ok(())
+    }
+
+    fn has_undecided_block(&self, replica: &Replica, partition: PartitionId) -> bool {
+        let is_undecided = |block: &Arc<Block>| {
+            self.network
+                .ledgers_of(partition)
+                .iter()
+                .any(|&ledger| block.header.draft.height > replica.decided(ledger).0)
+        };
+        self.chains.blocks.keys().filter_map(|hash| replica.block(hash)).any(is_undecided)
     }
 
     /// A gateway lacks others' holds, and must still show their units as a validator does once they are overdue.
