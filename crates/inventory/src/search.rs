@@ -14,7 +14,7 @@ use crate::taking::{Offer, Refused, named, offers, take_option, telling, want_of
 
 /// A search may take this many times the work of trying each of the bundle's options once.
 const BUDGET_FACTOR: u64 = 16;
-const BUDGET_MIN: u64 = 256;
+const BUDGET_MIN: u64 = 1_024;
 const BUDGET_MAX: u64 = 40_000;
 
 /// Legs, as bits.
