@@ -30,7 +30,8 @@ impl<D: Disk> Storage<D> {
     ) -> Result<bool, String> {
         let (cx, height) = (around.cx, manifest.header.draft.height);
         // Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
-        if self.archive.take_answer(&from)
+        let for_repair = self.archive.take_answer(&from);
+        if for_repair
             && height > self.snapshots.certified_height()
             && self.archive.knows(&manifest.header.hash())
             && manifest.statement() == quorum.statement
@@ -40,6 +41,8 @@ impl<D: Disk> Storage<D> {
         {
             self.certify(around, Certified { manifest, quorum });
             return Ok(false);
+        } else if for_repair {
+            around.fetcher.pass_over(from);
         }
         let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
         let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);

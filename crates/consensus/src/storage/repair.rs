@@ -51,6 +51,8 @@ impl<D: Disk> Storage<D> {
     pub fn advance_repair(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
         if self.archive.is_repair_due(now) {
+            // Otherwise one that never answers would be the last worth asking, and so the only one.
+            self.archive.take_unanswered().into_iter().for_each(|peer| around.fetcher.pass_over(peer));
             let peer = around.fetcher.next_peer(around.cx, around.detector);
             self.ask_for_lost_blocks(around, peer);
         }

@@ -171,8 +171,14 @@ impl Archive {
 
     /// The question that brings the lowest lost block, and those that follow it.
     pub fn ask(&mut self, peer: Identity, now: Duration) -> Option<Message> {
+        let lowest = *self.lost.values().min()?;
         (self.asked, self.ask_at) = (Some(peer), now + REPAIR_TIMEOUT);
-        self.lost.values().min().map(|lowest| Message::Fetch { above: lowest - 1, block: None })
+        Some(Message::Fetch { above: lowest - 1, block: None })
+    }
+
+    /// The peer that was asked last, if it hasn't answered.
+    pub fn take_unanswered(&mut self) -> Option<Identity> {
+        self.asked.take()
     }
 
     /// Whether this is the answer that was asked for. It counts only once.
@@ -204,6 +210,17 @@ mod tests {
         archive.add_block(7, Hash::of("block", &7u64), 100);
         assert_eq!((archive.lost_blocks(), archive.floor()), (0, 0));
         assert!(archive.positions_above(5).eq([60, 75, 100, 80, 85, 90, 95]));
+    }
+
+    #[test]
+    fn only_a_peer_that_was_asked_and_kept_silent_counts_as_unanswered() {
+        let (mut archive, peer) = (archive(), Identity([1; 32]));
+        assert_eq!((archive.ask(peer, Duration::ZERO), archive.take_unanswered()), (None, None));
+        archive.lose(&(65..75), 3);
+        archive.ask(peer, Duration::ZERO);
+        assert_eq!(archive.take_unanswered(), Some(peer));
+        archive.ask(peer, REPAIR_TIMEOUT);
+        assert!(archive.take_answer(&peer) && archive.take_unanswered().is_none());
     }
 
     #[test]
