@@ -256,13 +256,29 @@ impl World {
 
     /// Every disk is scrubbed and repaired, and can then bring its replica back with no help and no complaint.
     pub fn await_whole_disks(&mut self, seats: &[Seat]) -> Verdict {
-        let mut goals = Vec::new();
-        for &seat in seats {
+        let goals: Vec<_> = seats.iter().map(|&seat| (seat, self.host(seat).replica.status().committed)).collect();
+        let mut unscrubbed = seats.to_vec();
+        // A gateway that starts one partition afresh restarts the others, which forget what their scrubs had just found.
+        for _ in 0..self.network.partitions().count() {
+            let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
+            self.scrub_and_await_repairs(&unscrubbed, seats)?;
+            unscrubbed.retain(|seat| {
+                let process = &self.processes[seat.process];
+                process.validator.is_none() && process.life != lives[seat.process]
+            });
+            if unscrubbed.is_empty() {
+                break;
+            }
+        }
+        goals.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))
+    }
+
+    fn scrub_and_await_repairs(&mut self, unscrubbed: &[Seat], seats: &[Seat]) -> Verdict {
+        for &seat in unscrubbed {
             let replica = &mut self.host(seat).replica;
             // The pass that is under way, and a whole one.
             (0..2)
                 .for_each(|_| std::iter::from_fn(|| replica.disk_mut().next_scrub()).for_each(|scrub| _ = scrub.run()));
-            goals.push((seat, replica.status().committed));
         }
         self.run_for(SECOND)?;
         self.demand("damage is repaired", |world| {
@@ -272,8 +288,7 @@ impl World {
             }
             Ok(())
         })?;
-        self.run_for(SECOND)?;
-        goals.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))
+        self.run_for(SECOND)
     }
 
     fn check_disk_alone(&self, seat: Seat, goal: Height) -> Verdict {
