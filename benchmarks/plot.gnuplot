@@ -1,6 +1,6 @@
-# gnuplot benchmarks/plot.gnuplot, from the repository's root, draws docs/performance.png.
+# gnuplot benchmarks/plot.gnuplot, from the repository's root, draws journal/figures-of-0.1.0.png.
 set terminal pngcairo size 820,440 font "sans,11"
-set output "docs/performance.png"
+set output "journal/figures-of-0.1.0.png"
 set datafile separator ","
 set title "holiday on tessera: 145 validators on one 32-core machine"
 set xlabel "Bookings a second"
