@@ -130,3 +130,17 @@ were stopped before they had written a history. The other 22 histories passed.
 
 Half of the machines were over 70% busy, which is where their tunnels saturate. By arithmetic, each took about 26,000 packets of blocks a second, where an MTU of 60,000 had made that a few
 thousand. Leaders were then called silent, and some links fell back on TCP. A lower rate, or more machines, was not tried.
+
+## Where it ended
+
+[Performance](../docs/performance.md) has the last series, of bf03260 on two sets of machines at once. Between 64e646b and that commit, `rush` went from a p99 of 408 to 474 down to 335 to 338.
+Those runs were on different machines, so the gain can't be divided. Its likely cause is that a snapshot's block no longer stalls for 35 to 51 ms when many holds are open.
+
+A random third of the machines, with the leader's among them, had cost 3,203 at p99.9 on 64e646b, because the successor was called silent too. The same set cost 1,089 after that was mended.
+
+Two switches were tried for `rush`, in single runs beside 455 and 487 at p99. A wide tree for large blocks too gave 414, and 474 with the allocator's purging off. With a quarter of the pause for a queue as well, it gave 408. That is within the noise, so neither was kept.
+
+One more run with 1% loss is missing from the table of faults. Its cut was timed wrongly and came after the load, and a generator was stopped before it had reported. The probe wasn't run at that loss on these machines, nor with none.
+
+A repair was timed there too, with no added loss. A heavy voter was killed and restarted in the middle of 20 s, in turn with and without a zeroed page in each old log file and in each partition's largest piece.
+The scrub ran in both. The p99 was 363, 316 and 313 without the damage, and 324, 327 and 308 with it, so the medians differ by 2.5%.

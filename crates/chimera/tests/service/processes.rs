@@ -79,6 +79,16 @@ fn idle_connections_take_neither_the_files_nor_the_room_for_health() {
 }
 
 #[test]
+fn a_connection_that_is_idle_for_over_a_load_balancers_minute_still_serves() {
+    let site = Site::up(&["a"]);
+    let mut client = site.connect(GATEWAY).unwrap();
+    write!(client, "{}\r\n", site.head("GET", "/v1/me")).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(62));
+    write!(client, "{}connection: close\r\n\r\n", site.head("GET", "/healthz")).unwrap();
+    assert_eq!(std::io::read_to_string(client).unwrap().matches("HTTP/1.1 200").count(), 2);
+}
+
+#[test]
 fn a_failed_write_ends_the_process_with_a_code_that_the_units_do_not_restart() {
     let mut site = Site::up(&["a"]);
     std::fs::write(site.trouble("a", "failing-disk"), "").unwrap();
