@@ -30,6 +30,8 @@ pub struct Booking {
     pub lapsed: BTreeSet<LedgerId>,
     /// Those of its units that such a ledger has moved or withdrawn.
     resold: Vec<Unit>,
+    /// The lowest solo block in which it must have lapsed. A later joint block ends it, even if its time is earlier.
+    ends_above: Option<Height>,
 }
 
 #[derive(Default)]
@@ -92,12 +94,16 @@ impl Books {
         units.filter(|(_, last)| **last > height).map(|((_, unit), _)| unit.2).collect()
     }
 
-    fn let_holds_lapse(&mut self, ledger: LedgerId, solo: &Draft) {
+    /// Holds with a unit that is `in_doubt` may be passed over.
+    fn let_holds_lapse(&mut self, ledger: LedgerId, solo: &Draft, in_doubt: &BTreeSet<Unit>) {
         for booking in self.bookings.values_mut().filter(|booking| booking.partition == solo.partition) {
             if booking.expires_ms.is_some_and(|at| at + LAPSE_WAIT_MS <= solo.time_ms) {
                 booking.lapsed.insert(ledger);
                 let own = booking.units.iter().filter(|unit| unit.0 == ledger);
                 self.lapsed.extend(own.map(|&unit| ((solo.partition, unit), solo.height)));
+                if booking.units.iter().all(|unit| !in_doubt.contains(unit)) {
+                    booking.ends_above = Some(booking.ends_above.unwrap_or(solo.height).min(solo.height));
+                }
             }
         }
     }
@@ -146,14 +152,17 @@ impl World {
         let (block, leaves, signers) = (known.block.clone(), known.leaves.clone(), known.signers.clone());
         let (draft, held_before) = (&block.header.draft, self.books.bookings.len());
         if committed && !draft.is_merge() {
-            let is_due =
-                |b: &Booking| b.partition == draft.partition && b.expires_ms.is_some_and(|at| at <= draft.time_ms);
+            let has_lapsed = |b: &Booking| b.ends_above.is_some_and(|solo| solo < draft.height);
+            let is_due = |b: &Booking| {
+                b.partition == draft.partition && b.expires_ms.is_some_and(|at| at <= draft.time_ms || has_lapsed(b))
+            };
             let due: Vec<_> =
                 self.books.bookings.iter().filter(|(_, b)| is_due(b)).map(|(key, _)| key.clone()).collect();
             due.iter().for_each(|key| self.books.end(key));
         }
         if draft.links.len() < self.network.ledgers_of(draft.partition).len() {
-            self.books.let_holds_lapse(ledger, draft);
+            let in_doubt = self.held_without_verdict(draft);
+            self.books.let_holds_lapse(ledger, draft, &in_doubt);
         }
         let expired = self.books.bookings.len() < held_before;
         if expired {
@@ -202,6 +211,38 @@ impl World {
             self.books.history.insert((draft.partition, draft.height), booked);
         }
         Ok(())
+    }
+
+    /// The units of the holds that a solo block's unsettled joint blocks have made, changed or ended, or may have.
+    fn held_without_verdict(&self, solo: &Draft) -> BTreeSet<Unit> {
+        let ledger = solo.links[0].set.ledger;
+        let parent = |draft: &Draft| self.chains.blocks.get(&draft.link(ledger)?.parent);
+        let chain = std::iter::successors(parent(solo), |known| parent(&known.block.header.draft));
+        let unsettled = chain.take_while(|known| known.block.header.draft.height > solo.settled);
+        let (mut keys, mut time_ms) = (BTreeSet::new(), 0);
+        for known in unsettled {
+            let draft = &known.block.header.draft;
+            if draft.links.len() == 1 || draft.is_merge() {
+                continue;
+            }
+            time_ms = time_ms.max(draft.time_ms);
+            for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
+                keys.extend(match self.clients.operation(&leaf.key.to_string()) {
+                    Some(Operation::Book(book)) => book.replaces.clone(),
+                    Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
+                    Some(Operation::Revoke(revoke)) => revoke.booking.clone(),
+                    _ => None,
+                });
+                keys.insert(leaf.key.to_string());
+            }
+        }
+        let is_touched = |(key, hold): &(&String, &Booking)| {
+            keys.contains(*key)
+                || hold.original.as_ref().is_some_and(|original| keys.contains(original))
+                || hold.expires_ms.is_some_and(|at| at <= time_ms)
+                || self.books.outcomes(key).last().is_some_and(|leaf| leaf.height.0 > solo.settled)
+        };
+        self.books.bookings.iter().filter(is_touched).flat_map(|(_, hold)| hold.units.iter().copied()).collect()
     }
 
     /// A key is kept until a week after both its outcome and the retirement of its pools. An amendment has the pools
@@ -361,7 +402,16 @@ impl World {
         let author = leaf.author.clone();
         self.books.bookings.insert(
             key.clone(),
-            Booking { partition, author, units, expires_ms, original, lapsed: BTreeSet::new(), resold: Vec::new() },
+            Booking {
+                partition,
+                author,
+                units,
+                expires_ms,
+                original,
+                lapsed: BTreeSet::new(),
+                resold: Vec::new(),
+                ends_above: None,
+            },
         );
         self.check_caps(book, &leaf.author, draft)?;
         Ok(Some(path))

@@ -26,3 +26,11 @@ fn a_ledger_joins_and_the_others_keep_their_promises_even_if_it_is_byzantine() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::PartnerForked) + survey.coverage.count(Path::RivalSets) > 0);
 }
+
+/// Both of a solo ledger's clocks jump ahead, so a hold lapses, and the merge's child has a time before its deadline.
+#[test]
+fn a_hold_that_lapsed_by_fast_clocks_ends_on_every_ledger() {
+    let survey = survey(8_468_232..8_468_233, 1, |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
