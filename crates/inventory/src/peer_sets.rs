@@ -78,6 +78,8 @@ impl Channel {
 pub struct Page<'a> {
     ledger: LedgerId,
     source: &'a Sets,
+    /// What the channel has before them.
+    known: Arc<Sets>,
     /// What the channel will have after them, of the ledgers whose lines it shares with the source.
     reached: Vec<SetId>,
     pub handovers: Vec<PeerHandover>,
@@ -88,7 +90,8 @@ impl<'a> Page<'a> {
         // A partner that signed two sets under one number may have shown the channel the other.
         let mut start = channel.peer_sets.latest_ids();
         start.retain(|id| id.ledger == ledger || !source.disputes(&channel.peer_sets, id.ledger));
-        let mut page = Page { ledger, source, reached: start.clone(), handovers: Vec::new() };
+        let known = channel.peer_sets.clone();
+        let mut page = Page { ledger, source, known, reached: start.clone(), handovers: Vec::new() };
         loop {
             let next = |at: usize| {
                 let id = Some(page.reached[at].next()).filter(|id| id.epoch - start[at].epoch <= PAGE)?;
@@ -123,6 +126,9 @@ impl<'a> Page<'a> {
             last.ledger == id.ledger
                 && last.epoch.checked_sub(id.epoch).is_some_and(|age| age < STEPS_KEPT as Epoch / 2)
         };
-        self.source.enclose(quorum, |id| id.ledger != signer && !self.reached.iter().any(|last| is_kept(id, last)));
+        // A channel that began with an introduction never had the sets before that, however recent they are.
+        let was_skipped = |id: SetId| self.known.has_reached(id) && self.known.get(id).is_none();
+        let may_lack = |id: SetId| was_skipped(id) || !self.reached.iter().any(|last| is_kept(id, last));
+        self.source.enclose(quorum, |id| id.ledger != signer && may_lack(id));
     }
 }

@@ -34,3 +34,9 @@ fn a_hold_that_lapsed_by_fast_clocks_ends_on_every_ledger() {
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+/// Two added partitions are introduced, and then a handover cites a set from just before the introduction.
+#[test]
+fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() {
+    run(4_303_460_082, false).unwrap();
+}
