@@ -17,6 +17,8 @@ const PROPOSALS_MAX: Height = WINDOW / 2 + 8;
 const BYTES_PER_MS: i64 = 1_000;
 const COPIES_EARNED: i64 = 2;
 const BUDGET_MAX: i64 = 6 << 20;
+/// Proposals that are still asked for this long after they were sent again are taken for lost.
+const RESENT_LOST_AFTER: Duration = Duration::from_secs(2);
 
 /// A replica that is sent each proposal directly.
 struct Feed {
@@ -24,6 +26,7 @@ struct Feed {
     length: Duration,
     /// The lowest height that it was sent again.
     resent_from: Height,
+    resent_at: Duration,
     urgent: bool,
 }
 
@@ -65,13 +68,17 @@ impl Resender {
             _ => {
                 let relapsed = earlier.filter(|feed| now < feed.until + 2 * feed.length);
                 let length = relapsed.map_or(DIRECT_FEED_MIN, |feed| (2 * feed.length).min(DIRECT_FEED_MAX));
-                Feed { until: now + length, length, resent_from: Height::MAX, urgent }
+                Feed { until: now + length, length, resent_from: Height::MAX, resent_at: now, urgent }
             }
         };
-        // It asks with every heartbeat, also while the answer is on its way.
+        // It asks with every heartbeat, also while the answer is on its way. But a broken connection may lose that too.
+        if now >= feed.resent_at + RESENT_LOST_AFTER {
+            feed.resent_from = Height::MAX;
+        }
         let unsent = self.proposals.range(from.min(feed.resent_from)..feed.resent_from);
         let unsent: Vec<_> = unsent.map(|(_, (_, proposal))| proposal.clone()).collect();
         if self.afford(unsent.iter().map(|proposal| proposal.block.size()).sum(), urgent, now) {
+            feed.resent_at = if unsent.is_empty() { feed.resent_at } else { now };
             unsent.into_iter().for_each(|proposal| outbox.send([to], Message::Proposal(proposal)));
             feed.resent_from = feed.resent_from.min(from);
         }

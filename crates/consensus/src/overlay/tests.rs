@@ -212,6 +212,18 @@ fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_l
 }
 
 #[test]
+fn a_second_copy_that_is_lost_too_is_followed_by_a_third() {
+    let (cx, peer, mut outbox) = (placed(0), secret(8).identity(), Outbox::default());
+    let (mut resender, now) = (Resender::default(), cx.now.monotonic);
+    assert!(resender.keep(&proposals(&cx, &Route::default(), 1)[0], now));
+    let is_answered = |&beat: &u32| {
+        resender.resend(&mut outbox, peer, 0, false, now + beat * Duration::from_millis(100));
+        !outbox.take_messages().is_empty()
+    };
+    assert_eq!((0..50).filter(is_answered).collect::<Vec<_>>(), [0, 20, 40]);
+}
+
+#[test]
 fn a_proposal_is_sent_again_once_and_the_next_ones_directly_for_a_while() {
     let (cx, peer, mut outbox) = (placed(0), secret(8).identity(), Outbox::default());
     let (mut resender, now, chain) = (Resender::default(), cx.now.monotonic, proposals(&cx, &Route::default(), WINDOW));
