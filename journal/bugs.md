@@ -121,6 +121,12 @@ seven blocks therefore never fetched them, and its ledger needed its vote (seed 
 A gateway blamed a validator for missing outcomes only if the block was under 1.5 s old by its own clock. One whose clock was 4.5 s ahead of the leader's kept a source
 that sent none, and answered nothing (seed 8311546). A proposal must now have its outcomes at any age.
 
+A leader sent a missed proposal again only once for each direct feed, and every further question prolonged that feed. When broken connections lost the second copies too,
+the voters asked in vain for good (seed 8489445). A proposal that is still asked for 2 s later is now sent once more, within the same budget.
+
+The room for outcomes was a multiple of the chunks kept in memory, so a replica that keeps none dropped them as each block settled. A gateway whose source sent no proposals
+fetched every block too late (seed 8486136). Only the simulator runs such replicas, and they now have the room of one chunk. The gateway still doesn't leave such a source.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

@@ -138,7 +138,8 @@ impl History {
         made.take_if(|_| committed || source.book.is_none());
         let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
         self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
-        while let Some(oldest) = self.recent.pop_excess(hot_chunks * RECENT_BYTES_PER_HOT_CHUNK) {
+        // A gateway that has to fetch a block asks only after its decision, so there must always be room for some.
+        while let Some(oldest) = self.recent.pop_excess(hot_chunks.max(1) * RECENT_BYTES_PER_HOT_CHUNK) {
             self.blocks.entry(oldest.block).and_modify(|kept| kept.receipts = None);
         }
     }
