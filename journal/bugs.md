@@ -127,6 +127,9 @@ the voters asked in vain for good (seed 8489445). A proposal that is still asked
 The room for outcomes was a multiple of the chunks kept in memory, so a replica that keeps none dropped them as each block settled. A gateway whose source sent no proposals
 fetched every block too late (seed 8486136). Only the simulator runs such replicas, and they now have the room of one chunk. The gateway still doesn't leave such a source.
 
+A replica asked for a lost block by height alone, which a peer answers only from below its root. The last copy lay with a validator that had lost the block's decision,
+and so held it unsettled, and that validator needed later blocks which the others couldn't serve past their holes (seeds 8468299 and 8498017). The question now names the block.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

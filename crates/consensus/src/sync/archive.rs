@@ -171,9 +171,10 @@ impl Archive {
 
     /// The question that brings the lowest lost block, and those that follow it.
     pub fn ask(&mut self, peer: Identity, now: Duration) -> Option<Message> {
-        let lowest = *self.lost.values().min()?;
+        let (&block, &lowest) = self.lost.iter().min_by_key(|&(_, height)| height)?;
         (self.asked, self.ask_at) = (Some(peer), now + REPAIR_TIMEOUT);
-        Some(Message::Fetch { above: lowest - 1, block: None })
+        // A peer that has lost the block's decision holds it above its root, and finds it only by its hash.
+        Some(Message::Fetch { above: lowest - 1, block: Some(block) })
     }
 
     /// The peer that was asked last, if it hasn't answered.
@@ -205,7 +206,8 @@ mod tests {
     fn a_lost_block_is_asked_for_and_takes_its_old_place() {
         let (mut archive, peer) = (archive(), Identity([1; 32]));
         archive.lose(&(65..75), 3);
-        assert_eq!(archive.ask(peer, Duration::ZERO), Some(Message::Fetch { above: 6, block: None }));
+        let block = Some(Hash::of("block", &7u64));
+        assert_eq!(archive.ask(peer, Duration::ZERO), Some(Message::Fetch { above: 6, block }));
         assert!(!archive.is_repair_due(Duration::ZERO) && archive.take_answer(&peer) && !archive.take_answer(&peer));
         archive.add_block(7, Hash::of("block", &7u64), 100);
         assert_eq!((archive.lost_blocks(), archive.floor()), (0, 0));

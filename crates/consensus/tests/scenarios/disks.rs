@@ -166,7 +166,7 @@ fn validators_that_each_lack_another_piece_repair_each_other() {
 fn a_lost_block_is_given_up_once_a_snapshot_above_it_is_certified() {
     let mut cluster = four();
     load_up_to(&mut cluster, 300);
-    cluster.losing = Some(|from, message| from == 0 && matches!(message, Message::Fetch { block: None, .. }));
+    cluster.losing = Some(|from, message| from == 0 && matches!(message, Message::Fetch { .. }));
     cluster.disks[0].lose_records(block_at(250));
     cluster.run(1_000);
     assert_eq!(cluster.replica(0).repairs().blocks, 1);
