@@ -2,7 +2,8 @@
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got back while nodes failed, and checked
 each record. It also reviewed every change to an existing fault test since 0.1.0 (207feaa). All runs were on `small`, on one
-machine with 32 cores that other builds and simulations kept busy.
+machine with 32 cores that other builds and simulations kept busy. There were two checks: [one of 0.2.0](#the-check-of-020), and
+[an earlier one](#the-check-of-46dc246), whose failures are kept here.
 
 ## The promises
 
@@ -20,7 +21,95 @@ machine with 32 cores that other builds and simulations kept busy.
 | Disks | An old, empty or damaged disk is caught up or repaired before it votes or answers. | both, and scripted cases |
 | Progress | Each step of a fault run takes under 30 s. | `chimera faults` |
 
-## Method
+## The check of 0.2.0
+
+No run sold a unit twice, broke a cap or lost a certified bundle. The check found one wrong answer, a `sold_out` that came too
+early, and that was mended before c4782b4. The binaries were built with the `sim` profile.
+
+### What is new, and how it was judged
+
+A new client and checker of about 300 lines of Python was written from `docs/api.md`. Two marketplaces book scarce units in five
+partitions with 36 or 72 writers, with WAN delay and 1% loss. Meanwhile it kills one validator, two, some gateways or every process. It pauses
+processes, cuts off a region, darkens air, changes validators, and restarts validators and gateways on old and empty disks. It ends
+by killing everything, and reads every booking and feed, and every pool at every validator. About 3% of the certificates go through `chimera verify`.
+No workload of `chimera faults` or `bench` has shared pools or caps, so these are their only fault runs on real processes.
+
+| Promise | Judged by |
+|---|---|
+| A pulled unit is sold once, and none is lost. | No two bookings' times of certain holding overlap. At the end each unit is in exactly one partition, and one partition can sell out each scarce shared pool. |
+| A booking pulls for up to 6 s, and passes a source over after 3 s. | Four clients book from a pool that has plenty, all on the base chain, and each refusal is timed. |
+| `max_per_account` holds over all partitions. | What an account certainly holds never passes the cap. At the end each account can take exactly its cap, so no quota was lost. Some runs change the cap amid kills, and judge by the highest. |
+| A revocation ends whole bundles, and closed or retired units aren't sold. | Each booking's state and every leg's pool are compared with a replay, as they are for holds, replacements and cancels of some legs. |
+| A move with `same_units` or `all_or_none` keeps its condition, and takes no booked unit. | Each outcome. |
+| A read with `overlap` shows such bundles, and they are upheld. | Such reads are replayed like the others, and each booking that accepted `overlap` is repeated for a `full` answer. |
+| A ledger and a partition can be added to a running network. | Both are added under load in every run. The new partition then pulls, shares the caps and meets the remaining faults. |
+| A checkpoint serves after a change of validators. | A command books from one in three partitions. |
+| A dormant partition wakes. | After 50 s of quiet its leader is killed. The next booking took 0.4 s. |
+| Pruning takes only what is retired, and a retired name stays so. | Another script retires 3,072 of 12,288 pools, and restarts the network five times with its clocks up to 33 days ahead, with a kill each time and empty disks at the last. |
+| P8 | No gateway's disk or feed has a key of the rival's. |
+
+Five lies were planted in each of three records: a double sale, a unit over the cap, a lost booking, a lost unit, and a revoked bundle that
+keeps a leg. All were found. The checker's first draft had two mistakes that gave false alarms and hid lies: it expected a revocation to end a
+booking whose leg on that pool was already cancelled, and it counted later bookings in the final reads.
+
+### Runs
+
+| Run on c4782b4, at a load average of 25 to 150 | Result |
+|---|---|
+| `faults` with the three command lines and seeds that [failed on 46dc246](#the-last-runs-of-that-check): 779001, 779002 and 779003 | Passed, 267,000 lines. |
+| The same with the seeds 791001, 791002 and 791003 | Passed, 312,000 lines. |
+| `bench` and `check`: `rush`, `hot-city`, `moves` and `churn`, for 15 s each at 1,500 a second, with two marketplaces, WAN delay and 1% loss | Passed, 502,000 lines. |
+| The new checker, three runs | Passed: 5,561 bookings, and 2,613 sales of a unit that was last sold in another partition. After a fault, bookings resumed within 5.3 s. |
+| Pruning | Passed. The 512 old bookings read as `unknown` with `pruned_ms` from day 9, the 411 others stood, and no retired pool could be stocked or booked. |
+| An upgrade of a localnet that 0.1.0 ran, stopped under load | Passed. All 27,405 bookings were read back, 1,000 keys gave their first outcomes, an old hold was confirmed and an old certificate verified. |
+| The tutorial, but for `cargo install` | Every command did what it says. |
+
+On 1f9b74a, which changes the repair of lost blocks, the runs with `damage` (779003 and 792003) and one of the new checker passed too.
+
+The same runs passed on c418a08, without the fresh seeds. The three old failures came at a load of 125 to 230, and their seeds were repeated
+only at up to 105. A seed doesn't fix the timing either, so these passes don't show that starvation is cured.
+
+**A shared pool was called sold out while hundreds of its units were free.** On c418a08 and a build shortly before it, that happened nine times in two runs,
+just after a restart, a pause or a cut. Seven of those final refusals came within 0.25 to 2 s, where a source is promised 3 s. A gateway passed over any
+source that it was still catching up with. a1fa534 made it wait, but one refusal in two further runs still came after 0.34 s, because such a source
+wasn't even on its list. 06de692 mends that, and none has come early since.
+
+Five such refusals remained in the runs on c4782b4, after 4.1 to 6.5 s in which the gateway or the ledger was away. The API allows them, but a
+marketplace can't tell them from a real `sold_out`.
+
+**`chimera check` judges little of shared pools.** Once a pool has been shared, it finds double sales and units that were never stocked, but
+no lost unit and no false refusal. It doesn't enforce a cap that only `--inventory` gives.
+
+### Changes to existing tests since 0843ff6
+
+No limit on time or events was raised.
+
+| Where | Change | Judgement |
+|---|---|---|
+| Simulator, `sell_a_unit` | The sale at home may be refused if any unit of that pool was pulled meanwhile. | **Slightly looser.** It accepts any reason, where only `sold_out` could be right. |
+| Simulator, `check_feeds` | A comparison is skipped if just one side calls the cursor pruned, and that side has an undecided block. | **Slightly looser.** Any undecided block serves, not only one that prunes. |
+| Schemathesis | `/v1/sets` may answer 400 to a request that fits the schema, and so may an approval's `partners`. | **Slightly looser.** The clients' tests would still see a route that always refuses. |
+| Simulator, the mix | Pulls are 6% of orders, so accounts' others are 56% for 62%. A faulty leader no longer follows a twin's forged block with more. | Each old case is a little rarer, and none is gone. |
+| Simulator, `check_holds_came_home` and `check_all_came_home` | They excuse the very units that were pulled after the moves home began. The first also excuses a hold whose held replacement runs out in an unsettled block. | As strict, by the documented limits. |
+| Simulator, `calm_down` | A move that was rightly put off needs no answer in a partition with a Byzantine ledger. | Follows the guarantees. Sound partitions must still answer it. |
+| Simulator, `check_stock` | A shared partition need not show a pool as retired if it lacks the pool or was added later, and shows none of its units. | As strict for every unit. |
+| Simulator, `await_whole_disks` | A gateway that restarts during the repairs is scrubbed again. | The goals and the last check of each disk are the same. |
+| Simulator, lapsed holds | A hold that lapsed in a solo block must end in the next joint block, even if that block's time is before its deadline. | As strict. It demands one outcome, the documented one, and arises only when a ledger's clocks were fast. |
+| `disks.rs`, a lost block | The scenario loses all of that validator's fetches, since a repair now names its block. | As strict. |
+| Simulator, added partitions | Chains, rules, restarts and coverage are judged from the partition's own beginning. | The old seeds add no partition. |
+| Simulator, `covers`, unsettled moves, forged pasts and decay | A gateway needs a reason to lack records, and a move to be put off. Gateways are offered forged pasts again. Damage before the latest votes must not take them. | Stricter, and it closes gaps that the earlier check found. |
+| `partner.rs` | The limit of 16,384 handovers is gone, so the test asserts that 16 stay in memory. | Follows the feature. |
+| The inventory's tests of pruning, and the log's | They follow pruning in steps, and the headers' copies. | As strict. |
+
+### Not checked in 0.2.0
+
+Real power cuts, separate machines, `tessera`, Byzantine processes, a release build, and a process that starts from a checkpoint. The API doesn't
+show whether a retired pool has itself been pruned, so only its answers were judged. The new checker met only 16 `overlap` answers and 83 such reads
+on c4782b4. Of the rules it tried only `shared` and `max_per_account`.
+
+## The check of 46dc246
+
+### Method
 
 Besides `chimera faults`, `bench` and `check`, there was a second client and checker of about 220 lines of Python, written from
 `docs/api.md` alone. Its 40 writers book, cancel and move scarce units in two partitions, and its 16 readers favour the process
@@ -32,9 +121,9 @@ the certificates goes through `chimera verify`.
 
 There were also 28 scripts that each reproduce one fault of 0.1.0: eight of disks and twenty of answers, keys and clients.
 
-## The last runs
+### The last runs of that check
 
-No run gave a wrong answer. **Three fault runs failed to make progress on 46dc246, and their causes are not mended.** The load
+No run gave a wrong answer. **Three fault runs failed to make progress on 46dc246, and their causes were not mended then.** The load
 average was 125 to 230 while they failed.
 
 | Run on 46dc246 | Result |
@@ -61,7 +150,7 @@ passes below, with new seeds and at a lower load, don't cancel them.
 
 The second of those three failures was [mended afterwards](damaged-disks.md#a-lost-header), and so was [the probable cause of the third](roll-call.md#false-refusals).
 
-## Earlier runs, and what they found
+### Earlier runs, and what they found
 
 | Commit | Run | Result |
 |---|---|---|
@@ -88,11 +177,11 @@ same history has no violation. 18d3aee mends the checker, which now passes that 
 gateway every operator's key, so each stores its rivals' booking keys. P8 was therefore checked on a gateway with those keys taken
 out of its config, after a restart of the network. Without that restart it went on being sent them, as `docs/privacy.md` warns.
 
-## Changes to existing tests
+### Changes to existing tests
 
 No limit on time or events in an existing test was raised. The simulator's seeds give other runs after any change of the code, so they can't be compared.
 
-### Looser
+#### Looser
 
 | Where | Change | Judgement |
 |---|---|---|
@@ -108,7 +197,7 @@ No limit on time or events in an existing test was raised. The simulator's seeds
 | Simulator, the mix | There are 19 draws of adversaries for 15, and moves and withdrawals are 7% of orders for 10%. | Each old case is a little rarer in a seed, and none is gone. |
 | `faulty_leaders.rs`, a locked tail | The case of a sent 1b that is missing from the log now has it logged, with 60 s for 300. | Sound only because every 1b is synced again. |
 
-### As strict, or stricter
+#### As strict, or stricter
 
 | Where | Change |
 |---|---|
@@ -125,7 +214,7 @@ No limit on time or events in an existing test was raised. The simulator's seeds
 Peers on one machine use datagrams only when loss is injected. So the fault tests in `chimera/tests/faults.rs`, which inject
 none, ran over TCP alone. The runs above with `--loss 1` cover datagrams, and so does a test that was added afterwards.
 
-## Not checked
+### Not checked
 
 Real power cuts, separate machines, `tessera`, Byzantine processes, and closures, rules, revocations and cancels of some legs under
 faults on real processes. Two scripts, which forge certificates with one ledger's keys or with retired keys, couldn't be built,
