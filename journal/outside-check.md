@@ -65,6 +65,7 @@ booking whose leg on that pool was already cancelled, and it counted later booki
 | The tutorial, but for `cargo install` | Every command did what it says. |
 
 On 1f9b74a, which changes the repair of lost blocks, the runs with `damage` (779003 and 792003) and one of the new checker passed too.
+On 16fc46f, after four more fixes, so did one with `damage` (793003), `faults --wan --loss 1 --wide` (793001) and another of the new checker.
 
 The same runs passed on c418a08, without the fresh seeds. The three old failures came at a load of 125 to 230, and their seeds were repeated
 only at up to 105. A seed doesn't fix the timing either, so these passes don't show that starvation is cured.
