@@ -157,7 +157,7 @@ impl Side {
     pub fn policy_items(&self, pool: u32) -> Vec<Item> {
         let SideV2 { policies, quotas, .. } = &self.summary.v2;
         let policy = policies.get(pool).map(|policy| Item::Policy(self.pools.name_text(pool), policy.clone()));
-        let begin = quotas.round(pool).map(|round| Item::Quota(self.pools.get(pool).digest, round, News::Begin));
+        let begin = quotas.round(pool).map(|round| Item::Quota(self.pools.digest(pool), round, News::Begin));
         policy.into_iter().chain(begin).collect()
     }
 

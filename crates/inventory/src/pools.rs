@@ -21,6 +21,8 @@ use crate::unit_set::UnitSet;
 
 const POOL_BYTES: usize = 96;
 const RUN_BYTES: usize = 16;
+/// Beyond this the journal gives back the room that a burst took, such as that of retiring many pools.
+const SPARE_EFFECTS: usize = 1 << 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Change {
@@ -187,8 +189,14 @@ impl Pools {
     /// A pool that is pruned has none, whether or not its memory is released.
     #[inline]
     pub fn digest(&self, number: u32) -> PoolDigest {
+        let of_retired = || if self.is_pruned(number) { PoolDigest([0; 16]) } else { digest_in(&self.names, number) };
+        self.get(number).digest().unwrap_or_else(of_retired)
+    }
+
+    #[inline]
+    fn has_digest(&self, number: u32, digest: &PoolDigest) -> bool {
         let pool = self.get(number);
-        if pool.is_retired() && self.is_pruned(number) { Pool::PRUNED.digest } else { pool.digest }
+        pool.may_have(digest) && pool.digest().unwrap_or_else(|| digest_in(&self.names, number)) == *digest
     }
 
     /// Starts loading a pool.
@@ -235,7 +243,7 @@ impl Pools {
     }
 
     pub fn retired_ms(&self, number: u32) -> Option<u64> {
-        if self.is_pruned(number) { Some(0) } else { self.table.retired_ms.get(number) }
+        if self.is_pruned(number) { Some(0) } else { self.get(number).retired_ms() }
     }
 
     pub fn find(&self, digest: &PoolDigest) -> Option<u32> {
@@ -245,7 +253,7 @@ impl Pools {
     /// For reads of older state, in which a pool that a recent block has pruned is still there.
     pub fn find_before(&self, mark: PoolsMark, digest: &PoolDigest) -> Option<u32> {
         let was_there =
-            |&number: &u32| number < mark.count && self.get(number).digest == *digest && !self.was_pruned(mark, number);
+            |&number: &u32| number < mark.count && self.has_digest(number, digest) && !self.was_pruned(mark, number);
         self.numbers.candidates(self.numbers.probe(&digest.0)).map(|number| number as u32).find(was_there)
     }
 
@@ -278,7 +286,7 @@ impl Pools {
     pub fn find_at(&self, probe: Probe, digest: &PoolDigest) -> Option<u32> {
         let mut candidates = self.numbers.candidates(probe).map(|number| number as u32);
         let is_gone = |number| self.get(number).is_retired() && self.is_pruned(number);
-        candidates.find(|&number| self.get(number).digest == *digest && !is_gone(number))
+        candidates.find(|&number| self.has_digest(number, digest) && !is_gone(number))
     }
 
     pub fn find_or_create(&mut self, name: &str) -> u32 {
@@ -370,7 +378,12 @@ impl Pools {
         while self.mark().journal > journal
             && let Some(Effect { pool, run, change, stamp }) = self.journal.pop_back()
         {
-            self.table.apply(pool, change.inverse(), run, self.time_ms);
+            if change == Change::Retire {
+                let digest = digest_in(&self.names, pool);
+                self.table.pools[pool].reopen(digest);
+            } else {
+                self.table.apply(pool, change.inverse(), run, self.time_ms);
+            }
             self.table.pools[pool].set_stamp(stamp);
         }
     }
@@ -442,7 +455,7 @@ impl Pools {
         self.undo_to(to.journal);
         let mut created = Vec::new();
         for number in (to.count..self.mark().count).rev() {
-            self.numbers.remove(self.numbers.probe(&self.get(number).digest.0), number.into());
+            self.numbers.remove(self.numbers.probe(&self.digest(number).0), number.into());
             created.push(self.names.pop());
         }
         self.table.truncate(to.count);
@@ -486,7 +499,7 @@ impl Pools {
         let pages = self.pruned.take_held(root.pruned);
         for number in pages.iter().flat_map(|&page| pools_of(page)) {
             forget(self, number);
-            self.numbers.remove(self.numbers.probe(&self.get(number).digest.0), number.into());
+            self.numbers.remove(self.numbers.probe(&digest_in(&self.names, number).0), number.into());
         }
         pages.iter().for_each(|&page| self.table.blank(page));
         self.names.remove(&pages);
@@ -496,6 +509,9 @@ impl Pools {
     pub fn forget(&mut self, position: u64) {
         self.journal.drain(..position.saturating_sub(self.journal_start) as usize);
         self.journal_start = self.journal_start.max(position);
+        if self.journal.capacity() > SPARE_EFFECTS.max(4 * self.journal.len()) {
+            self.journal.shrink_to(2 * self.journal.len());
+        }
     }
 
     /// Returns what encodes the pools. Until that has run, a booking copies the pages that it touches.
@@ -523,7 +539,7 @@ impl Pools {
         let open = |position: u64, blob: Blob| {
             let mut rest = blob.contents();
             let pool = |number: u32| {
-                let digest = PoolDigest::of(&String::from_utf8_lossy(&self.names.get(number)));
+                let digest = digest_in(&self.names, number);
                 let row = Row::deserialize(&mut rest).map_err(|error| error.to_string())?;
                 Ok((digest, self.numbers.probe(&digest.0), row))
             };
@@ -545,6 +561,10 @@ impl Pools {
         self.numbers.load(entries, reader.workers);
         Ok(())
     }
+}
+
+fn digest_in(names: &Names, number: u32) -> PoolDigest {
+    PoolDigest::of(&String::from_utf8_lossy(&names.get(number)))
 }
 
 /// The numbers that each blob of a snapshot covers. There is none for pools that are all pruned.

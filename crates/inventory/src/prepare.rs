@@ -129,7 +129,7 @@ impl Market<'_> {
             let pools = self.pools(ledger);
             for reference in references {
                 if let PoolRef::Number(number) = *reference {
-                    *reference = PoolRef::Digest(pools.get(number).digest);
+                    *reference = PoolRef::Digest(pools.digest(number));
                 }
             }
         });

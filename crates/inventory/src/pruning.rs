@@ -91,7 +91,7 @@ impl Side {
 
         let numbers = pages.iter().flat_map(|&page| pools_of(page));
         if self.partition == self.base && !pages.is_empty() {
-            self.summary.tombstones.extend(numbers.map(|pool| pools.get(pool).digest.0).collect(), self.cold.as_ref());
+            self.summary.tombstones.extend(numbers.map(|pool| pools.digest(pool).0).collect(), self.cold.as_ref());
         }
         for &page in &pages {
             self.pools.prune(page);

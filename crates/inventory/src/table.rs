@@ -9,25 +9,52 @@ use chimera_ops::{Run, Units};
 use crate::packed::{Column, Packed, Spill};
 use crate::pools::Change;
 use crate::pruned::PAGE_POOLS;
-use crate::storage::{Paged, Sparse};
+use crate::storage::Paged;
 use crate::unit_set::UnitSet;
 
 /// A pool remembers this much of a position in the journal.
 pub const STAMP_MASK: u32 = u32::MAX >> 1;
 const RETIRED: u32 = !STAMP_MASK;
+/// How much of its digest a retired pool keeps.
+const KEPT_BYTES: usize = 8;
 
 /// All that a booking touches. The nights of a stay are neighbors, and two share a cache line.
 #[derive(Clone, Copy)]
 #[repr(align(32))]
 pub struct Pool {
-    pub digest: PoolDigest,
+    /// The digest. Once the pool is retired its second half is the time of that, which so takes no further room.
+    id: [u8; 16],
     free: Packed<3>,
     /// The stamp, and `RETIRED`.
     marks: u32,
 }
 
 impl Pool {
-    pub const PRUNED: Pool = Pool { digest: PoolDigest([0; 16]), free: Packed::EMPTY, marks: RETIRED };
+    pub const PRUNED: Pool = Pool { id: [0; 16], free: Packed::EMPTY, marks: RETIRED };
+
+    /// That of a retired pool has to be worked out from its name.
+    #[inline]
+    pub fn digest(&self) -> Option<PoolDigest> {
+        (!self.is_retired()).then_some(PoolDigest(self.id))
+    }
+
+    #[inline]
+    pub fn may_have(&self, digest: &PoolDigest) -> bool {
+        self.id[..KEPT_BYTES] == digest.0[..KEPT_BYTES]
+    }
+
+    pub fn retired_ms(&self) -> Option<u64> {
+        self.id.last_chunk().filter(|_| self.is_retired()).map(|time| u64::from_le_bytes(*time))
+    }
+
+    fn retire(&mut self, time_ms: u64) {
+        self.marks |= RETIRED;
+        self.id[KEPT_BYTES..].copy_from_slice(&time_ms.to_le_bytes());
+    }
+
+    pub fn reopen(&mut self, digest: PoolDigest) {
+        (self.id, self.marks) = (digest.0, self.marks & !RETIRED);
+    }
 
     #[inline]
     pub fn is_retired(&self) -> bool {
@@ -75,7 +102,6 @@ pub struct Table {
     pub present: Column,
     /// On a base chain only: the units that the ledger has in any partition.
     pub issued: Option<Column>,
-    pub retired_ms: Sparse<u64>,
 }
 
 impl Table {
@@ -106,18 +132,18 @@ impl Table {
             free: self.free(pool).to_units(),
             present: self.present.get(pool).to_units(),
             issued: self.issued.as_ref().map(|issued| issued.get(pool).to_units()).unwrap_or_default(),
-            retired_ms: self.pools[pool].is_retired().then(|| self.retired_ms.get(pool)).flatten(),
+            retired_ms: self.pools[pool].retired_ms(),
         }
     }
 
     pub fn push(&mut self, digest: PoolDigest, row: Row) -> u32 {
         let pool = self.pools.len();
-        self.pools.push(Pool { digest, free: Packed::new(row.free, &mut self.free), marks: 0 });
+        self.pools.push(Pool { id: digest.0, free: Packed::new(row.free, &mut self.free), marks: 0 });
         self.present.push(row.present);
         if let Some(issued) = &mut self.issued {
             issued.push(row.issued);
         }
-        row.retired_ms.into_iter().for_each(|time_ms| self.retire(pool, time_ms));
+        row.retired_ms.into_iter().for_each(|time_ms| self.pools[pool].retire(time_ms));
         pool
     }
 
@@ -125,9 +151,7 @@ impl Table {
     pub fn blank(&mut self, page: u32) {
         for pool in page * PAGE_POOLS..self.pools.len().min((page + 1) * PAGE_POOLS) {
             self.pools[pool].free.release(&mut self.free);
-            self.retired_ms.remove(pool);
         }
-        self.retired_ms.shrink_around(page * PAGE_POOLS);
         self.pools.blank(page, Pool::PRUNED);
         self.issued.iter_mut().chain([&mut self.present]).for_each(|column| column.blank(page));
     }
@@ -138,11 +162,7 @@ impl Table {
         self.issued.iter_mut().chain([&mut self.present]).for_each(|column| column.truncate(count));
     }
 
-    fn retire(&mut self, pool: u32, time_ms: u64) {
-        self.pools[pool].marks |= RETIRED;
-        self.retired_ms.insert(pool, time_ms);
-    }
-
+    /// Any change but [`Change::Reopen`], which needs the digest.
     #[inline]
     pub fn apply(&mut self, pool: u32, change: Change, run: Run, time_ms: u64) {
         if matches!(
@@ -158,11 +178,7 @@ impl Table {
         match (change, &mut self.issued) {
             (Change::Arrive | Change::Leave, _) => self.present.set(pool, run, change == Change::Arrive),
             (Change::Issue | Change::Revoke, Some(issued)) => issued.set(pool, run, change == Change::Issue),
-            (Change::Retire, _) => self.retire(pool, time_ms),
-            (Change::Reopen, _) => {
-                self.pools[pool].marks &= !RETIRED;
-                self.retired_ms.remove(pool);
-            }
+            (Change::Retire, _) => self.pools[pool].retire(time_ms),
             _ => {}
         }
     }
@@ -173,7 +189,6 @@ impl Table {
             free: self.free.freeze(),
             present: self.present.freeze(),
             issued: self.issued.as_mut().map(Column::freeze),
-            retired_ms: self.retired_ms.freeze(),
         }
     }
 }

@@ -41,7 +41,7 @@ impl Office<'_> {
                 Ok(()) => {
                     let (index, holds) = (leaves.next_index(), report.holds.into_iter().collect());
                     let answer = Answer { index, holds, time_ms: Var(self.side.pools.time_ms), ..Answer::default() };
-                    leaves.push(&subject, Var(self.height), &answer, |_, pool| self.side.pools.get(pool).digest);
+                    leaves.push(&subject, Var(self.height), &answer, |_, pool| self.side.pools.digest(pool));
                 }
                 Err(reason) => leaves.put_off(&subject, self.height, reason),
             }
@@ -102,7 +102,7 @@ impl Office<'_> {
             self.side.send_units(pull.to, pool, lot);
             for unit in held.units.iter() {
                 let claim = self.side.summary.v2.pulls.claim_leaving((pool, unit), claimant);
-                self.side.send(pull.to, &Item::Claim(self.side.pools.get(pool).digest, unit, claim));
+                self.side.send(pull.to, &Item::Claim(self.side.pools.digest(pool), unit, claim));
             }
         }
         self.side.summary.v2.pulls.urgent_sends += 1;

@@ -109,7 +109,7 @@ impl Inventory {
                 if let PoolRef::Number(pool) = *reference
                     && pool < side.state.pools.mark().count
                 {
-                    *reference = PoolRef::Digest(side.state.pools.get(pool).digest);
+                    *reference = PoolRef::Digest(side.state.pools.digest(pool));
                 }
             }
         }
@@ -178,7 +178,7 @@ impl Inventory {
         for ((side, pool), count) in self.find_pools(bundle).zip(counts).filter_map(|(found, n)| Some((found?, n))) {
             let has_cap = side.summary.v2.policies.get(pool).is_some_and(|own| own.rules.max_per_account.is_some());
             if has_cap && side.ledger == ledger {
-                let total = capped.entry(side.pools.get(pool).digest).or_default();
+                let total = capped.entry(side.pools.digest(pool)).or_default();
                 *total = total.saturating_add(count);
             }
         }

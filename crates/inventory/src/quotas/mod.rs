@@ -147,7 +147,7 @@ impl Side {
         let quotas = &self.summary.v2.quotas;
         self.cap_of(pool).filter(|_| quotas.round(pool).is_none())?;
         let round = quotas.newest_round.saturating_add(1).max(self.pools.time_ms);
-        Some(Item::Quota(self.pools.get(pool).digest, round, News::Begin))
+        Some(Item::Quota(self.pools.digest(pool), round, News::Begin))
     }
 
     /// On the base chain, after a recovery: begins a new round here for every cap. Its other partitions must be told.
@@ -167,7 +167,7 @@ impl Side {
     }
 
     fn tell(&mut self, to: PartitionId, (pool, round): (u32, Round), news: News) {
-        let item = Item::Quota(self.pools.get(pool).digest, round, news);
+        let item = Item::Quota(self.pools.digest(pool), round, news);
         self.summary.v2.pulls.urgent_sends += u64::from(to != self.partition);
         if to == self.partition { self.receive(item) } else { _ = self.send(to, &item) }
     }

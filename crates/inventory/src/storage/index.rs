@@ -203,6 +203,9 @@ impl Index {
         let found = table.cluster(probe.tag).find(|&at| table.slots[at] == probe.slot(position));
         if let Some(at) = found {
             table.vacate(at);
+            if table.slots.len() > SLOTS_PER_LINE.max(4 * table.used) {
+                table.resize(SLOTS_PER_LINE.max(2 * table.used));
+            }
         }
     }
 }

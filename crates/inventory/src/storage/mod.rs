@@ -8,7 +8,6 @@ mod index;
 mod names;
 mod open;
 mod paged;
-mod sparse;
 mod tombstones;
 mod tree;
 
@@ -20,6 +19,5 @@ pub use index::*;
 pub use names::*;
 use open::OpenChunk;
 pub use paged::*;
-pub use sparse::*;
 pub use tombstones::*;
 pub use tree::*;
