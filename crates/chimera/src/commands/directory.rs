@@ -248,10 +248,7 @@ impl Draft<'_> {
         }
         files::replace(&Layout(dir.clone()).proposal(), &files::json_text(&proposal)?, PUBLIC)?;
         Localnet::open(dir)?.ask(Request::InstallProposal)?;
-        // Gateways read their tokens again once a second, and the next command may need a new operator's.
-        let tokens_read = tokio::time::sleep(std::time::Duration::from_millis(1_200));
         let is_ready = self.await_start(name).await?;
-        tokens_read.await;
         match (json, is_ready) {
             (true, _) => print_json(&json!({ "partition": name, "ready": is_ready }))?,
             (false, true) => println!("Added {name}. It is ready for stock and bookings."),

@@ -1,6 +1,7 @@
 //! Bearer tokens, and what each one allows.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,32 +54,61 @@ pub struct Keyring {
 
 struct Loaded {
     at: Instant,
+    stamp: Stamp,
     /// Each token, with the ledger that it operates, or `None` for the account.
     grants: Vec<(Credential, Option<LedgerId>)>,
 }
 
+/// Tells cheaply whether reading the file again may give other grants. It may name a ledger that has yet to be added.
+#[derive(PartialEq, Eq)]
+struct Stamp {
+    inode_size_and_ctime: Option<(u64, u64, i64, i64)>,
+    ledgers: usize,
+}
+
+impl Stamp {
+    fn of(path: &Path, network: &Network) -> Stamp {
+        let file = std::fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+        Stamp { inode_size_and_ctime: file, ledgers: network.ledgers().len() }
+    }
+}
+
+impl Loaded {
+    fn roles(&self, credential: &Credential) -> Option<Roles> {
+        let mut roles = Roles::default();
+        for (_, ledger) in self.grants.iter().filter(|(known, _)| known.0.0.ct_eq(&credential.0.0).into()) {
+            roles.account |= ledger.is_none();
+            roles.operator_of.extend(ledger);
+        }
+        (roles != Roles::default()).then_some(roles)
+    }
+}
+
 impl Keyring {
     pub fn open(path: &Path, shared: Arc<Shared>) -> anyhow::Result<Keyring> {
-        let loaded = Loaded { at: Instant::now(), grants: read_grants(path, &shared.network())? };
+        let network = shared.network();
+        let stamp = Stamp::of(path, &network);
+        let loaded = Loaded { at: Instant::now(), stamp, grants: read_grants(path, &network)? };
         Ok(Keyring { path: path.to_owned(), shared, loaded: Mutex::new(loaded) })
     }
 
-    /// The roles of a token, if it has any.
+    /// The roles of a token, if it has any. A new token is good as soon as it is in the file.
     pub fn roles(&self, credential: &Credential) -> Option<Roles> {
+        let recent = Some(self.loaded.lock()).filter(|loaded| loaded.at.elapsed() < RELOAD_AFTER);
+        if let Some(roles) = recent.and_then(|loaded| loaded.roles(credential)) {
+            return Some(roles);
+        }
+        // Anybody can send an unknown token, so that costs no more than a look at the file, outside the lock.
+        let stamp = Stamp::of(&self.path, &self.shared.network());
         let mut loaded = self.loaded.lock();
-        if loaded.at.elapsed() >= RELOAD_AFTER {
-            loaded.at = Instant::now();
+        if loaded.stamp != stamp || loaded.at.elapsed() >= RELOAD_AFTER {
+            (loaded.at, loaded.stamp) = (Instant::now(), stamp);
             match read_grants(&self.path, &self.shared.network()) {
                 Ok(grants) => loaded.grants = grants,
                 Err(error) => tracing::warn!("keeping the tokens in force: {error:#}"),
             }
         }
-        let mut roles = Roles::default();
-        for (_, ledger) in loaded.grants.iter().filter(|(known, _)| known.0.0.ct_eq(&credential.0.0).into()) {
-            roles.account |= ledger.is_none();
-            roles.operator_of.extend(ledger);
-        }
-        (roles != Roles::default()).then_some(roles)
+        loaded.roles(credential)
     }
 }
 

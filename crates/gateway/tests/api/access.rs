@@ -51,7 +51,7 @@ fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
     let new = "the-next-account-token";
     assert!(accepts(ACCOUNT) && !accepts(new));
     cluster.set_account_tokens(&[ACCOUNT, new]);
-    eventually("both are good", || accepts(ACCOUNT) && accepts(new));
+    assert!(accepts(ACCOUNT) && accepts(new));
     cluster.set_account_tokens(&[new]);
     eventually("the old one is gone", || !accepts(ACCOUNT));
 
