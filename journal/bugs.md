@@ -94,6 +94,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | The polka that proves a sealed lock's rank was lost in a restart, so no leader could build on that lock. | 1 of about 90,000 | It is logged with a ballot's first sealed lock. |
 | Whenever a laggard had asked all of a Byzantine partner's validators in vain, it gave them another chance. They were in its own ledger too, so the two who had the blocks never got theirs. | 1 of 100,000 | Everyone gets another chance. |
 | A Byzantine partner voted for every merge and for nothing after it. Each merge counted as a term's success, so a ledger never went solo, and its move waited for ever (P6). | 1 of 100,000 | A merge alone doesn't reset the count of failed terms. |
+| An approval that replaced another began its channel anew with the same count of transfers, so validators saw nothing new to carry. The new partition had only a retired set's greeting, and its channel stayed closed until the base chain next sent something. | 1 of 550 in which a ledger joins | What a side has to export is told apart by its approval too. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

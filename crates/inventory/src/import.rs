@@ -39,6 +39,14 @@ pub struct Export {
     sets: Arc<Sets>,
 }
 
+/// Tells apart what a side has to export at two times. The default is that of a side with nothing to tell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ExportVersion {
+    events: u64,
+    /// An approval that replaces another begins its channel anew, so the count of events can repeat.
+    approved: Option<(PartitionId, Hash)>,
+}
+
 impl Export {
     pub fn may_reveal(&self) -> bool {
         self.seal_keys.is_some()
@@ -224,11 +232,16 @@ fn entry(tag: u8, value: &impl BorshSerialize) -> Entry {
 }
 
 impl Inventory {
-    /// Grows whenever the ledger's decided state has more to tell other partitions. It is 0 while there is nothing.
-    pub fn channel_version(&self, ledger: LedgerId) -> u64 {
-        let Some(summary) = self.side(ledger).map(|side| &side.decided().summary) else { return 0 };
+    /// Changes whenever [`Inventory::exports`] has more to tell of the ledger's decided state. `sets` are this partition's.
+    pub fn export_version(&self, ledger: LedgerId, sets: &Sets) -> ExportVersion {
+        let Some(summary) = self.side(ledger).map(|side| &side.decided().summary) else {
+            return ExportVersion::default();
+        };
         let transfers: u64 = summary.channels.values().map(|channel| channel.head.sent + channel.head.received).sum();
-        transfers + u64::from(summary.set.id.epoch)
+        // Partners' handovers travel at once too, or a later move would have to wait for years of them.
+        let handovers = sets.ledgers().iter().map(|&l| u64::from(sets.latest(l).id.epoch - sets.first(l).id.epoch));
+        let events = transfers + u64::from(summary.set.id.epoch) + handovers.sum::<u64>();
+        ExportVersion { events, approved: summary.v2.approved }
     }
 
     /// What `proof` shows to each of the ledger's other partitions. `sets` are this partition's.

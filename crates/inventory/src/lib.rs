@@ -73,7 +73,7 @@ use crate::channel::Commitment;
 use crate::disputes::Disputes;
 use crate::execute::Checks;
 pub use crate::feed::{Audience, FeedPage};
-pub use crate::import::Export;
+pub use crate::import::{Export, ExportVersion};
 use crate::key_index::KeyIndex;
 pub use crate::lapses::LAPSE_WAIT_MS;
 use crate::overdue::Overdue;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
-use chimera_inventory::{Export, Inventory};
+use chimera_inventory::{Export, ExportVersion, Inventory};
 use chimera_types::{
     Application, Disk, Entry, Evidence, Identity, LedgerId, Network, PartitionId, SetId, Sets, VoteKey,
 };
@@ -64,7 +64,7 @@ impl Parcel {
 
 #[derive(Default)]
 struct Exported {
-    version: u64,
+    version: ExportVersion,
     urgent_sends: u64,
     next_at: Duration,
     next_urgent_at: Duration,
@@ -204,10 +204,7 @@ impl Relayer {
         D: Disk,
     {
         let (inventory, exported): (&Inventory, _) = (replica.app().borrow(), self.exported.entry(ledger).or_default());
-        // Partners' handovers travel at once too, or a later move would have to wait for years of them.
-        let sets = replica.sets();
-        let changes = sets.ledgers().iter().map(|&l| u64::from(sets.latest(l).id.epoch - sets.first(l).id.epoch));
-        let version = inventory.channel_version(ledger) + changes.sum::<u64>();
+        let version = inventory.export_version(ledger, replica.sets());
         let urgent_sends = inventory.urgent_sends(ledger);
         let is_urgent = urgent_sends != exported.urgent_sends;
         let next_at = if is_urgent { exported.next_urgent_at } else { exported.next_at };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chimera_inventory::Export;
 use chimera_ops::wire::{Body, Command, Key};
 use chimera_ops::*;
 use chimera_types::*;
@@ -31,10 +32,14 @@ fn greeted() -> World {
 }
 
 /// What air's side of one partition has for another.
-fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
-    let [source, destination] = [from, to].map(|id| &world.chains[usize::from(id)]);
+fn exports(world: &World, from: PartitionId, to: PartitionId) -> impl Iterator<Item = Export> + use<> {
+    let source = &world.chains[usize::from(from)];
     let exports = source.app.exports(AIR, &source.proof(source.tips[&AIR], &source.ledgers()), &source.sets);
-    exports.iter().filter(|export| export.to == to).flat_map(|export| destination.app.imports(export)).collect()
+    exports.into_iter().filter(move |export| export.to == to)
+}
+
+fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
+    exports(world, from, to).flat_map(|export| world.chains[usize::from(to)].app.imports(&export)).collect()
 }
 
 /// Orders it even where no correct leader would.
@@ -116,6 +121,24 @@ fn retired_validators_cannot_open_a_channel() {
     world.chains[6].commit(vec![Entry::Handover(handover)]);
     carry(&mut world, ADDED, 0);
     assert!(!is_open(&world, 0, ADDED));
+    carry(&mut world, 0, ADDED);
+    carry(&mut world, ADDED, 0);
+    assert!(is_open(&world, 0, ADDED));
+}
+
+#[test]
+fn an_approval_that_replaces_another_is_exported_anew() {
+    let mut world = World::new(1);
+    let given_up = proposal(&world, &[AIR, RAIL]);
+    assert_eq!(approve(&mut world, &given_up, "first", false), None);
+    reweigh(&mut world);
+    let version = |world: &World| world.chains[0].app.export_version(AIR, &world.chains[0].sets);
+    let (before, addition) = (version(&world), proposal(&world, &[AIR, RAIL]));
+    let outdated = exports(&world, 0, ADDED).next().unwrap();
+    assert_eq!(approve(&mut world, &addition, "second", true), None);
+    world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
+    assert!(world.chains[6].app.imports(&outdated).is_empty());
+    assert_ne!(version(&world), before);
     carry(&mut world, 0, ADDED);
     carry(&mut world, ADDED, 0);
     assert!(is_open(&world, 0, ADDED));
