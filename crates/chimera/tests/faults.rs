@@ -1,14 +1,13 @@
 //! Short fault runs on real processes, from a fixed seed.
 
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
 
+use chimera_turns::Turn;
 use serde_json::Value;
 
 /// Passes `flags` to a run, which must have that many rounds and judge each of `promises`. Returns its summary.
 fn run_faults(flags: &[&str], rounds: usize, promises: &[&str]) -> Value {
-    static ONE_NETWORK: Mutex<()> = Mutex::new(());
-    let _alone = ONE_NETWORK.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = Turn::take();
     let scratch = tempfile::tempdir().unwrap();
     let run = Command::new(env!("CARGO_BIN_EXE_chimera"))
         .args(["faults", "--seed", "1"])

@@ -3,9 +3,13 @@ use chimera_sim::{JOINING_SEEDS, Path, run, survey};
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 #[test]
 fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
-    let survey = survey(0..SEEDS, 2, |_| {});
+    let survey = survey(0..SEEDS, cores(), |_| {});
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert_eq!(survey.coverage.unreached(), []);
@@ -21,7 +25,7 @@ fn a_seed_gives_the_same_run_twice_and_another_seed_does_not() {
 
 #[test]
 fn a_ledger_joins_and_the_others_keep_their_promises_even_if_it_is_byzantine() {
-    let survey = survey(JOINING_SEEDS..JOINING_SEEDS + 16, 2, |_| {});
+    let survey = survey(JOINING_SEEDS..JOINING_SEEDS + 16, cores(), |_| {});
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::PartnerForked) + survey.coverage.count(Path::RivalSets) > 0);

@@ -5,10 +5,10 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use chimera_turns::Turn;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,12 +20,6 @@ pub const GATEWAY: &str = "gateway";
 pub const FOUR: [&str; 4] = ["a", "b", "c", "d"];
 const FIRST_API_PORT: u16 = 18_400;
 
-static SITES: AtomicU32 = AtomicU32::new(0);
-/// A machine runs one site at a time for every four of its cores.
-static TURNS: LazyLock<Vec<Mutex<()>>> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (0..cores.div_ceil(4)).map(|_| Mutex::default()).collect()
-});
 static TROUBLES: LazyLock<PathBuf> = LazyLock::new(|| {
     let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("troubles.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/troubles.c");
@@ -39,7 +33,7 @@ pub struct Site {
     pub host: Ipv4Addr,
     names: Vec<String>,
     pub home: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Site {
@@ -50,9 +44,8 @@ impl Site {
 
     /// With each validator's weights in hotel and in rail.
     pub fn generate_with(validators: &[(&str, u32, u32)]) -> Site {
-        let number = SITES.fetch_add(1, Relaxed);
-        let _turn = TURNS[number as usize % TURNS.len()].lock().unwrap_or_else(PoisonError::into_inner);
-        let host = Ipv4Addr::from_bits(0x7f40_0000 | (std::process::id() & 0x3fff) << 8 | (number + 1));
+        let _turn = Turn::take();
+        let host = _turn.host();
         let home = tempfile::tempdir().unwrap();
         let rows: String =
             validators.iter().map(|(name, hotel, rail)| format!("{name},eu,{host},{hotel},{rail}\n")).collect();

@@ -1,15 +1,16 @@
 //! Real validators and gateways of two ledgers, on loopback, in this process.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chimera_gateway::{ApiConfig, GatewayConfig, Server, Tokens, ValidatorConfig};
 use chimera_net::{Conditions, Process};
 use chimera_node::{Existing, PRIVATE, write_file, write_key};
 use chimera_ops::{Outcome, Request, SetHistory, Status};
+use chimera_turns::Turn;
 use chimera_types::*;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -25,15 +26,12 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 const VALIDATORS: [(&str, [u32; 2]); 5] =
     [("s0", [1, 1]), ("s1", [1, 1]), ("s2", [1, 1]), ("h", [1, 0]), ("r", [0, 2])];
 
-/// One cluster runs at a time, so that the tests fit two cores.
-static TURN: Mutex<()> = Mutex::new(());
-
 pub struct Cluster {
     servers: BTreeMap<String, Server>,
     peers: BTreeMap<&'static str, SocketAddr>,
     pub network: Arc<Network>,
     pub dir: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 pub fn secret(name: &str) -> Secret {
@@ -82,14 +80,11 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Cluster {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = Turn::take();
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         // Only a process's first cluster can set the logger.
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        // On 127.0.0.1 any other program's connection could take the port of a validator that is stopped.
-        let own = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
-        let host = if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST };
-        let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind((host, 0)).unwrap()));
+        let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind((_turn.host(), 0)).unwrap()));
         let peers = listeners.iter().map(|(name, listener)| (*name, listener.local_addr().unwrap())).collect();
         let (network, dir) = (Network::new(genesis(&peers)).unwrap(), tempfile::tempdir().unwrap());
         std::fs::write(dir.path().join("genesis.json"), serde_json::to_vec(network.genesis()).unwrap()).unwrap();
