@@ -420,6 +420,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.chain.tree().proof(hash, self.cx.sets())
     }
 
+    /// The highest block that has overlap assurance, and isn't committed yet.
+    pub fn assured(&self) -> Option<Hash> {
+        self.chain.assured().map(|node| node.hash)
+    }
+
     /// The highest executed block that one of the partition's ledgers has decided.
     pub fn decided(&self, ledger: LedgerId) -> (Height, Hash) {
         self.chain.decided(ledger)

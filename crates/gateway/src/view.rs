@@ -1,7 +1,7 @@
 //! How the API sees one partition, at a validator or a follower.
 
 use chimera_node::Replica;
-use chimera_types::{Hash, LedgerId, Network, PartitionId};
+use chimera_types::{LedgerId, Network, PartitionId};
 
 use crate::reply::{Answer, Outbox, Reply};
 use crate::shared::Shared;
@@ -15,8 +15,6 @@ pub struct ReadView<'a> {
     pub replica: &'a Replica,
     /// The replica is catching up, and gives no local reads.
     pub is_lagging: bool,
-    /// The last block that got overlap assurance. Only queries that waited in a queue are told.
-    pub assured: Option<Hash>,
 }
 
 /// What the parts of a partition's service work with in one turn.
@@ -59,7 +57,7 @@ impl<'a> Context<'a> {
 
     pub fn view(&self) -> ReadView<'_> {
         let Context { shared, network, partition, is_lagging, .. } = *self;
-        ReadView { shared, network, partition, replica: self.replica, is_lagging, assured: None }
+        ReadView { shared, network, partition, replica: self.replica, is_lagging }
     }
 
     pub fn answer(&mut self, reply: Reply, answer: Answer) {

@@ -1,11 +1,13 @@
 //! Compares what replicas show with the books.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use chimera_inventory::View;
+use chimera_node::Replica;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, BookingState, Effect, Leaf, Operation, Units};
-use chimera_types::{Draft, Height, LedgerId};
+use chimera_types::{Block, Draft, Height, LedgerId};
 
 use crate::books::{Booking, Unit, units_of};
 use crate::chains::Known;
@@ -13,6 +15,19 @@ use crate::clients::Order;
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
+
+/// The blocks that a replica has of a ledger's decided chain, newest first.
+pub fn decided_chain(replica: &Replica, ledger: LedgerId) -> impl Iterator<Item = &Arc<Block>> {
+    std::iter::successors(replica.block(&replica.decided(ledger).1), move |block| {
+        replica.block(&block.header.draft.link(ledger)?.parent)
+    })
+}
+
+/// A side's own chain may record verdicts whose quorums the replica hasn't seen yet. A merge names only what all sides
+/// have settled, and takes none of them back.
+pub fn recorded_height(replica: &Replica, ledger: LedgerId) -> Height {
+    decided_chain(replica, ledger).map(|block| block.header.draft.settled).fold(replica.app().height(None), Height::max)
+}
 
 impl World {
     /// A read goes by the clock, since it already misses what an undecided block has pruned.
@@ -56,12 +71,7 @@ impl World {
         let replica = &process.hosts[&seat.partition].replica;
         let (inventory, height) = (replica.app(), replica.app().height(None));
         for &ledger in self.network.ledgers_of(seat.partition) {
-            // A side's own chain may record verdicts whose quorums this replica hasn't seen yet. A merge names
-            // only what all sides have settled, and takes none of them back.
-            let chain = std::iter::successors(replica.block(&replica.decided(ledger).1), |block| {
-                replica.block(&block.header.draft.link(ledger)?.parent)
-            });
-            let recorded = chain.map(|block| block.header.draft.settled).fold(height, Height::max);
+            let recorded = recorded_height(replica, ledger);
             for (pool, name) in POOLS.iter().enumerate() {
                 let [committed, booked] =
                     [height, recorded].map(|at| self.books.booked_at(seat.partition, at, ledger, pool));
@@ -88,6 +98,7 @@ impl World {
             self.check_feeds(seat)?;
         }
         self.check_overdue_units(seat)?;
+        self.read_on_overlap(seat)?;
         (0..3).try_for_each(|_| self.check_a_booking(seat))
     }
 

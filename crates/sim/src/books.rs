@@ -34,6 +34,13 @@ pub struct Booking {
     ends_above: Option<Height>,
 }
 
+/// What a read shows of a booking that holds units.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Live {
+    pub units: BTreeSet<Unit>,
+    pub expires_ms: Option<u64>,
+}
+
 #[derive(Default)]
 pub struct Books {
     /// Where each unit is, or is on its way to.
@@ -42,8 +49,8 @@ pub struct Books {
     pub bookings: BTreeMap<String, Booking>,
     /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
     keys: BTreeMap<String, (u64, Vec<Leaf>)>,
-    /// The units booked in a partition after each committed block that changed them.
-    history: BTreeMap<(PartitionId, Height), BTreeSet<Unit>>,
+    /// A partition's live bookings after each committed block that changed them.
+    history: BTreeMap<(PartitionId, Height), BTreeMap<String, Live>>,
     latest: BTreeMap<PartitionId, Height>,
     /// The bookings that the next committed block revokes, from some height of a partition on.
     orders: Vec<(PartitionId, Height, String)>,
@@ -82,10 +89,14 @@ impl Books {
         self.bookings.retain(|own, booking| own != key && booking.original.as_deref() != Some(key));
     }
 
+    pub fn live_at(&self, partition: PartitionId, height: Height) -> impl Iterator<Item = (&String, &Live)> {
+        self.history.range((partition, 0)..=(partition, height)).next_back().into_iter().flat_map(|(_, live)| live)
+    }
+
     pub fn booked_at(&self, partition: PartitionId, height: Height, ledger: LedgerId, pool: usize) -> Units {
-        let latest = self.history.range((partition, 0)..=(partition, height)).next_back();
-        let units = latest.into_iter().flat_map(|(_, units)| units.range((ledger, pool, 0)..=(ledger, pool, u16::MAX)));
-        units.map(|unit| unit.2).collect()
+        let units = self.live_at(partition, height).flat_map(|(_, live)| &live.units);
+        let units = units.filter(|unit| (unit.0, unit.1) == (ledger, pool)).map(|unit| unit.2);
+        BTreeSet::from_iter(units).into_iter().collect()
     }
 
     /// The units of a pool that solo blocks above this height may have freed.
@@ -206,9 +217,16 @@ impl World {
             self.books.latest.insert(draft.partition, draft.height);
         }
         if committed && (expired || !revoked.is_empty() || !leaves.is_empty()) {
-            let here = self.books.bookings.values().filter(|booking| booking.partition == draft.partition);
-            let booked = here.flat_map(|booking| &booking.units).copied().collect();
-            self.books.history.insert((draft.partition, draft.height), booked);
+            let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == draft.partition);
+            let live = |booking: &Booking| Live {
+                units: booking.units.iter().copied().collect(),
+                expires_ms: booking.expires_ms,
+            };
+            let live = here.map(|(key, booking)| (key.clone(), live(booking))).collect();
+            self.books.history.insert((draft.partition, draft.height), live);
+        }
+        if committed {
+            self.judge_sightings(hash)?;
         }
         Ok(())
     }

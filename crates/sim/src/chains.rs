@@ -46,7 +46,7 @@ pub struct Chains {
     one_bs: BTreeMap<(PartitionId, Ballot, Height), Vec<(ValidatorId, Hash)>>,
     two_as: BTreeMap<Statement, Group>,
     /// Blocks with a proof of overlap assurance, under a margin that holds.
-    assured: BTreeSet<Hash>,
+    pub assured: BTreeSet<Hash>,
     snapshots: BTreeMap<Hash, Statement>,
 }
 
@@ -282,6 +282,7 @@ impl World {
         } else {
             self.coverage.reach(Path::OverlapProof);
             self.chains.assured.insert(hash);
+            self.read_on_overlap(seat)?;
         }
         Ok(())
     }

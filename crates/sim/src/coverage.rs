@@ -71,6 +71,10 @@ paths! {
     Void,
     LateTwoA,
     OverlapProof,
+    /// A reader who accepts overlap saw a booking begin or change before that was committed.
+    OverlapRead,
+    /// Every replica of a ledger showed such a block while its partners were dark.
+    OverlapReadInOutage,
     BreachedMargin,
     /// Real votes of unconnected ledgers came with sets that make them look connected.
     ForgedOverlap,

@@ -171,7 +171,7 @@ impl World {
         self.dice.within(0..1 << Group::BITS) as Group
     }
 
-    fn trouble(&mut self, from: Group, to: Group, traffic: Traffic, harm: Harm, until: Micros) {
+    pub fn trouble(&mut self, from: Group, to: Group, traffic: Traffic, harm: Harm, until: Micros) {
         let trouble = Trouble { from, to, traffic, harm, until };
         self.trace(|| format!("{trouble:x?}"));
         self.wire.troubles.retain(|trouble| trouble.until > self.now);
@@ -199,7 +199,7 @@ impl World {
 
     /// A ledger's quorum with nobody to spare, and perhaps the gateways. It does without `avoided` if it can, and
     /// then without those who serve other ledgers too.
-    fn bare_quorum(&mut self, ledger: LedgerId, avoided: Option<ProcessId>) -> Group {
+    pub fn bare_quorum(&mut self, ledger: LedgerId, avoided: Option<ProcessId>) -> Group {
         let weights = self.chains.latest_weights(ledger).clone();
         let mut candidates = self.dice.shuffled(0..weights.len());
         let exclusive =

@@ -19,6 +19,7 @@ mod flood;
 mod forgery;
 mod joining;
 mod meddling;
+mod overlap;
 mod privacy;
 mod process;
 mod pulling;

@@ -33,6 +33,9 @@ impl World {
             self.survive_an_outage()?;
             self.heal()?;
         }
+        if self.cast.rogue.is_none() {
+            self.read_while_partners_are_dark()?;
+        }
         self.calm_down()?;
         if self.cast.rogue.is_none() && (self.theme == Theme::Age || self.dice.percent(5)) {
             self.grow_old()?;
@@ -323,7 +326,7 @@ impl World {
         Ok(())
     }
 
-    fn all_answered(&self, wanted: impl Fn(&Order) -> bool) -> Verdict {
+    pub fn all_answered(&self, wanted: impl Fn(&Order) -> bool) -> Verdict {
         let open =
             self.clients.orders.iter().find(|(_, order)| !order.answered && wanted(order) && self.can_be_signed(order));
         open.map_or(Ok(()), |(key, order)| Err(format!("{key} waits in partition {}", order.partition)))

@@ -16,6 +16,7 @@ use crate::dice::Dice;
 use crate::exhaustion::Exhaustion;
 use crate::faults::Storm;
 use crate::meddling::Meddling;
+use crate::overlap::Sightings;
 use crate::process::{Process, ProcessId};
 use crate::pulling::Pulls;
 use crate::restarts::Restarts;
@@ -79,6 +80,7 @@ pub struct World {
     pub chains: Chains,
     pub books: Books,
     pub pulls: Pulls,
+    pub sightings: Sightings,
     pub restarts: Restarts,
     pub rules: Rules,
     /// Some replica has read records back from its snapshot.
@@ -115,6 +117,7 @@ impl World {
             chains: Chains::new(&cast),
             books: Books::default(),
             pulls: Pulls::default(),
+            sightings: Sightings::default(),
             restarts: Restarts::default(),
             rules: Rules::new(&cast.network),
             read_cold: Arc::default(),

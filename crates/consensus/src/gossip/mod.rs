@@ -19,8 +19,9 @@ use crate::{Message, SideStatus, Status};
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
 const SECOND_OPINION_TURNS: usize = 4;
 const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
-/// Each ledger may be in another term, whose certificate has a quorum of every ledger.
-const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 1;
+/// Each ledger may be in another term, whose certificate has a quorum of every ledger. A snapshot adds one quorum,
+/// and overlap assurance two.
+const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 3;
 /// How many of the next leaders a replica keeps in touch with.
 const HEIRS: usize = 3;
 
@@ -74,7 +75,8 @@ impl Gossip {
             SideStatus { set, line, disputed, term, round, standing, lock }
         };
         let sides: Vec<_> = cx.ledgers().iter().map(report).collect();
-        let quorums = distinct(highest_quorums(cx, chain, pacemaker).chain(snapshots.newest_quorum()));
+        let others = snapshots.newest_quorum().into_iter().chain(chain.overlap_quorums(cx.sets()));
+        let quorums = distinct(highest_quorums(cx, chain, pacemaker).chain(others));
         for peer in to.into_iter().filter(|peer| *peer != cx.me).collect::<BTreeSet<_>>() {
             let your_vote = self.last_votes.get(&peer).cloned();
             let quorums = if followers.knows(cx, around.app, &peer) { quorums.clone() } else { Vec::new() };

@@ -50,6 +50,8 @@ pub(crate) struct Chain {
     /// `prunable` as of when the driver last finished with the blocks.
     released: Option<(Height, Hash)>,
     committed: Height,
+    /// The highest block whose own quorums have given it overlap assurance.
+    assured: Option<(Height, Hash)>,
 }
 
 impl Chains for Chain {
@@ -103,6 +105,17 @@ impl Chain {
         self.committed
     }
 
+    /// The highest block with overlap assurance, until that or a later one is committed.
+    pub fn assured(&self) -> Option<&Node> {
+        self.assured.filter(|(height, _)| *height > self.committed).and_then(|(_, block)| self.tree.get(&block))
+    }
+
+    /// The proof of that, which a replica can't get from a partner that has gone dark since.
+    pub fn overlap_quorums(&self, sets: &Sets) -> impl Iterator<Item = &Quorum> {
+        let quorums = self.assured().and_then(|node| node.overlap_quorums(sets));
+        quorums.into_iter().flat_map(|(polka, decision)| [polka, &decision.quorum])
+    }
+
     pub fn unanimous(&self) -> Option<&Quorum> {
         self.unanimous.as_ref()
     }
@@ -154,7 +167,17 @@ impl Chain {
         let (root, ledgers) = (tree.root(), tree.root().draft().links.iter().map(|link| link.set.ledger));
         let side = || Side { best: None, unverified: None, decision: None, decided: (root.height(), root.hash) };
         let (sides, (known, waiting)) = (ledgers.map(|ledger| (ledger, side())).collect(), Default::default());
-        Chain { tree, sides, known, waiting, unanimous: None, prunable: None, released: None, committed: 0 }
+        Chain {
+            tree,
+            sides,
+            known,
+            waiting,
+            unanimous: None,
+            prunable: None,
+            released: None,
+            committed: 0,
+            assured: None,
+        }
     }
 
     fn side_mut(&mut self, ledger: LedgerId) -> &mut Side {
@@ -322,6 +345,7 @@ impl Chain {
         if self.tree.get(through).filter(is_open).and_then(|node| node.overlap_quorums(sets)).is_none() {
             return Vec::new();
         }
+        self.assured = self.assured.max(self.tree.get(through).map(|node| (node.height(), *through)));
         let is_new = |node: &&Node| !node.committed && !node.draft().is_merge() && node.overlap_through.is_none();
         let mut assured: Vec<_> =
             self.tree.chain(sets.ledgers()[0], through).take_while(is_new).map(|n| n.hash).collect();

@@ -189,10 +189,13 @@ impl<'a> Intake<'a> {
         let mut places = request.places(&self.network)?;
         places.retain(|place| place.partition == partition);
 
-        let gate = &self.router.gates(partition, side)?.reads;
-        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let wait_ms = request.wait_ms();
         let read = Read::new(request, side, places);
+        let gates = self.router.gates(partition, side).or_else(|error| {
+            let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
+            ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).ok_or(error)
+        })?;
+        let permit = gates.reads.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {

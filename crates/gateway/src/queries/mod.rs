@@ -5,7 +5,7 @@ mod read;
 use std::collections::{BTreeMap, VecDeque};
 
 use chimera_ops::{Assurance, ErrorCode, OpError};
-use chimera_types::{Hash, LedgerId, Network, PartitionId};
+use chimera_types::{LedgerId, Network, PartitionId};
 
 pub use self::read::{Progress, Read};
 use crate::admission::Permit;
@@ -66,8 +66,6 @@ pub struct Queries<T> {
     blocked: Vec<Waiting<T>>,
     next_expiry_ms: Option<u64>,
     forwarded: Vec<(PartitionId, Query<T>)>,
-    /// The last block that got overlap assurance.
-    assured: Option<Hash>,
 }
 
 /// Who must confirm a barrier.
@@ -91,7 +89,7 @@ impl<T> Step<T> {
 impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
         let (barriers, express, runnable, blocked, next_expiry_ms, forwarded) = Default::default();
-        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded, assured: None }
+        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded }
     }
 }
 
@@ -99,12 +97,12 @@ impl<T: Task> Queries<T> {
     pub fn enqueue(&mut self, query: Query<T>, context: &mut Context) {
         let waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
         match waiting.query.task.as_read() {
-            Some(read) if read.needs_barrier() || !context.view().is_ready(read.side) => {
+            Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline_ms);
-                let quorums = match (read.side, read.assurance) {
-                    (Some(ledger), _) => Quorums::Of(ledger),
-                    (None, Assurance::Full) => Quorums::All,
-                    (None, Assurance::Overlap) => Quorums::Any,
+                let quorums = match read.side {
+                    Some(ledger) => Quorums::Of(ledger),
+                    None if read.takes_any_ledger() => Quorums::Any,
+                    None => Quorums::All,
                 };
                 let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(quorums).or_default());
                 match groups.back_mut() {
@@ -128,8 +126,7 @@ impl<T: Task> Queries<T> {
     }
 
     /// A block has got overlap assurance.
-    pub fn assure(&mut self, block: Hash) {
-        self.assured = Some(block);
+    pub fn unblock_on_overlap(&mut self) {
         let accepts = |waiting: &mut Waiting<T>| {
             waiting.query.task.as_read().is_some_and(|read| read.assurance == Assurance::Overlap)
         };
@@ -187,7 +184,7 @@ impl<T: Task> Queries<T> {
 
     fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {
         let patient = context.now_ms < deadline_ms;
-        match query.task.step(&query.reply, patient, ReadView { assured: self.assured, ..context.view() }) {
+        match query.task.step(&query.reply, patient, context.view()) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {
                 context.answer(query.reply, task.give_up(context.network, errors::behind()))

@@ -76,6 +76,16 @@ impl Read {
         self.consistency == Consistency::Latest && self.restarts == 0 && !self.is_fresh
     }
 
+    /// Whether one ledger's word will do for the bookings, so that a dark partner doesn't hold it up.
+    pub fn takes_any_ledger(&self) -> bool {
+        self.side.is_none() && self.assurance == Assurance::Overlap
+    }
+
+    pub fn is_ready(&self, view: ReadView) -> bool {
+        view.is_ready(self.side)
+            || (self.takes_any_ledger() && view.ledgers().iter().any(|&ledger| view.is_ready(Some(ledger))))
+    }
+
     /// Whether it is local, and short enough to keep the partition's thread waiting.
     pub fn is_inline(&self) -> bool {
         (self.consistency, self.assurance) == (Consistency::Local, Assurance::Full)
@@ -84,7 +94,7 @@ impl Read {
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
         let (app, partition) = (view.replica.app(), view.partition);
-        if !view.is_ready(self.side) || (self.consistency == Consistency::Local && view.is_lagging) {
+        if !self.is_ready(view) || (self.consistency == Consistency::Local && view.is_lagging) {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
         if self.owner(view).is_some_and(|owner| !app.covers(&owner)) {
@@ -92,7 +102,7 @@ impl Read {
             return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
         }
         let committed = app.height(None);
-        let assured = view.assured.filter(|_| self.assurance == Assurance::Overlap);
+        let assured = view.replica.assured().filter(|_| self.assurance == Assurance::Overlap);
         let assured = assured.and_then(|block| Some((block, app.assured_height(&block)?)));
         let standing = assured.map_or(committed, |(_, height)| height);
         let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.standing == standing);

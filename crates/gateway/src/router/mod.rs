@@ -125,7 +125,7 @@ impl Router {
             return jobs.extend(reads.drain(..).map(Job::Query));
         };
         let is_lagging = route.lagging.load(Relaxed);
-        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging, assured: None };
+        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging };
         for query in reads.drain(..) {
             match query.task.step(&query.reply, true, view) {
                 Step::Answer(answer) => outbox.post(query.reply, answer),

@@ -137,8 +137,8 @@ impl Turn<'_> {
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             queries.unblock();
         }
-        if let Output::Overlap { hash, .. } = output {
-            queries.assure(*hash);
+        if matches!(output, Output::Overlap { .. }) {
+            queries.unblock_on_overlap();
         }
         if matches!(output, Output::Changed | Output::Restored) {
             self.flags.invalidate();

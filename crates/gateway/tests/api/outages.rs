@@ -1,5 +1,5 @@
 use chimera_gateway::status::{Mode, Status};
-use chimera_ops::{Assurance, Outcome, Reason};
+use chimera_ops::{Assurance, BookingState, Outcome, Reason};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -197,6 +197,7 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
         cluster.stop("r");
         let (room, key) = (early.holds[1].units[0], &op["key"]);
         let booking = json!({"op": "read_booking", "partition": SHARED, "booking": key});
+        let front_desk = with(booking.clone(), json!({"ledger": "hotel", "account": "market"}));
         let feed = json!({"op": "feed", "partition": SHARED});
         std::thread::sleep(std::time::Duration::from_secs(1));
         let strict = cluster.send(&with(booking.clone(), json!({"consistency": "local"})));
@@ -211,6 +212,14 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
         eventually("the hotel goes solo", || {
             cluster.get::<Status>("gateway", "/v1/status").partitions[2].mode == Mode::Solo
         });
+        cluster.start_gateway("late", |_| {});
+        for name in ["late", "h"] {
+            eventually(&format!("{name} counts the bundle"), || {
+                let read = cluster.post(name, HOTEL, &accepting(front_desk.clone()));
+                read.booking.is_some_and(|booking| booking.state == BookingState::Booked)
+            });
+        }
+        cluster.stop("late");
         let read = cluster.send(&accepting(booking));
         assert_eq!((at(&read, "/booking/state"), read.assurance), (json!("booked"), Some(Assurance::Overlap)));
         let rooms = cluster.send(&accepting(read_rooms(SHARED)));
