@@ -89,3 +89,16 @@ The linked pages have their own commands, commits and hardware, and the attempts
   records of a partition in memory. Only on separate machines has `tessera` crossed [snapshots](snapshot-stall.md) of full size.
 - **The leader's thread, on separate machines.** It is up to 85% busy at 250,000/s, and blocks are over 80% full. So after a change of
   leader the backlog drains slowly, and gateways turn bookings away meanwhile.
+
+## Recovery
+
+These come from the [fault runs](fault-runs.md), and have not been measured again. Recovery slows down when validators lack CPU, and live leaders may then be replaced.
+
+| Network | Event | Seconds |
+|---|---|---|
+| 145 validators on one 32-core machine | A unit comes home from a dark partner | 3 to 6, and once 11 |
+| | Bundles resume after its return | 2 to 6; after a rush 18, and once about 30 |
+| | A restarted validator is ready | 4 to 9; up to 14 when all restart, and 17 when 50 lose their disks |
+| Five machines with eight or four cores | Bundles stop after a power loss on all | 9 to 11 |
+| The same with half the cores | | 16 to 33 |
+| | One machine's loss stops a partition | up to 17 |
