@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Now, Output, Record, Replica, Timing};
+use chimera_consensus::{Config, Message, Now, Output, Record, Replica, Timing, fakes};
 use chimera_inventory::Inventory;
 use chimera_store::{Durability, MemoryDirectory, Store};
 use chimera_types::{Hash, Header, Identity, PartitionId};
@@ -53,15 +53,10 @@ impl Cluster {
 
     fn open(&self, seat: usize) -> Replica<Inventory, Store> {
         let config = Config {
-            network: NETWORK.clone(),
-            partition: self.partition,
-            secret: secret(SEATS[seat]).clone(),
             accounts: Vec::from_iter((seat == SEATS.len() - 1).then(|| secret(ACCOUNT_SEED).clone())),
-            region: "here".into(),
             nonce: Hash::of("nonce", &(seat as u64, self.sent.len() as u64)),
-            seeds: Vec::new(),
-            history: Default::default(),
             timing: Timing { window: 4, ..Timing::default() },
+            ..fakes::config(&NETWORK, self.partition, secret(SEATS[seat]), "here")
         };
         Replica::open(config, inventory(self.partition, 1, SNAPSHOT_WORK), self.store(seat), self.now).unwrap()
     }
@@ -98,8 +93,7 @@ impl Cluster {
 
     pub fn turn(&mut self, seat: usize) {
         let (replica, from) = (&mut self.replicas[seat], secret(SEATS[seat]).identity());
-        replica.tick(self.now);
-        for output in replica.outputs() {
+        for output in fakes::turn(replica, self.now) {
             match output {
                 Output::Send { to, message, .. } => {
                     let seats = (0..SEATS.len()).filter(|&seat| to.contains(&secret(SEATS[seat]).identity()));
@@ -110,10 +104,6 @@ impl Cluster {
                     self.blocks.insert(0, block.header.clone());
                 }
                 Output::Decided { hash, .. } => drop(replica.proof(&hash)),
-                Output::Snapshot(job) => {
-                    let pieces = replica.disk_mut().pieces();
-                    replica.snapshot_written(job.run(|hash, piece| pieces.put(hash, &piece)).unwrap(), self.now);
-                }
                 Output::Changed => drop(replica.status()),
                 _ => {}
             }

@@ -21,6 +21,8 @@ mod egress;
 mod executor;
 mod extracts;
 mod facts;
+#[cfg(feature = "testing")]
+pub mod fakes;
 mod followers;
 mod gathering;
 mod gossip;

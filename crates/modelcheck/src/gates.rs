@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Message, Now, Output, Proposal, Route};
+use chimera_consensus::{Message, Now, Output, Proposal, Route, fakes};
 use chimera_types::{Hash, Secret, Signature, Statement};
 
 use crate::facts::{self, Facts, holds};
@@ -64,16 +64,14 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
         }
         stand_ins::start_together(&mut replica, world.secrets.keys());
         let later = Now { monotonic: FETCH_DELAY, ..Now::default() };
-        replica.tick(later);
-        let mut outputs = replica.outputs();
+        let mut outputs = fakes::turn(&mut replica, later);
         for output in &outputs {
             if let Output::Send { to, message: Message::Fetch { .. }, .. } = output {
                 let blocks = Message::Blocks { blocks: fetched.clone(), quorums: Vec::new(), settled_to: 0 };
                 replica.receive(to[0], blocks, later);
             }
         }
-        replica.tick(later);
-        outputs.extend(replica.outputs());
+        outputs.extend(fakes::turn(&mut replica, later));
         let is_one_b = |message: &Message| matches!(message, Message::Vote(vote, _) if vote.statement == *one_b);
         outputs.iter().any(|output| matches!(output, Output::Send { message, .. } if is_one_b(message)))
     };

@@ -1,14 +1,14 @@
-//! The least that a real replica needs around it: keys, a genesis, an application and a disk.
+//! The least that a real replica needs around it: keys, a genesis and a start.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use chimera_consensus::{Config, Message, Now, Record, Replica, SideStatus, Standing, Status, Timing};
+use chimera_consensus::fakes::{self, Tape};
+use chimera_consensus::{Message, Now, Replica, SideStatus, Standing, Status};
 use chimera_types::testing::MemoryDisk;
 use chimera_types::{
-    Admission, Application, Card, Draft, Entry, Execution, GENESIS_FORMAT, Genesis, Hash, Header, Identity, Ledger,
-    LedgerId, Network, PartitionId, Party, Rejection, Results, Scheme, Secret, SetId, Validator, ValidatorSet,
+    Card, GENESIS_FORMAT, Genesis, Hash, Identity, Ledger, LedgerId, Network, PartitionId, Scheme, Secret, SetId,
+    Validator, ValidatorSet,
 };
 
 /// The partition of all the ledgers, in a network from [`network`].
@@ -45,25 +45,14 @@ pub fn network(sets: Vec<Arc<ValidatorSet>>) -> Arc<Network> {
 }
 
 /// A validator at its very first start.
-pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Inert, MemoryDisk> {
-    let config = Config {
-        network: network.clone(),
-        partition: PARTITION,
-        secret: secret.clone(),
-        accounts: Vec::new(),
-        region: region.into(),
-        nonce: Hash(secret.identity().0),
-        seeds: Vec::new(),
-        history: Default::default(),
-        timing: Timing::default(),
-    };
-    let mut log = MemoryDisk::default();
-    Record::Born.append_to(&mut log);
-    Replica::open(config, Inert, log, Now::default()).expect("the log is new")
+pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Tape, MemoryDisk> {
+    let (config, app) =
+        (fakes::config(network, PARTITION, secret, region), Tape { admits_all: true, ..Tape::default() });
+    Replica::open(config, app, fakes::new_disk(), Now::default()).expect("the log is new")
 }
 
 /// Tells a replica that all its peers are starting too, so that it trusts its log.
-pub fn start_together<'a>(replica: &mut Replica<Inert, MemoryDisk>, peers: impl Iterator<Item = &'a Identity>) {
+pub fn start_together<'a>(replica: &mut Replica<Tape, MemoryDisk>, peers: impl Iterator<Item = &'a Identity>) {
     let side = |&ledger: &LedgerId| SideStatus {
         set: replica.sets().latest(ledger).id,
         line: replica.sets().line(replica.sets().latest(ledger).id).unwrap_or(Hash::ZERO),
@@ -77,48 +66,4 @@ pub fn start_together<'a>(replica: &mut Replica<Inert, MemoryDisk>, peers: impl 
     let status = Box::new(Status { reply: false, sides, quorums: Vec::new(), your_vote: None });
     peers.for_each(|&peer| replica.receive(peer, Message::Status(status.clone()), Now::default()));
     replica.tick(Now::default());
-}
-
-/// An application without state. An entry that holds a validator set makes its block a handover.
-pub struct Inert;
-
-impl Inert {
-    pub fn run(entries: &[Entry]) -> Execution {
-        let set = |entry: &Entry| match entry {
-            Entry::Application(bytes) => borsh::from_slice::<Arc<ValidatorSet>>(bytes).ok(),
-            _ => None,
-        };
-        let next_sets: Vec<_> = entries.iter().filter_map(set).collect();
-        let handovers = next_sets.iter().map(|set| set.hash()).collect();
-        let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers };
-        Execution { results, next_sets, frozen: None, footprint: Default::default(), work: Vec::new() }
-    }
-}
-
-impl Application for Inert {
-    fn admit(&mut self, _: &Entry) -> Result<Admission, Rejection> {
-        Ok(Admission { owner: None, author: None, work: 1, essential: false })
-    }
-
-    fn execute(&mut self, _: &Draft, entries: &[Entry]) -> Result<Execution, String> {
-        Ok(Inert::run(entries))
-    }
-
-    fn discard(&mut self, _: &Hash) {}
-
-    fn decide(&mut self, _: LedgerId, _: &Hash) {}
-
-    fn prune(&mut self, _: &Hash) {}
-
-    fn due_ms(&self) -> Option<u64> {
-        None
-    }
-
-    fn party_of(&self, _: &Identity) -> Option<Party> {
-        Some(Party::Operator(0))
-    }
-
-    fn restore(&mut self, _: &Header, _: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
-        Err("this application makes no snapshots".into())
-    }
 }

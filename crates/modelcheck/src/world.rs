@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use chimera_consensus::fakes::{Command, Tape};
 use chimera_types::{
-    Ballot, Block, Committee, Draft, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Network,
-    Quorum, Rules, Secret, SetId, Signers, Statement, ValidatorSet, encode,
+    Application, Ballot, Block, Committee, Draft, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId,
+    Link, Network, Quorum, Rules, Secret, SetId, Signers, Statement, ValidatorSet,
 };
 
 use crate::facts::{self, Facts, PROPOSALS_MAX, Votes};
 use crate::scenario::{Content, Scenario, Sketch};
 use crate::search::CORRECT_MAX;
-use crate::stand_ins::{self, Inert, PARTITION};
+use crate::stand_ins::{self, PARTITION};
 
 pub struct Node {
     pub name: &'static str,
@@ -105,13 +106,14 @@ impl World {
             _ => parents().map(|parent| parent.map_or(0, |parent| parent.settled)).min().unwrap_or(0),
         };
         let entries = match sketch.content {
-            Content::HandsOver(set) => vec![Entry::Application(encode(&self.sets[&set]).into())],
+            Content::HandsOver(set) => vec![Command::NextSet(self.sets[&set].clone()).entry()],
             _ => Vec::new(),
         };
         let body = Rules::LATEST.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         // The time tells otherwise equal blocks apart.
         let draft = Draft { partition: PARTITION, height, links, time_ms: self.nodes.len() as u64, settled, body };
-        let header = Header { draft, results: Inert::run(&entries).results };
+        let results = Tape::default().execute(&draft, &entries).expect("the tape refuses no block").results;
+        let header = Header { draft, results };
         let (name, content) = (sketch.name, sketch.content);
         Node { name, hash: header.hash(), block: Arc::new(Block { header, entries }), content }
     }

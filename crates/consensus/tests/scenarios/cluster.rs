@@ -7,7 +7,7 @@ use std::time::Duration;
 use chimera_consensus::*;
 use chimera_types::*;
 
-use crate::fakes::{ACCOUNT, Command, MemoryDisk, Tape};
+use crate::fakes::{self, ACCOUNT, Command, MemoryDisk, Tape};
 
 pub const DELAY: Duration = Duration::from_millis(20);
 pub const A: LedgerId = 0;
@@ -102,7 +102,7 @@ impl Cluster {
             network: Network::with_scheme(genesis, Scheme::Simulated).unwrap(),
             partition,
             secrets: (0..=GATEWAY).map(secret).collect(),
-            disks: (0..=GATEWAY).map(|_| MemoryDisk::default()).collect(),
+            disks: (0..=GATEWAY).map(|_| fakes::new_disk()).collect(),
             replicas: (0..=GATEWAY).map(|_| None).collect(),
             wire: VecDeque::new(),
             now: Duration::from_secs(100),
@@ -122,10 +122,7 @@ impl Cluster {
             proven: BTreeMap::new(),
             decided: BTreeMap::new(),
         };
-        for index in 0..=GATEWAY {
-            Record::Born.append_to(&mut cluster.disks[index]);
-            cluster.start(index);
-        }
+        (0..=GATEWAY).for_each(|index| cluster.start(index));
         cluster.run(1_000);
         cluster
     }
@@ -166,15 +163,10 @@ impl Cluster {
 
     pub fn open(&self, index: usize, disk: MemoryDisk) -> Result<Replica<Tape, MemoryDisk>, OpenError> {
         let config = Config {
-            network: self.network.clone(),
-            partition: self.partition,
-            secret: self.secrets[index].clone(),
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
-            region: format!("r{}", index % 3),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
-            seeds: Vec::new(),
-            history: Default::default(),
             timing: self.timing,
+            ..fakes::config(&self.network, self.partition, &self.secrets[index], &format!("r{}", index % 3))
         };
         Replica::open(config, self.tape, disk, self.clock())
     }
@@ -251,8 +243,7 @@ impl Cluster {
 
     fn turn(&mut self, index: usize) {
         let clock = self.clock_of(index);
-        self.replica(index).tick(clock);
-        for output in self.replica(index).outputs() {
+        for output in fakes::turn(self.replica(index), clock) {
             match output {
                 Output::Send { message, .. } if self.losing.is_some_and(|loses| loses(index, &message)) => {}
                 Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}
@@ -277,15 +268,6 @@ impl Cluster {
                     self.prove(index, &hash, &block);
                 }
                 Output::Overlap { hash, block } => self.prove(index, &hash, &block),
-                Output::Snapshot(job) => {
-                    let mut disk = self.disks[index].clone();
-                    let store = |hash, piece| {
-                        disk.put_piece(hash, piece);
-                        Ok::<_, ()>(())
-                    };
-                    let manifest = job.run(store).unwrap();
-                    self.replica(index).snapshot_written(manifest, clock);
-                }
                 Output::Restored => self.restored.push(index),
                 Output::Noted(note) => self.notes.push((index, note)),
                 Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),

@@ -1,0 +1,124 @@
+//! An application with almost no state, whose entries say what their block does.
+
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_types::{
+    Admission, Application, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height, Identity, LedgerId,
+    Party, Piece, Rejection, Results, Secret, ValidatorSet, encode,
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    Bundle(u64),
+    Own(LedgerId, u64),
+    NextSet(Arc<ValidatorSet>),
+    /// A bundle too.
+    Large(u64, Vec<u8>),
+    /// The rival account's bundle, with its work.
+    Rivals(u64, u64),
+}
+
+impl Command {
+    pub fn entry(&self) -> Entry {
+        Entry::Application(encode(self).into())
+    }
+
+    fn of(entry: &Entry) -> Option<Command> {
+        if let Entry::Application(bytes) = entry { borsh::from_slice(bytes).ok() } else { None }
+    }
+}
+
+pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([200; 32]));
+pub static RIVAL: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([201; 32]));
+
+const REQUESTS_PER_SNAPSHOT: Height = 80;
+
+/// How a wrong state shows. Restoring a snapshot ends it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Flaw {
+    InSnapshots,
+    InResults,
+}
+
+#[derive(Clone, Copy)]
+pub struct Tape {
+    pub flaw: Option<Flaw>,
+    pub snapshot_every: Height,
+    /// When a hold expires.
+    pub due_ms: Option<u64>,
+    /// Whether every key may follow, and not only the two accounts'.
+    pub admits_all: bool,
+}
+
+impl Default for Tape {
+    fn default() -> Tape {
+        Tape { flaw: None, snapshot_every: 200, due_ms: None, admits_all: false }
+    }
+}
+
+impl Frozen for Tape {
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
+        let first = u8::from(self.flaw == Some(Flaw::InSnapshots));
+        Box::new((first..first + 20).map(|piece| Bytes::from(vec![piece]).into()))
+    }
+}
+
+impl Application for Tape {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
+            Command::Bundle(_) | Command::Large(..) => (None, Party::account("account"), 1),
+            Command::Rivals(_, work) => (None, Party::account("rival"), work),
+            Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
+            Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
+        };
+        Ok(Admission { owner, author: Some(author), work, essential: owner.is_some() })
+    }
+
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        self.due_ms.take_if(|due_ms| *due_ms <= draft.time_ms);
+        let follows = |set: &ValidatorSet| draft.link(set.id.ledger).is_some_and(|l| l.set.epoch + 1 == set.id.epoch);
+        let next_set = entries.iter().find_map(|entry| match Command::of(entry) {
+            Some(Command::NextSet(set)) if follows(&set) => Some(set),
+            _ => None,
+        });
+        let handovers = next_set.iter().map(|set| set.hash()).collect();
+        let joint = draft.links.len() == 2 && !draft.is_merge();
+        let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
+            || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
+        Ok(Execution {
+            results: Results {
+                outcomes: draft.body,
+                outcome_count: (self.flaw == Some(Flaw::InResults)).into(),
+                channels: Hash::ZERO,
+                handovers,
+            },
+            frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
+            next_sets: next_set.into_iter().collect(),
+            footprint: Footprint::default(),
+            work: entries
+                .iter()
+                .filter_map(|entry| self.admit(entry).ok().and_then(|a| Some((a.author?, a.work))))
+                .collect(),
+        })
+    }
+
+    fn discard(&mut self, _: &Hash) {}
+    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+    fn prune(&mut self, _: &Hash) {}
+    fn due_ms(&self) -> Option<u64> {
+        self.due_ms
+    }
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        [(&ACCOUNT, "account"), (&RIVAL, "rival")]
+            .iter()
+            .find(|(of, _)| of.identity() == *key)
+            .map(|(_, name)| Party::account(name))
+            .or(self.admits_all.then_some(Party::Operator(0)))
+    }
+    fn restore(&mut self, _: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        self.flaw = None;
+        if pieces.count() == 20 { Ok(()) } else { Err("a piece is missing".into()) }
+    }
+}
