@@ -157,7 +157,7 @@ impl World {
         let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
         let open = |pool| self.rules.retired_ms(ledger, pool).is_none();
         let left = away.find(|&(&unit, &place)| {
-            open(unit.1) && !self.pulls.units.contains(&unit) && !booked.contains(&(unit, place))
+            open(unit.1) && self.pulls.units().all(|pulled| pulled != unit) && !booked.contains(&(unit, place))
         });
         left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
     }
@@ -176,7 +176,9 @@ impl World {
                 Operation::Book(book) => book.replaces.as_ref() == Some(key),
                 _ => false,
             };
-            let changes = self.clients.orders.iter().filter(replaces_it).flat_map(|(key, _)| self.books.outcomes(key));
+            // A held replacement ends with its original.
+            let linked = self.clients.orders.iter().filter(replaces_it).map(|(key, _)| key).chain(&hold.original);
+            let changes = linked.flat_map(|key| self.books.outcomes(key));
             let awaits_verdict = self.chains.blocks.values().any(|known| {
                 let draft = &known.block.header.draft;
                 let parent = self.chains.blocks.get(&draft.links[0].parent).map(|parent| &parent.block.header.draft);
@@ -191,7 +193,7 @@ impl World {
             });
             let is_kept = |unit: &Unit| {
                 self.rules.retired_ms(ledger, unit.1).is_some()
-                    || self.pulls.units.contains(unit)
+                    || self.pulls.units().any(|pulled| pulled == *unit)
                     || self.books.bookings.values().any(|other| other.units.contains(unit) && !has_run_out(other))
             };
             let home = self.network.base_chain(ledger);

@@ -25,7 +25,7 @@ pub struct Booking {
     pub units: Vec<Unit>,
     pub expires_ms: Option<u64>,
     /// The booking that stands until this hold is confirmed.
-    original: Option<String>,
+    pub original: Option<String>,
     /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
     pub lapsed: BTreeSet<LedgerId>,
     /// Those of its units that such a ledger has moved or withdrawn.

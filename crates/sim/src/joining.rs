@@ -62,7 +62,7 @@ impl World {
         key
     }
 
-    fn is_answered(&self, key: &str) -> Verdict {
+    pub fn is_answered(&self, key: &str) -> Verdict {
         ensure!(self.clients.orders[key].answered, "{key} waits");
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_inventory::plan;
 use chimera_ops::wire::{Body, Command, Key, PoolDigest};
 use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Seniority, SetRules, Units};
-use chimera_types::{Draft, LedgerId, PartitionId};
+use chimera_types::{Draft, Height, LedgerId, PartitionId};
 
 use crate::books::{Unit, units_of};
 use crate::cast::ACCOUNTS;
@@ -25,8 +25,15 @@ pub struct Pulls {
     sent: BTreeMap<String, (PartitionId, Micros)>,
     decided: BTreeSet<String>,
     served: BTreeSet<String>,
-    /// The units that were pulled since this was last cleared.
-    pub units: BTreeSet<Unit>,
+    /// Where and at which height each unit was last pulled.
+    units: BTreeMap<Unit, (PartitionId, Height)>,
+}
+
+impl Pulls {
+    /// The units that were pulled, but for those of [`World::forget_seen_pulls`].
+    pub fn units(&self) -> impl Iterator<Item = Unit> {
+        self.units.keys().copied()
+    }
 }
 
 pub fn is_pull(leaf: &Leaf) -> bool {
@@ -106,8 +113,15 @@ impl World {
         if !units.is_empty() && draft.links.len() < self.network.ledgers_of(draft.partition).len() {
             self.coverage.reach(Path::PulledWhileSolo);
         }
-        self.pulls.units.extend(units);
+        self.pulls.units.extend(units.into_iter().map(|unit| (unit, (draft.partition, draft.height))));
         Ok(())
+    }
+
+    /// The books have a pull as soon as its votes are sent, but nobody can wait for its units until a replica has seen those.
+    pub fn forget_seen_pulls(&mut self, ledger: LedgerId) {
+        self.pulls
+            .units
+            .retain(|unit, (source, height)| unit.0 == ledger && *height > self.chains.seen(*source, ledger));
     }
 
     pub fn pulls_are_over(&self) -> Verdict {

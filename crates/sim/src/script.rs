@@ -236,11 +236,26 @@ impl World {
             |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
         let concerned = |order: &Order| (is_own(order) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
-        self.pulls.units.clear();
-        self.await_transfers("P6: transfers arrive", ledger)?;
-        partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
-        self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
-        self.await_transfers("P6: the moves home arrive", ledger)?;
+        // A move that was put off can still run, and send units out behind the moves home. Those are then repeated.
+        let put_off = |world: &World| {
+            let orders = world.clients.orders.iter().filter(|(_, order)| is_own(order) && order.is_unsettled);
+            Vec::from_iter(orders.map(|(key, _)| key.clone()))
+        };
+        loop {
+            let waiting = put_off(self);
+            self.forget_seen_pulls(ledger);
+            self.await_transfers("P6: transfers arrive", ledger)?;
+            partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
+            self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
+            self.await_transfers("P6: the moves home arrive", ledger)?;
+            let have_run = Vec::from_iter(waiting.iter().filter(|key| !self.books.outcomes(key).is_empty()));
+            if have_run.is_empty() {
+                break;
+            }
+            self.demand("P6: moves that were put off are answered", |world| {
+                have_run.iter().try_for_each(|key| world.is_answered(key))
+            })?;
+        }
         self.check_all_came_home(ledger)?;
         self.sell_a_unit(ledger, home)
     }
@@ -258,7 +273,7 @@ impl World {
         self.order(Operation::Book(Book { key: key.clone(), legs: vec![leg], ..Book::default() }));
         self.demand("P6: a unit is sold at home", |world| world.all_answered(|order| order.partition == home))?;
         let verdict = self.books.outcomes(&key).first().map(|leaf| &leaf.verdict);
-        let was_pulled = self.pulls.units.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, pool));
+        let was_pulled = self.pulls.units().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, pool));
         ensure!(
             verdict.is_some_and(|verdict| verdict.reason.is_none()) || was_pulled,
             "P6: {key} for a free unit got {verdict:?}"
