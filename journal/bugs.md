@@ -95,6 +95,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | Whenever a laggard had asked all of a Byzantine partner's validators in vain, it gave them another chance. They were in its own ledger too, so the two who had the blocks never got theirs. | 1 of 100,000 | Everyone gets another chance. |
 | A Byzantine partner voted for every merge and for nothing after it. Each merge counted as a term's success, so a ledger never went solo, and its move waited for ever (P6). | 1 of 100,000 | A merge alone doesn't reset the count of failed terms. |
 | An approval that replaced another began its channel anew with the same count of transfers, so validators saw nothing new to carry. The new partition had only a retired set's greeting, and its channel stayed closed until the base chain next sent something. | 1 of 550 in which a ledger joins | What a side has to export is told apart by its approval too. |
+| A validator carries eight exports of a channel at a time. On a closed channel the oldest held a retired set's answer, which could never be ordered, and the handovers that would have outdated it waited behind. The channel never opened. | 1 of 4,000 in which a ledger joins | Such an answer isn't carried. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 
@@ -156,6 +157,9 @@ fixed 192 seeds.
 | No correct validator's votes are evidence. | One on an old disk, in a wholly Byzantine ledger, wasn't excused as it is in a sound one. | It is. |
 | A rollback is within the bound if it is so in the sets in force. | An old disk goes back to a retired set. In 5 of 60,000 runs that validator alone was the set's quorum, so it asked nobody and answered from the past. | No rollback that makes the faulty a whole quorum of any past set. |
 | A saboteur that ignores its false sets answers every status. | It and a correct peer then answered each other at the speed of the network, and the run hit its limit of events. | It drops three statuses in ten. A correct replica still answers each status that it gets; the node's rations bound that. |
+| Once a ledger's moves home have arrived, it has all its free units. | Its own earlier move, which had been put off for a verdict, ran just then and sent a unit out again (seed 4303603006). | If such a move has run, the moves home are repeated, and the unit must then be home. |
+| A pull that the books have when a ledger starts to bring its units home has been waited for. | The books have a block once its votes are sent, and the wait was for the blocks that some replica had seen decided (seeds 10025436, 10028214 and 10045440). | A pull that no replica had seen decided by then counts as a later one. |
+| A hold that has run out comes home unless it, or its replacement, ends in a block that awaits its verdict. | It was itself a replacement, and had ended with its original in such a block (seed 10049491). The protocol lets no such hold lapse. | Or its original. |
 
 ## The long run
 

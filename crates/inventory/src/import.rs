@@ -8,7 +8,8 @@ use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    BLOCK_WORK_MAX, Entry, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, Sets, ValidatorSet, encode,
+    BLOCK_WORK_MAX, Entry, Hash, Kind, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets, ValidatorSet,
+    encode,
 };
 
 use crate::Inventory;
@@ -149,6 +150,10 @@ fn is_outdated(proof: &Proof, ledger: LedgerId, sets: &Sets) -> bool {
         let retired = statement.ballot.sets.iter().find(|&&set| set.ledger == ledger && sets.has_retired(set));
         retired.is_some_and(|set| sets.handover(set.next()).is_none_or(|last| last.header.hash() != statement.block))
     })
+}
+
+fn predates(quorum: &Quorum, present: SetId) -> bool {
+    quorum.statement.ballot.sets.iter().any(|set| set.ledger == present.ledger && *set < present)
 }
 
 impl Side {
@@ -305,12 +310,15 @@ impl Inventory {
 
     fn entries_for(&self, export: &Export) -> Vec<Entry> {
         let Export { ledger, proof, commitment: Commitment { heads, extracts }, outbox, sets, .. } = export;
-        let channel = self.channel_for(export);
+        let Some(side) = self.side(*ledger).map(|side| &side.decided().summary) else { return Vec::new() };
+        let channel = side.channels.get(&export.from);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
+        // Such an import could never be ordered, and its relayer would wait for that with the later handovers in hand.
+        let cannot_open = !channel.is_open && proof.quorums.iter().any(|quorum| predates(quorum, side.set.id));
         let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
         // An outdated proof has a successor, which this validator exports once it has executed the handover.
         let proves = (missing > 0 || head.received > channel.acknowledged())
-            && !(is_outdated(proof, *ledger, sets) || is_outdated(proof, *ledger, &channel.peer_sets));
+            && !(cannot_open || is_outdated(proof, *ledger, sets) || is_outdated(proof, *ledger, &channel.peer_sets));
         let page = Page::new(*ledger, sets, channel);
         let mut entries: Vec<_> = page.handovers.iter().map(|handover| entry(PEER_HANDOVER_TAG, handover)).collect();
         if !(proves && page.reaches_own_set()) {

@@ -110,10 +110,10 @@ fn nothing_is_sent_to_a_partition_until_it_has_answered() {
 #[test]
 fn retired_validators_cannot_open_a_channel() {
     let mut world = greeted();
-    reweigh(&mut world);
     let answer = news(&world, ADDED, 0).remove(0);
+    reweigh(&mut world);
     assert_eq!(world.chain("air").app.admit(&answer), Err(Rejection::Early));
-    carry(&mut world, ADDED, 0);
+    world.chain("air").commit(vec![answer]);
     assert!(!is_open(&world, 0, ADDED));
 
     // Once the partition has the present validators, it is greeted again.
@@ -142,4 +142,13 @@ fn an_approval_that_replaces_another_is_exported_anew() {
     carry(&mut world, 0, ADDED);
     carry(&mut world, ADDED, 0);
     assert!(is_open(&world, 0, ADDED));
+}
+
+#[test]
+fn an_answer_that_can_no_longer_open_a_channel_is_not_waited_for() {
+    let mut world = greeted();
+    let answer = exports(&world, ADDED, 0).next().unwrap();
+    assert_eq!(world.chains[0].app.imports(&answer).len(), 1);
+    reweigh(&mut world);
+    assert!(world.chains[0].app.imports(&answer).is_empty());
 }
