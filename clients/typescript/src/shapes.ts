@@ -163,6 +163,8 @@ export interface FinalOutcome {
   time_ms?: number;
   pruned_ms?: number;
   unsettled?: boolean;
+  /** In a refusal: the partitions that may have had what it lacked, but gave nothing in time. */
+  passed_over?: string[];
   more?: boolean;
   assurance?: Assurance;
   holds?: Hold[];

@@ -35,6 +35,8 @@ pub struct Certified {
     pub sealed: Option<Instant>,
     /// Where what it sent to other partitions has arrived.
     pub arrivals: Vec<Place>,
+    /// See [`Outcome::passed_over`].
+    pub passed_over: Vec<PartitionId>,
 }
 
 /// The common ones are kept small and unboxed, since memory that crosses threads is slow to use again.

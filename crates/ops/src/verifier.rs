@@ -182,7 +182,7 @@ impl ProvenBlock {
         if op.is_none_or(answers) { Ok(()) } else { Err(VerifyError::Operation) }
     }
 
-    /// The leaf that the outcome claims. Every field goes into it, or is checked here.
+    /// The leaf that the outcome claims. Every field goes into it, or is checked here as far as it can be.
     fn leaf(&self, network: &Network, outcome: &Outcome, certificate: &Certificate) -> Result<Leaf, &'static str> {
         let Outcome { key, partition, status, reason, leg, effect, holds, expires_ms, moved, pages, epoch, .. } =
             outcome;
@@ -193,6 +193,8 @@ impl ProvenBlock {
         require(partition.as_deref() == Some(network.partition_name(self.partition)), "the partition differs")?;
         require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
         require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
+        let may_have_pulled = reason.is_some_and(Reason::can_be_pulled_for);
+        require(outcome.passed_over.is_empty() || may_have_pulled, "it has fields that can't be proven")?;
 
         let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
         let place = Place { partition: self.partition, ledger: certificate.scope(), height };

@@ -337,6 +337,7 @@ class Outcome(TypedDict, total=False):
     time_ms: int
     pruned_ms: int
     unsettled: bool
+    passed_over: list[str]
     assurance: Assurance
     holds: list[Hold]
     expires_ms: int

@@ -16,6 +16,10 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
         (false, Status::Error) => bail!("{}", headline(outcome)),
         (false, _) => println!("{}", describe(outcome)),
     }
+    if !outcome.passed_over.is_empty() && !json {
+        let sources = printable(&outcome.passed_over.join(", "));
+        println!("  {sources} gave nothing in time, so a later booking with a new key may succeed");
+    }
     Ok(match outcome.status {
         Status::Committed | Status::Ok => ExitCode::SUCCESS,
         Status::Refused => EXIT_REFUSED.into(),

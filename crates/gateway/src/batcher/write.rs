@@ -1,5 +1,6 @@
 //! One write, from its admission to its outcome.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -40,6 +41,8 @@ pub struct Pulling {
     pub pulls: u32,
     /// The partitions that will serve it no pull.
     pub barred: Vec<PartitionId>,
+    /// Those that may have what it lacks, and gave no answer in its last attempt.
+    pub passed_over: BTreeSet<PartitionId>,
     /// When last asked, some partition could not yet count the account's units.
     pub is_cap_unknown: bool,
 }
@@ -64,7 +67,8 @@ impl Write {
     ) -> Certified {
         let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
         let (receipts, proof) = (receipts.clone(), proof.clone());
-        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new() }
+        let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.passed_over).copied().collect();
+        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new(), passed_over }
     }
 
     /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.

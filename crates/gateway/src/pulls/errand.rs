@@ -1,6 +1,6 @@
 //! One booking's way through the partitions, from finding that it lacks something to being sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use chimera_inventory::{Supply, Transit, plan};
@@ -23,6 +23,8 @@ pub struct Errand {
     pub home: PartitionId,
     /// The next is last.
     steps: Vec<(PartitionId, Step)>,
+    /// The other partitions of the ledgers whose units or quota it seeks.
+    sources: BTreeSet<PartitionId>,
     sights: Sights,
     /// Some pull has brought something, or may if it is tried again.
     has_hope: bool,
@@ -82,14 +84,16 @@ impl Errand {
                 attempts: 0,
                 pulls: 0,
                 barred: Vec::new(),
+                passed_over: BTreeSet::new(),
                 is_cap_unknown: false,
             }
             .into()
         };
         write.pulling.get_or_insert_with(begun);
         context.replica.app().lengthen(bundle_of(&mut write));
-        let (steps, sights, has_hope, met_busy_source) = Default::default();
-        let mut errand = Box::new(Errand { write, home: context.partition, steps, sights, has_hope, met_busy_source });
+        let (steps, sources, sights, has_hope, met_busy_source) = Default::default();
+        let mut errand =
+            Box::new(Errand { write, home: context.partition, steps, sources, sights, has_hope, met_busy_source });
         if reason == Reason::MaxPerAccount {
             errand.seek_quota(peers, context)
         } else {
@@ -102,30 +106,44 @@ impl Errand {
         self.write.pulling.as_mut().expect("an errand's write is pulling")
     }
 
+    /// Once an attempt's steps are laid out: any source that has none is passed over.
+    fn note_sources(&mut self, ledgers: &[LedgerId], context: &Context) {
+        self.sources = ledgers.iter().flat_map(|&ledger| context.view().peers(ledger)).collect();
+        let is_unvisited = |source: &PartitionId| self.steps.iter().all(|(place, _)| place != source);
+        self.pulling().passed_over = self.sources.iter().copied().filter(is_unvisited).collect();
+    }
+
+    fn pass_over(&mut self, context: &Context) {
+        self.pulling().passed_over.insert(context.partition);
+    }
+
     fn seek_units(&mut self, peers: Peers, context: &Context) {
-        let mut sources: Vec<_> = context.ledgers().iter().flat_map(|&ledger| peers(ledger)).collect();
-        sources.sort_unstable();
-        sources.dedup();
+        let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
+        ledgers.retain(|&ledger| app.names_shared_pool(bundle_of(&mut self.write), ledger));
+        let mut sources: BTreeSet<_> = ledgers.iter().flat_map(|&ledger| peers(ledger)).collect();
         sources.retain(|source| !self.pulling().barred.contains(source));
         self.sights = Sights::default();
         self.steps.push((self.home, Step::Decide));
         self.steps.extend(sources.into_iter().rev().map(|source| (source, Step::Look)));
+        self.note_sources(&ledgers, context);
     }
 
     /// No gateway is shown quotas, so every partition is asked.
     fn seek_quota(&mut self, peers: Peers, context: &Context) {
         self.steps.push((self.home, Step::BookWithQuota));
-        let mut asks = Vec::new();
+        let (mut asks, mut capped) = (Vec::new(), Vec::new());
         for &ledger in context.ledgers() {
             let pools = context.replica.app().capped_pools(bundle_of(&mut self.write), ledger);
             let (base, mut sources) = (context.network.base_chain(ledger), peers(ledger));
             sources.push(self.home);
+            capped.extend((!pools.is_empty()).then_some(ledger));
             if !pools.is_empty() && sources.contains(&base) {
                 self.steps.push((base, Step::FollowGrant(ledger)));
                 asks.extend(sources.into_iter().map(|source| (source, Step::Ask(ledger, Ask::Quota(pools.clone())))));
             }
         }
         self.steps.extend(asks);
+        self.note_sources(&capped, context);
     }
 
     /// Takes the steps that are in this partition. `senders` are those of the ledgers that it can pull from now.
@@ -133,7 +151,10 @@ impl Errand {
         if self.pulling().until <= Instant::now() {
             return match context.partition == self.home {
                 _ if self.pulling().is_cap_unknown => Progress::GiveUp,
-                true => self.book(false),
+                true => {
+                    self.pulling().passed_over = std::mem::take(&mut self.sources);
+                    self.book(false)
+                }
                 false => Progress::Forward(self.home),
             };
         }
@@ -153,6 +174,8 @@ impl Errand {
                         self.sights.supplies.push((context.partition, supply));
                     } else if is_early {
                         return self.wait(step, context);
+                    } else {
+                        self.pass_over(context);
                     }
                 }
                 Step::Decide => match self.decide(context) {
@@ -161,13 +184,13 @@ impl Errand {
                 },
                 Step::Ask(ledger, ask) if is_open(senders, ledger) => self.ask(ledger, ask, senders, context),
                 Step::Ask(..) if is_early => return self.wait(step, context),
-                Step::Ask(..) => {}
+                Step::Ask(..) => self.pass_over(context),
                 Step::Hear(ledger, ticket) => match ticket.get() {
                     Some(&answer) => self.hear(answer, context),
                     None if is_early || is_open(senders, ledger) => {
                         return self.wait(Step::Hear(ledger, ticket), context);
                     }
-                    None => {}
+                    None => self.pass_over(context),
                 },
                 Step::Await(transit) if transit.from != transit.to => {
                     if app.received_so_far(transit.ledger, transit.from) < transit.count {
@@ -251,7 +274,8 @@ impl Errand {
         let body = Body::Pull(Pull { ledger, to, seniority: *seniority, ask }.into());
         let Some(sender) = senders.get_mut(&ledger).filter(|_| body.is_valid(context.network, context.partition, None))
         else {
-            return barred.push(context.partition);
+            barred.push(context.partition);
+            return self.pass_over(context);
         };
         let ticket = sender.enqueue(Command { key, body }, first_stop);
         // All sources are asked before any is waited for.
@@ -265,7 +289,8 @@ impl Errand {
         match answer {
             Ok(transit) => self.steps.push((transit.to, Step::Await(transit))),
             Err(Reason::Expired | Reason::AccountSuspended | Reason::AccountLimit) => {
-                self.pulling().barred.push(context.partition)
+                self.pulling().barred.push(context.partition);
+                self.pass_over(context);
             }
             Err(_) => {}
         }

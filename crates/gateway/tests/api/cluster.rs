@@ -136,7 +136,12 @@ impl Cluster {
     }
 
     pub fn start_validator(&mut self, name: &str) {
-        let server = Server::validator(&ValidatorConfig { node: self.node(name), api: self.api() }).unwrap();
+        self.start_validator_in(name, None);
+    }
+
+    pub fn start_validator_in(&mut self, name: &str, only: Option<&str>) {
+        let node = chimera_node::Config { partitions: only.map(|partition| vec![partition.into()]), ..self.node(name) };
+        let server = Server::validator(&ValidatorConfig { node, api: self.api() }).unwrap();
         self.servers.insert(name.into(), server);
     }
 

@@ -1,5 +1,7 @@
 //! Units and quotas follow demand, between the hotel's base chain and its partition with rail.
 
+use std::time::{Duration, Instant};
+
 use chimera_ops::{Reason, Status};
 use serde_json::{Value, json};
 
@@ -71,6 +73,45 @@ fn the_last_room_goes_back_and_forth_and_is_sold_while_rail_is_dark() {
     let mut keys = 0..;
     eventually("the room is pulled out of the solo partition", || {
         cluster.send(&room_alone(&format!("dark {:?}", keys.next()))).status == Status::Committed
+    });
+}
+
+#[test]
+fn a_silent_source_is_waited_for_and_then_named_in_the_refusal() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let away = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": "hotel", "to": SHARED});
+    cluster.commit(HOTEL, &away);
+    let restart = |cluster: &mut Cluster, only| {
+        for name in ["s0", "s1"] {
+            cluster.stop(name);
+            cluster.start_validator_in(name, only);
+            cluster.commit(
+                ACCOUNT,
+                &json!({"op": "cancel", "key": format!("{name} {only:?}"), "partition": "hotel", "booking": "none"}),
+            );
+        }
+    };
+    restart(&mut cluster, Some("hotel"));
+    // The first gateway sees the room and gets no answer. The other can't catch up with the source.
+    cluster.start_gateway("late", |_| {});
+    for gateway in ["gateway", "late"] {
+        let (mut refusal, mut waited) = Default::default();
+        eventually("the base chain is ready", || {
+            let began = Instant::now();
+            refusal = cluster.post(gateway, ACCOUNT, &room_alone(gateway));
+            waited = began.elapsed();
+            refusal.is_final()
+        });
+        assert_eq!((refusal.reason, refusal.passed_over), (Some(Reason::SoldOut), vec![SHARED.into()]));
+        assert!(waited >= Duration::from_secs(3), "{gateway} gave the source only {waited:?}");
+    }
+    restart(&mut cluster, None);
+    let mut keys = 0..;
+    let mut book = || cluster.post("late", ACCOUNT, &room_alone(&format!("again {:?}", keys.next())));
+    eventually("the room is sold", || book().status == Status::Committed);
+    eventually("a refusal is plain", || {
+        let refusal = book();
+        refusal.reason == Some(Reason::SoldOut) && refusal.passed_over.is_empty()
     });
 }
 

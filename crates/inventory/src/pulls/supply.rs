@@ -171,6 +171,11 @@ impl Inventory {
         (supply, transits)
     }
 
+    /// Whether a booking names a shared pool of `ledger`.
+    pub fn names_shared_pool(&self, bundle: &Bundle, ledger: LedgerId) -> bool {
+        self.find_pools(bundle).flatten().any(|(side, pool)| side.ledger == ledger && side.is_shared(pool))
+    }
+
     /// How many units a booking may need of each of its pools on `ledger` that has a cap for accounts.
     pub fn capped_pools(&self, bundle: &Bundle, ledger: LedgerId) -> Vec<(PoolDigest, u8)> {
         let counts = bundle.choices.iter().flat_map(|choice| vec![choice.want.count() as u8; choice.pools.into()]);
