@@ -132,6 +132,20 @@ fetched every block too late (seed 8486136). Only the simulator runs such replic
 A replica asked for a lost block by height alone, which a peer answers only from below its root. The last copy lay with a validator that had lost the block's decision,
 and so held it unsettled, and that validator needed later blocks which the others couldn't serve past their holes (seeds 8468299 and 8498017). The question now names the block.
 
+In that run nobody had replaced the leader either. Its heartbeats announced blocks that no voter had, and the gateway, which had them, took its batch for
+served. So a faulty leader could have stopped an account for good, by showing its blocks to that gateway alone. An announced block now counts as undecided
+work, and a gateway complains of a batch whose block stays undecided.
+
+A gateway's clock for complaints started again whenever it lacked a decided block. A leader that sent it decisions and no blocks was never complained of
+(seed 10024949). The wait is now measured up to the last moment whose decisions the gateway has executed.
+
+A gateway counted its extracts against the validators' limit on the log. Those of replayed batches were far larger than their blocks, so it reached the limit before any
+validator asked for a snapshot, and blamed a partner (seed 10046821). It now counts only what isn't settled. A newcomer raised the same alarm while one ledger's decisions
+didn't count yet, for want of the headers below a handover (seed 10064295). The alarm now waits for the handover.
+
+Reading the quota for those showed a hole that no seed had. A faulty leader of a restricted ledger could put one pending move on each block of an abandoned chain, and
+each copy was charged until a snapshot, which a solo ledger never gets. Past the quota no move home could be ordered. Such a ballot now has one chain.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,
@@ -143,6 +157,8 @@ fixed 192 seeds.
 
 | Check | Why it was wrong | Now |
 |---|---|---|
+| An exhaustion phase's quota allows 16 KiB for each earlier solo block. | Blocks with handovers took 31 KB, so the ledger began beyond a quota that it had never been held to (seed 8477462). | The same, unless that leaves less than the three eighths which the rules keep for essential entries. |
+| The adversaries are sated within 90 s. | They send markers at a fixed pace, and a large quota needs more than fit (seeds 8621174, 10082198, 10014509). | The same number of markers, and the time that sending them takes on top. |
 | A side shows the bookings of the replica's committed height. | A side's own chain may have settled more than the replica has seen quorums for. | The same exact comparison, at the greater of the two heights. |
 | That settled height is the one in the side's last block. | A merge names the least of its parents', so an earlier block may have settled more. | The greatest on the side's chain. |
 | Every replica reaches the latest height. | An adversary can keep a chain growing, and a distant replica is then always a block behind. | Every replica reaches the height of the moment when the check began. |

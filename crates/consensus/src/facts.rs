@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, LedgerId, Quorum};
+use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, Height, LedgerId, Quorum};
 
 use crate::Standing;
 use crate::acceptor::Chains;
@@ -95,9 +95,14 @@ impl Facts<'_> {
 
     /// Whether the highest decision known for a ledger has been executed.
     pub fn has_caught_up(&self, ledger: LedgerId) -> bool {
+        self.lacks(ledger).is_none()
+    }
+
+    /// Its height, if it hasn't.
+    fn lacks(&self, ledger: LedgerId) -> Option<Height> {
         let handed_over = self.cx.sets().last_handover(ledger).map(|handover| handover.header.draft.height);
         let highest = self.chain.decision(ledger).map(|decision| decision.statement.height).max(handed_over);
-        highest.is_none_or(|height| height <= self.chain.decided(ledger).0)
+        highest.filter(|&height| height > self.chain.decided(ledger).0)
     }
 
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it. A disk
@@ -137,14 +142,14 @@ impl Facts<'_> {
     fn has_undecided(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
         let ballot = self.ballot(ledger);
         let voted = self.voter.votes(ledger).voted.filter(|voted| Some(voted.rank) == ballot.rank(ledger));
-        let marks = [voted, self.offers.proposed(ledger), self.chain.polka(ledger)];
-        let goal = marks.iter().flatten().map(|mark| mark.height).max();
+        let marks = voted.into_iter().chain(self.chain.polka(ledger));
+        let goal = marks.map(|mark| mark.height).fold(self.offers.tip(ledger), Height::max);
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
         let hidden = self.executor.latest(ledger) != self.chain.decided(ledger).1 && mempool.carries_early();
         // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
         let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
         let overdue = ballot.is_joint() && app.due_ms().is_some_and(is_overdue);
-        hidden || overdue || goal.is_some_and(|goal| ballot.ledgers().any(|ledger| self.chain.decided(ledger).0 < goal))
+        hidden || overdue || self.chain.decided_in(&ballot) < goal
     }
 
     pub fn awaits_progress(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
@@ -188,7 +193,7 @@ impl Facts<'_> {
                 heir: self.pacemaker.heir(cx, detector, ledger),
                 timeout: self.pacemaker.deadline(cx, detector, ledger),
                 lag: self.lag(ledger),
-                has_caught_up: self.has_caught_up(ledger),
+                lacks: self.lacks(ledger),
                 is_restricted: self.is_restricted(ledger),
                 proposed: self.offers.proposed(ledger).map(|mark| mark.block),
                 decided: self.chain.decided(ledger).1,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chimera_types::{Ballot, Hash, LedgerId, Statement};
+use chimera_types::{Ballot, Hash, Height, LedgerId, Statement};
 
 use crate::acceptor::Mark;
 use crate::context::Context;
@@ -15,6 +15,8 @@ use crate::{Note, VoteRefusal, WINDOW};
 struct Side {
     /// The newest proposal of the current ballot.
     proposed: Option<Mark>,
+    /// The highest that the leader's heartbeats have announced.
+    announced: Height,
     /// The last proposal of the term before, if that worked until its leader stopped.
     inherited: Option<Hash>,
     /// The 1b votes that proposals ask for, lowest first. A joint ballot's are kept with its first ledger.
@@ -39,6 +41,16 @@ impl Offers {
 
     pub fn proposed(&self, ledger: LedgerId) -> Option<Mark> {
         self.sides[&ledger].proposed
+    }
+
+    /// How high the leader has proposed, whether or not that has come here.
+    pub fn tip(&self, ledger: LedgerId) -> Height {
+        self.proposed(ledger).map_or(0, |mark| mark.height).max(self.sides[&ledger].announced)
+    }
+
+    pub fn on_heartbeat(&mut self, ledger: LedgerId, tip: Option<Height>) {
+        let side = self.side(ledger);
+        side.announced = side.announced.max(tip.unwrap_or(0));
     }
 
     pub fn inherited(&self, ledger: LedgerId) -> Option<Hash> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Ballot, Block, Draft, Footprint, Hash, Height, LedgerId, Quorum};
+use chimera_types::{Ballot, Block, Draft, Entry, Footprint, Hash, Height, LedgerId, Quorum};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -62,6 +62,8 @@ struct Charge {
     bytes: u64,
     /// The part that is refunded when a solo block is decided; see [`Footprint::released`].
     refundable: u64,
+    /// What it adds to the log's count only until it is settled.
+    logged_on_trust: u64,
 }
 
 pub(crate) struct Quota {
@@ -105,8 +107,12 @@ impl Quota {
         if self.ledgers == 1 { u64::MAX } else { (self.quota_bytes / 8).saturating_mul(count) }
     }
 
+    pub fn usage_of(&self, payer: Payer) -> u64 {
+        self.usage.get(&payer).copied().unwrap_or(0)
+    }
+
     fn owes(&self, payer: Payer, eighths: u64) -> bool {
-        self.usage.get(&payer).copied().unwrap_or(0) >= self.eighths(eighths)
+        self.usage_of(payer) >= self.eighths(eighths)
     }
 
     /// A faulty leader can fill a base chain's log too.
@@ -243,7 +249,10 @@ impl Quota {
         let bytes = BLOCK_BYTES + entries + footprint.other + footprint.released;
         self.logged += RECORD_BYTES + entries;
         self.charge(payer, bytes);
-        self.charges.insert(hash, Charge { payer, bytes, refundable: footprint.released });
+        // An extract can be many times its block, and a follower has no say in what is settled or when a snapshot comes.
+        let is_extract = matches!(block.entries[..], [Entry::Extract(_)]);
+        let logged_on_trust = if is_extract { RECORD_BYTES + entries } else { 0 };
+        self.charges.insert(hash, Charge { payer, bytes, refundable: footprint.released, logged_on_trust });
     }
 
     /// Returns whether that is a change, which the log must then have.
@@ -268,8 +277,9 @@ impl Quota {
     /// catches up on many blocks at once.
     pub fn on_settled(&mut self, blocks: &[&Node]) {
         for node in blocks {
-            if let Some(Charge { payer, bytes, .. }) = self.charges.remove(&node.hash) {
+            if let Some(Charge { payer, bytes, logged_on_trust, .. }) = self.charges.remove(&node.hash) {
                 self.refund(payer, bytes);
+                self.logged = self.logged.saturating_sub(logged_on_trust);
             }
         }
     }
@@ -318,7 +328,7 @@ impl Quota {
             (self.overweight, self.weigh_at) =
                 (self.is_overweight(tree, vouched), cx.now.monotonic + WEIGHING_INTERVAL);
         }
-        let overdrawn = self.is_overdrawn();
+        let overdrawn = self.is_overdrawn() && (self.overdrawn || !lacks_handover(cx, tree));
         if std::mem::replace(&mut self.overdrawn, overdrawn) != overdrawn && overdrawn {
             outbox.note(Note::Overdrawn);
             outbox.emit(Output::Changed);
@@ -333,6 +343,12 @@ impl Quota {
         }
         is_due
     }
+}
+
+/// Whether a ledger's decisions may not count here yet. The blocks that they settle are then nobody's fault.
+fn lacks_handover(cx: &Context, tree: &Tree) -> bool {
+    let mut last = cx.ledgers().iter().filter_map(|&ledger| cx.sets().last_handover(ledger));
+    last.any(|last| last.header.draft.height > tree.root().height() && !tree.contains(&last.header.hash()))
 }
 
 fn size_of_quorum(quorum: &Quorum) -> u64 {
@@ -378,6 +394,19 @@ mod tests {
             Some((Payer::Solo(B), Terms::Any))
         );
         assert_eq!(quota.payer_among(&[A, B], Payer::Solo(A)), Some(Payer::Joint));
+    }
+
+    #[test]
+    fn a_followers_log_counts_only_the_extracts_that_are_not_settled() {
+        for (is_settled, is_overdrawn) in [(true, false), (false, true)] {
+            let (mut quota, mut forest) = (Quota::new(8 << 10, 2), Forest::new());
+            let hash = forest.joint(forest.root(), 0);
+            let (header, entries) =
+                (forest.node(hash).block.header.clone(), vec![Entry::Extract(vec![0; 1 << 17].into())]);
+            quota.charge_for_block(hash, &Block { header, entries }, Footprint::default());
+            quota.on_settled(&[forest.node(hash)][..usize::from(is_settled)]);
+            assert_eq!(quota.is_overdrawn(), is_overdrawn);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::acceptor::Chains;
 use crate::facts::Facts;
 use crate::reader::Reader;
 use crate::rejoin::has_started;
-use crate::{Repairs, Standing};
+use crate::{Payer, Repairs, Standing};
 
 #[derive(Debug, Clone)]
 pub struct PartitionStatus {
@@ -31,6 +31,8 @@ pub struct LedgerStatus {
     pub round: u32,
     pub leader: Card,
     pub decided: Height,
+    /// How much of its quota the ledger's solo work has used.
+    pub solo_bytes: u64,
     /// `None` unless this replica is one of the ledger's validators.
     pub standing: Option<Standing>,
     /// See [`crate::Replica::has_started`].
@@ -48,6 +50,7 @@ impl LedgerStatus {
             round: ballot.round,
             leader: committee.members()[leader].card.clone(),
             decided: facts.chain.decided(ledger).0,
+            solo_bytes: facts.quota.usage_of(Payer::Solo(ledger)),
             standing: cx.mine().contains(&ledger).then_some(facts.rejoin.standing(ledger)),
             ready: has_started(facts, reader, ledger),
         }

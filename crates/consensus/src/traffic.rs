@@ -141,7 +141,10 @@ impl Traffic<'_> {
             self.detector.on_announced_margin(cx, announced);
         }
         self.detector.on_heartbeat(cx, from, interval, promised);
-        ballot.ledgers().for_each(|ledger| self.pacemaker.on_heartbeat(cx, ledger, heartbeat.handoff));
+        for ledger in ballot.ledgers() {
+            self.pacemaker.on_heartbeat(cx, ledger, heartbeat.handoff);
+            self.offers.on_heartbeat(ledger, heartbeat.tip);
+        }
         if heartbeat.tip.is_none() && is_member {
             return Some(Chores { report: true, ..Chores::default() });
         }

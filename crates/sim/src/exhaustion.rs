@@ -44,7 +44,9 @@ impl World {
         let drafts = self.chains.blocks.values().map(|known| &known.block.header.draft);
         let solo = |draft: &&Draft| draft.partition == partition && draft.links.len() == 1;
         let sound = drafts.filter(solo).filter(|draft| self.cast.is_sound(draft.links[0].set.ledger));
-        self.timing.quota_bytes = QUOTA_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
+        let estimate = QUOTA_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
+        // Under the new quota, voters would have taken only essential entries from five eighths of it on.
+        self.timing.quota_bytes = estimate.max(self.solo_bytes_used() * 8 / 5);
         self.trace(|| format!("exhaustion in partition {partition}, with a quota of {}", self.timing.quota_bytes));
         self.exhaustion =
             Some(Exhaustion { partition, victim, served: 0, markers: 0, began_at: self.now, is_over: false });
@@ -52,9 +54,21 @@ impl World {
         self.heal()
     }
 
+    /// The most that a correct replica has charged a sound ledger for its solo work, in any partition.
+    fn solo_bytes_used(&self) -> u64 {
+        let correct = self.seats().filter(|seat| self.processes[seat.process].adversary.is_none());
+        let sides = correct.filter_map(|seat| self.replica(seat)).flat_map(|replica| replica.status().ledgers);
+        sides.filter(|side| self.cast.is_sound(side.set.ledger)).map(|side| side.solo_bytes).max().unwrap_or(0)
+    }
+
     /// The quota stays as it is.
     pub fn end_exhaustion(&mut self) {
         self.exhaustion.iter_mut().for_each(|exhaustion| exhaustion.is_over = true);
+    }
+
+    /// Enough to use up the quota twice, if each brought its blocks.
+    pub fn markers_needed(&self) -> u64 {
+        self.timing.quota_bytes / 2_048
     }
 
     /// Whether the adversaries have tried far more than any limit allows.
@@ -64,7 +78,7 @@ impl World {
         let enough = 2 * LOG_MAX(ledgers) * self.timing.quota_bytes;
         let given_up = self.cast.rogue.is_none() || self.now >= began_at + SERVING_MAX;
         ensure!(given_up || served >= enough, "{served} bytes of {enough} were served");
-        ensure!(markers >= self.timing.quota_bytes / 2_048, "{markers} markers were sent");
+        ensure!(markers >= self.markers_needed(), "{markers} markers were sent");
         Ok(())
     }
 

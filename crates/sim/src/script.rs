@@ -126,7 +126,9 @@ impl World {
         if self.cast.rogue.is_none() {
             self.darken_all_but(ledger);
         }
-        self.demand("the adversaries are sated", World::is_sated)?;
+        // This goal is the adversaries' own, and they ask for one window of needless blocks at each poll.
+        let sending = self.markers_needed() / self.timing.window * POLL_INTERVAL;
+        self.demand_within(PATIENCE + sending, "the adversaries are sated", World::is_sated)?;
         self.check_holdings()?;
         let restricted = self.coverage.count(Path::Restricted) > 0;
         self.bring_home(ledger)?;
@@ -328,7 +330,11 @@ impl World {
 
     /// Runs until the goal is met.
     pub fn demand(&mut self, goal: &str, met: impl Fn(&World) -> Verdict) -> Verdict {
-        let deadline = self.now + PATIENCE;
+        self.demand_within(PATIENCE, goal, met)
+    }
+
+    fn demand_within(&mut self, patience: Micros, goal: &str, met: impl Fn(&World) -> Verdict) -> Verdict {
+        let deadline = self.now + patience;
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
             self.sabotage();

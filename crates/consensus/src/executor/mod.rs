@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{
-    Application, Applied, Block, Disk, Draft, Entry, Execution, Hash, Header, Height, Identity, Kind, LedgerId, Link,
-    Rules,
+    Application, Applied, Ballot, Block, Disk, Draft, Entry, Execution, Hash, Header, Height, Identity, Kind, LedgerId,
+    Link, Rules,
 };
 
 use self::anchors::Anchors;
@@ -38,6 +38,8 @@ struct Side {
     latest: Hash,
     /// The height that a leader must reach for some restarted validator's sake.
     pad_to: Height,
+    /// The last block that was taken while the ledger was restricted, and its ballot.
+    last_essential: Option<(Ballot, Hash)>,
 }
 
 pub(crate) struct Executor {
@@ -116,7 +118,8 @@ impl<D: Disk> Surroundings<'_, D> {
 
 impl Executor {
     pub fn new(cx: &Context, tree: &Tree) -> Executor {
-        let sides = cx.ledgers().iter().map(|&ledger| (ledger, Side { latest: tree.root().hash, pad_to: 0 })).collect();
+        let side = || Side { latest: tree.root().hash, pad_to: 0, last_essential: None };
+        let sides = cx.ledgers().iter().map(|&ledger| (ledger, side())).collect();
         Executor { sides, orphans: Orphans::default(), anchors: Anchors::default() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chimera_types::{Block, Disk, Entry, Hash, Height, LedgerId};
+use chimera_types::{Ballot, Block, Disk, Entry, Hash, Height, LedgerId};
 
 use super::anchors::Vouched;
 use super::{Executor, Surroundings};
@@ -16,7 +16,7 @@ impl Executor {
     ///
     /// A solo block below a joint one isn't its own ledger's to pay for: a Byzantine partner may have made it up.
     pub(super) fn payer_of_block(
-        &self,
+        &mut self,
         around: &mut Surroundings<impl Disk>,
         whole: &Whole,
         below_joint: bool,
@@ -30,16 +30,34 @@ impl Executor {
         if let Some(payer) = vouchers.iter().filter_map(payer).min() {
             return Some(payer);
         }
-        let ballot = &around.offers.find(wanted)?.ballot;
+        let ballot = around.offers.find(wanted)?.ballot.clone();
         let (payer, terms) =
-            quota.payer_of_proposal(ballot, usual, around.storage.snapshots().is_pending(around.cx))?;
+            quota.payer_of_proposal(&ballot, usual, around.storage.snapshots().is_pending(around.cx))?;
         let ledger = ballot.sets[0].ledger;
         let meets_terms = match terms {
             Terms::Any => true,
             Terms::Settling => is_next(around, whole) && settles(&whole.block, around.cx.config.timing.window),
-            Terms::Essential => is_next(around, whole) && self.is_essential(around, ledger, whole),
+            Terms::Essential => {
+                is_next(around, whole)
+                    && self.is_essential(around, ledger, whole)
+                    && self.follow_line(around, ballot, whole)
+            }
         };
         meets_terms.then_some(payer)
+    }
+
+    /// Whether a solo block continues the one chain that a restricted ledger's ballot may have. On forks, a faulty leader
+    /// could use up the quota with copies of one move.
+    fn follow_line(&mut self, around: &Surroundings<impl Disk>, ballot: Ballot, whole: &Whole) -> bool {
+        let (ledger, parent) = (ballot.sets[0].ledger, whole.block.header.draft.links[0].parent);
+        let Some(side) = self.sides.get_mut(&ledger) else { return false };
+        let tree = around.chain.tree();
+        let last = side.last_essential.as_ref().filter(|(old, last)| *old == ballot && tree.contains(last));
+        let follows = last.is_none_or(|(_, last)| tree.extends(ledger, &parent, last));
+        if follows {
+            side.last_essential = Some((ballot, whole.hash));
+        }
+        follows
     }
 
     /// Whether a solo block has only essential entries, each for the first time, or is one that its round needs.

@@ -14,12 +14,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chimera_types::{
-    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party, Rejection,
+    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Height, Identity, LedgerId, Party,
+    Rejection,
 };
 
 pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
-use self::tracked::{Role, Tracked};
+use self::tracked::{Freshness, Role, Tracked};
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::safety::tree::{Node, Tree};
@@ -42,6 +43,8 @@ const COMPLAINING_TIME_PER_BYTE: Duration = Duration::from_nanos(40);
 const STAND_INS: usize = 2;
 /// For how many timeouts a complaint needn't be repeated, at most.
 const RAISED_TIMEOUTS: u32 = 4;
+/// Validators that have a block give it one timeout to be decided, so after this many they probably lack it.
+const DECIDING_TIMEOUTS: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Refusal {
@@ -95,7 +98,8 @@ pub(crate) struct Route {
     pub timeout: Duration,
     /// How late this replica may be sent the ledger's blocks.
     pub lag: Duration,
-    pub has_caught_up: bool,
+    /// The height of the highest decision, if this replica has yet to execute that block.
+    pub lacks: Option<Height>,
     /// The ledger orders only essential entries.
     pub is_restricted: bool,
     /// The newest proposal, and the decided block.
@@ -189,6 +193,7 @@ pub(crate) struct Mempool {
     rejections: u64,
     /// Those who are about to lead, and have been offered what waits.
     heirs: Vec<Identity>,
+    freshness: BTreeMap<LedgerId, Freshness>,
 }
 
 /// Taking entries in.
@@ -425,6 +430,10 @@ impl Mempool {
         let restricted: Vec<_> =
             around.routes.iter().filter(|(_, route)| route.is_restricted).map(|(&l, _)| l).collect();
         self.queue.sweep(now, &restricted);
+        for (&ledger, route) in &around.routes {
+            let decided = around.tree.get(&route.decided).map_or(0, Node::height);
+            self.freshness.entry(ledger).or_default().update(decided, route.lacks, now);
+        }
         let mut due = Vec::new();
         for (&arrival, item) in &mut self.tracked {
             let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
@@ -436,9 +445,10 @@ impl Mempool {
                 (item.offered_at, item.included_in) = (None, None);
             }
             item.included_in.take_if(|block| !around.is_alive(ledger, block));
-            if item.offered_at.is_some() && !around.routes[&ledger].has_caught_up {
-                // The blocks that this replica lacks may well hold it, so its time hasn't begun to run.
-                item.offered_at = Some(now);
+            if item.offered_at.is_some() && around.routes[&ledger].lacks.is_some() {
+                // The blocks that a validator lacks may well hold it, so its time hasn't begun to run. A follower's runs
+                // on, or a leader that kept it a little behind would never be complained of.
+                item.offered_at = item.offered_at.filter(|_| around.cx.mine().is_empty()).or(Some(now));
             } else if item.included_in.is_none() && now >= item.offer_at && !is_queued {
                 due.push(item.hash);
             }
@@ -484,7 +494,8 @@ impl Mempool {
         let (mut oldest, backlog) = (BTreeMap::new(), ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32);
         let unserved =
             self.tracked.iter_mut().filter(|(arrival, item)| !is_queued(self.served, **arrival, item, around));
-        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item, backlog)) {
+        let as_of = |item: &Tracked| self.freshness[&item.ledger(cx)].as_of;
+        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item, backlog, as_of(item))) {
             oldest.entry(item.owner()).or_insert(item);
         }
         for item in oldest.into_values().filter(|item| item.raised_until.is_none_or(|until| now >= until)) {
@@ -506,13 +517,13 @@ fn is_queued((served, at): (u64, Duration), arrival: u64, item: &Tracked, around
         && around.cx.now.monotonic < at + around.patience
 }
 
-/// `backlog` is how long the replica's entries may take for their size alone.
-fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration) -> bool {
+/// `backlog` is how long the replica's entries may take for their size alone, and it has the blocks `as_of` that time.
+fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: Duration) -> bool {
     let (cx, route) = (around.cx, &around.routes[&item.ledger(around.cx)]);
-    let Some(offered_at) = item.offered_at.filter(|_| item.included_in.is_none() && item.admission.is_some()) else {
-        return false;
-    };
-    let waited = cx.now.monotonic.saturating_sub(offered_at + route.lag);
+    let Some(offered_at) = item.offered_at.filter(|_| item.admission.is_some()) else { return false };
+    // A block is no excuse for ever, since the leader may have shown it to this replica alone.
+    let deciding = DECIDING_TIMEOUTS * route.timeout * u32::from(item.included_in.is_some());
+    let waited = as_of.saturating_sub(offered_at + route.lag + deciding);
     // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
     // They take turns, since each complaint goes to all.
     let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
@@ -520,7 +531,7 @@ fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration) -> bool 
         return waited >= 3 * around.patience + item.turn_delay(cx);
     }
     let complaining = COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32;
-    waited >= around.patience + backlog.max(complaining) || route.leader_is_down
+    waited >= around.patience + backlog.max(complaining) || (route.leader_is_down && item.included_in.is_none())
 }
 
 /// What the other modules ask.

@@ -34,7 +34,7 @@ impl Bench {
             heir: None,
             timeout: TIMEOUT,
             lag: Duration::ZERO,
-            has_caught_up: true,
+            lacks: None,
             is_restricted: false,
             proposed: None,
             decided: self.forest.root(),

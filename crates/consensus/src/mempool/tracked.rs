@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Admission, Entry, Hash, LedgerId, Party};
+use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party};
 
 use super::Payer;
 use super::queue::BLOCK_WORK_AIM;
@@ -110,5 +110,22 @@ impl Tracked {
     /// How much longer than usual a validator waits before it sends a large entry again.
     pub fn repeat_delay(&self, cx: &Context) -> Duration {
         if cx.mine().is_empty() { Duration::ZERO } else { (self.spread(cx) - CARRY_SPREAD) / 4 }
+    }
+}
+
+/// How current a replica's copy of one ledger's chain is.
+#[derive(Default)]
+pub(super) struct Freshness {
+    /// It has executed every block that it then knew to be decided.
+    pub as_of: Duration,
+    /// The height that it lacked at a later time.
+    goal: Option<(Height, Duration)>,
+}
+
+impl Freshness {
+    pub fn update(&mut self, decided: Height, lacks: Option<Height>, now: Duration) {
+        let reached = self.goal.take_if(|(height, _)| decided >= *height || lacks.is_none());
+        self.as_of = if lacks.is_none() { now } else { reached.map_or(self.as_of, |(_, at)| at) };
+        self.goal = self.goal.or(lacks.map(|height| (height, now)));
     }
 }

@@ -38,6 +38,8 @@ pub struct Cluster {
     pub fetches: usize,
     /// These send everything but proposals.
     pub withholding: BTreeSet<usize>,
+    /// These are sent everything but proposals.
+    pub starved: BTreeSet<usize>,
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
     pub tape: Tape,
@@ -115,6 +117,7 @@ impl Cluster {
             proposals_sent: BTreeMap::new(),
             fetches: 0,
             withholding: BTreeSet::new(),
+            starved: BTreeSet::new(),
             shy_of_snapshots: BTreeSet::new(),
             tape: Tape::default(),
             timing: Timing::default(),
@@ -226,6 +229,7 @@ impl Cluster {
                 let (sender, clock) = (self.secrets[from].identity(), self.clock_of(to));
                 match (self.replicas[to].as_mut(), message) {
                     _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
+                    (_, Some(Message::Proposal(_))) if self.starved.contains(&to) => {}
                     (Some(replica), Some(message)) => replica.receive(sender, message, clock),
                     (Some(replica), None) => replica.peer_down(sender, clock),
                     (None, Some(_)) => self.wire.push_back((self.now + DELAY, to, from, None)),

@@ -16,7 +16,7 @@ const TOLERANCE: i64 = CLOCK_TOLERANCE_MS as i64;
 const HOUR_MS: i64 = 3_600_000;
 
 impl Cluster {
-    fn tip(&mut self, ledger: LedgerId) -> Header {
+    pub fn tip(&mut self, ledger: LedgerId) -> Header {
         let gateway = self.replica(GATEWAY);
         gateway.block(&gateway.decided(ledger).1).unwrap().header.clone()
     }
@@ -26,25 +26,31 @@ impl Cluster {
         self.tip(ledger).draft.time_ms as i64 - self.clock().wall_ms as i64
     }
 
-    fn joint_ballot(&mut self) -> Ballot {
+    pub fn joint_ballot(&mut self) -> Ballot {
         let gateway = self.replica(GATEWAY);
         Ballot { term: gateway.status().ledgers[0].term, round: 0, sets: gateway.sets().latest_ids() }
+    }
+
+    /// In the leader's name.
+    pub fn proposal(&mut self, ballot: Ballot, block: Block) -> Message {
+        let leader = secret(self.leader());
+        let mut proposal = Proposal {
+            ballot,
+            block: Arc::new(block),
+            route: Route { aggregators: vec![leader.identity()], ..Route::default() },
+            more: false,
+            signature: Signature([0; 64]),
+            quorums: Vec::new(),
+        };
+        proposal.sign(self.replica(GATEWAY).sets().network(), &leader);
+        Message::Proposal(Arc::new(proposal))
     }
 
     /// The leader proposes these blocks in turn to everyone. Returns the reasons given for refusing the last.
     fn refusals_of(&mut self, blocks: &[&Header]) -> Vec<VoteRefusal> {
         let (leader, ballot, now) = (secret(self.leader()), self.joint_ballot(), self.clock());
         for &header in blocks {
-            let mut proposal = Proposal {
-                ballot: ballot.clone(),
-                block: Arc::new(Block { header: header.clone(), entries: Vec::new() }),
-                route: Route { aggregators: vec![leader.identity()], ..Route::default() },
-                more: false,
-                signature: Signature([0; 64]),
-                quorums: Vec::new(),
-            };
-            proposal.sign(self.replica(GATEWAY).sets().network(), &leader);
-            let message = Message::Proposal(Arc::new(proposal));
+            let message = self.proposal(ballot.clone(), Block { header: header.clone(), entries: Vec::new() });
             (0..8).for_each(|index| self.replica(index).receive(leader.identity(), message.clone(), now));
         }
         self.run(300);
@@ -81,6 +87,44 @@ fn child(parents: &[(LedgerId, &Header)], time_ms: u64, rules: Rules) -> Header 
 
 fn joint_child(parent: &Header, time_ms: u64) -> Header {
     child(&[(A, parent), (B, parent)], time_ms, Rules::LATEST)
+}
+
+#[test]
+fn a_leader_cannot_keep_a_gateway_quiet_with_a_block_that_no_validator_is_shown() {
+    let mut cluster = disjoint();
+    let (leader, ballot, now) = (cluster.leader(), cluster.joint_ballot(), cluster.clock());
+    // The leader's own replica stays ignorant of the entry, and its heartbeats go on.
+    cluster.losing = Some(|from, message| from == GATEWAY && matches!(message, Message::Submit(_)));
+    let (entries, bundle) = (vec![Command::Bundle(0).entry()], cluster.submit(Command::Bundle(0)));
+    let draft = Draft { body: body_digest(&[bundle]), ..joint_child(&cluster.tip(A), now.wall_ms).draft };
+    let header = Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft };
+    let message = cluster.proposal(ballot, Block { header, entries });
+    cluster.replica(GATEWAY).receive(secret(leader).identity(), message, now);
+    cluster.run(3_000);
+    assert!(cluster.proven(&bundle).is_some(), "{:?}", cluster.notes);
+}
+
+#[test]
+fn nor_by_keeping_it_behind() {
+    let mut cluster = disjoint();
+    // The gateway has to fetch each block, and learns of the next decision meanwhile.
+    cluster.losing = Some(|from, message| from == GATEWAY && matches!(message, Message::Submit(_)));
+    cluster.starved.insert(GATEWAY);
+    let bundle = cluster.submit(Command::Bundle(0));
+    for number in 1..150 {
+        cluster.replica(0).submit(Command::Bundle(number).entry()).unwrap();
+        cluster.run(20);
+    }
+    assert!(cluster.proven(&bundle).is_some(), "{:?}", cluster.notes);
+}
+
+#[test]
+fn a_leader_whose_blocks_reach_nobody_is_replaced_without_any_complaint() {
+    let mut cluster = disjoint();
+    let leader = cluster.leader();
+    cluster.withholding.insert(leader);
+    cluster.losing = Some(|_, message| matches!(message, Message::Complain(_) | Message::Blocks { .. }));
+    assert!(cluster.commits_within(2_000), "{:?}", cluster.notes);
 }
 
 #[test]

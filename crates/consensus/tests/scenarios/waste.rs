@@ -1,8 +1,6 @@
 //! Faulty leaders have validators log blocks that never join the chain.
 
-use std::sync::Arc;
-
-use chimera_consensus::{Message, Note, Proposal, Route, Timing};
+use chimera_consensus::{Note, Timing};
 use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret};
@@ -12,33 +10,31 @@ use crate::fakes::{Command, Tape};
 const QUOTA_BYTES: usize = 1 << 20;
 const WASTE_BYTES: usize = QUOTA_BYTES / 2;
 
-/// The leader proposes a large block to `victims`. It is valid, but its time keeps them from voting for it.
-fn waste(cluster: &mut Cluster, victims: &[usize]) {
-    let (leader, number) = (secret(cluster.leader()), cluster.now.as_millis() as u64);
-    let gateway = cluster.replica(GATEWAY);
-    let ((height, parent), sets) = (gateway.decided(A), gateway.sets().clone());
-    let ballot = Ballot { term: gateway.status().ledgers[0].term, round: 0, sets: sets.latest_ids() };
-    let entries = vec![Command::Large(number, vec![0; WASTE_BYTES]).entry()];
+/// A valid block on `parent`, whose time keeps validators from voting for it.
+fn untimely(cluster: &Cluster, ballot: &Ballot, parent: &Header, command: Command) -> Block {
+    let entries = vec![command.entry()];
     let draft = Draft {
-        height: height + 1,
-        links: ballot.sets.iter().map(|&set| Link { set, parent }).collect(),
-        time_ms: number + 3_600_000,
+        height: parent.draft.height + 1,
+        links: ballot.sets.iter().map(|&set| Link { set, parent: parent.hash() }).collect(),
+        time_ms: cluster.clock().wall_ms + 3_600_000,
         body: body_digest(&[entries[0].hash()]),
-        ..gateway.block(&parent).unwrap().header.draft.clone()
+        ..parent.draft.clone()
     };
-    let header = Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft };
-    let (block, aggregators) = (Arc::new(Block { header, entries }), vec![leader.identity()]);
-    let mut proposal = Proposal {
-        ballot,
-        block,
-        route: Route { aggregators, ..Route::default() },
-        more: false,
-        signature: Signature([0; 64]),
-        quorums: Vec::new(),
-    };
-    proposal.sign(sets.network(), &leader);
-    let (message, now) = (Message::Proposal(Arc::new(proposal)), cluster.clock());
-    victims.iter().for_each(|&victim| cluster.replica(victim).receive(leader.identity(), message.clone(), now));
+    Block { header: Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft }, entries }
+}
+
+fn propose(cluster: &mut Cluster, ballot: &Ballot, block: Block, victims: &[usize]) {
+    let (leader, now) = (secret(cluster.leader()).identity(), cluster.clock());
+    let message = cluster.proposal(ballot.clone(), block);
+    victims.iter().for_each(|&victim| cluster.replica(victim).receive(leader, message.clone(), now));
+}
+
+/// The leader proposes a large block to `victims`.
+fn waste(cluster: &mut Cluster, victims: &[usize]) {
+    let (ballot, tip) = (cluster.joint_ballot(), cluster.tip(A));
+    let large = Command::Large(cluster.now.as_millis() as u64, vec![0; WASTE_BYTES]);
+    let block = untimely(cluster, &ballot, &tip, large);
+    propose(cluster, &ballot, block, victims);
 }
 
 /// Leaders waste three times what a log may hold, and bundles commit in between.
@@ -74,4 +70,34 @@ fn nor_do_they_if_only_just_too_many_validators_have_logged_them() {
 #[test]
 fn abandoned_blocks_do_not_fill_a_base_chains_log() {
     outlasts_waste(Cluster::base_chain(0..4), &[0, 1, 2, 3]);
+}
+
+#[test]
+fn faulty_solo_leaders_cannot_use_up_the_quota_with_copies_of_one_move() {
+    let mut cluster = disjoint();
+    cluster.restart_with(Timing { quota_bytes: 768 << 10, ..Timing::default() });
+    cluster.cut.extend(4..8);
+    cluster.submit(Command::Own(A, 0));
+    cluster.run(4_000);
+    let ballot = |cluster: &mut Cluster| {
+        let side = cluster.replica(GATEWAY).status().ledgers.remove(0);
+        Ballot { term: side.term, round: side.round, sets: vec![side.set] }
+    };
+    // One leader leaves a long chain behind, and the next puts the same entry on each of its blocks.
+    let (first, mut line) = (ballot(&mut cluster), vec![cluster.tip(A)]);
+    for number in 1..=120 {
+        let block = untimely(&cluster, &first, &line[line.len() - 1], Command::Own(A, number));
+        line.push(block.header.clone());
+        propose(&mut cluster, &first, block, &[0, 1, 2, 3]);
+    }
+    cluster.run(3_000);
+    let second = ballot(&mut cluster);
+    assert!(second.round > first.round && cluster.notes.contains(&(0, Note::Restricted(A))));
+    for parent in &line[2..] {
+        let block = untimely(&cluster, &second, parent, Command::Own(A, 1_000));
+        propose(&mut cluster, &second, block, &[0, 1, 2, 3]);
+    }
+    let own = cluster.submit(Command::Own(A, 1_000));
+    cluster.run(10_000);
+    assert!(cluster.proven(&own).is_some(), "{:?}", cluster.notes);
 }
