@@ -234,7 +234,7 @@ mod tests {
     #[test]
     fn a_proposal_leaves_something_to_decide_and_an_unexecuted_decision_something_to_catch_up_with() {
         let (mut modules, [block]) = Modules::with_blocks(0);
-        let state = |m: &Modules| (facts!(m).situation(&m.app, &m.mempool, A).undecided, facts!(m).has_caught_up(A));
+        let state = |m: &Modules| (facts!(m).situation(&*m.app, &m.mempool, A).undecided, facts!(m).has_caught_up(A));
         assert_eq!(state(&modules), (false, true));
         modules.offers.accept(one_b(1, block), false);
         assert_eq!(state(&modules), (true, true));

@@ -17,16 +17,13 @@ mod context;
 mod credentials;
 mod disclosure;
 mod durations;
-mod egress;
 mod executor;
 mod extracts;
 mod facts;
 #[cfg(feature = "testing")]
 pub mod fakes;
 mod followers;
-mod gathering;
 mod gossip;
-mod learner;
 mod membership;
 mod mempool;
 mod message;
@@ -47,13 +44,12 @@ mod replica;
 mod safety;
 mod salvage;
 mod status;
+mod steps;
 mod storage;
 mod sync;
 #[cfg(test)]
 mod testing;
-mod traffic;
 mod verdicts;
-mod voting;
 mod wal;
 
 pub use config::*;

@@ -1,9 +1,5 @@
-//! Routes each input to the modules that it concerns, and what they return to the next. It has no rule of its own, and
-//! no other module sees it.
-//!
-//! A module either owns state, or is a set of steps over the modules that its struct borrows: [`crate::facts`] to read,
-//! and [`crate::learner`], [`crate::voting`], [`crate::traffic`], [`crate::gathering`] and [`crate::egress`] to act. None
-//! of those calls another, so every chain of consequences can be read here.
+//! Routes each input to the modules that it concerns, or to the [`crate::steps`] over several of them. It has no rule of
+//! its own, and no other module sees it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +13,11 @@ use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
-use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP};
-use crate::egress::egress;
 use crate::executor::{Executor, Failure, surroundings};
 use crate::extracts::Extracts;
 use crate::facts::facts;
 use crate::followers::Followers;
-use crate::gathering::{Gathering, Sum};
 use crate::gossip::{self, Gossip, Subscriptions};
-use crate::learner::{Unused, learner};
 use crate::membership::HANDOVERS_PER_MESSAGE_MAX;
 use crate::mempool::{self, Mempool, Refusal};
 use crate::offers::Offers;
@@ -43,11 +35,14 @@ use crate::safety::certs::{Authenticated, Verified};
 use crate::safety::chain::{Chain, Consequence};
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
+use crate::steps::egress::egress;
+use crate::steps::gathering::{Sum, gathering};
+use crate::steps::learner::{Unused, learner};
+use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
+use crate::steps::voting::{sign, voting};
 use crate::storage::{self, Offer, Refused, Replayed, Storage};
 use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
-use crate::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::verdicts::{Known, Verdicts};
-use crate::voting::{sign, voting};
 use crate::wal::Survey;
 use crate::{
     Anchor, Busiest, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output,
@@ -62,7 +57,7 @@ const FILLERS_MAX: usize = 3;
 pub struct Replica<A, D> {
     cx: Context,
     outbox: Outbox,
-    app: A,
+    app: Box<A>,
     next_step: Duration,
     /// A step is due then too, unless a heartbeat comes first.
     look_at: Option<Duration>,
@@ -124,7 +119,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
             Message::AuthenticatedPolka { polka, mac } => self.on_authenticated_polka(from, polka, mac),
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
-            Message::Spoiled(statement) => self.gathering().on_spoiled(&statement),
+            Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
             Message::Submit(entry) => self.on_submit(from, entry),
             Message::Complain(entry) => self.on_complaint(from, entry),
@@ -206,11 +201,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.prune();
         self.review_quota();
         for statement in self.aggregator.take_due(now.monotonic) {
-            self.gathering().audit(statement).into_iter().for_each(|cert| self.learn(cert));
+            gathering!(self).audit(statement).into_iter().for_each(|cert| self.learn(cert));
         }
         self.replay_stranded();
         self.execute_wanted();
-        voting!(self).vote_on_offers(&self.app);
+        voting!(self).vote_on_offers(&*self.app);
         self.lead();
         self.executor.fetch_wanted(&mut surroundings!(self), &mut self.detector, &self.overlay);
         for (peer, above, block) in self.parked.take_due(&self.cx, self.chain.tree(), self.fetcher.is_fetching()) {
@@ -255,7 +250,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.enter_certified_term();
         }
         for &ledger in self.cx.mine() {
-            let situation = facts!(self).situation(&self.app, &self.mempool, ledger);
+            let situation = facts!(self).situation(&*self.app, &self.mempool, ledger);
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
@@ -264,7 +259,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.fetch_pieces();
         self.with_storage(Storage::advance_repair);
         self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
-        self.gathering().sweep();
+        gathering!(self).sweep();
     }
 
     fn is_busy(&self) -> bool {
@@ -272,7 +267,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             || self.fetcher.is_fetching()
             || !self.storage.wanted_pieces().is_empty()
             || !self.proposer.is_quiet()
-            || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&self.app, &self.mempool, ledger))
+            || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&*self.app, &self.mempool, ledger))
     }
 
     /// When the next tick is due, on the monotonic clock, if no input comes first.
@@ -306,14 +301,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut mempool::Surroundings) -> T) -> T {
         let (routes, patience) = (facts!(self).routes(), self.detector.patience(&self.cx));
-        let Replica { mempool, cx, outbox, app, chain, .. } = self;
-        step(mempool, &mut mempool::Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience })
+        let Replica { mempool, cx, outbox, chain, .. } = self;
+        step(
+            mempool,
+            &mut mempool::Surroundings { cx, outbox, app: &mut *self.app, tree: chain.tree(), routes, patience },
+        )
     }
 
     fn with_storage<T>(&mut self, step: impl FnOnce(&mut Storage<D>, &mut storage::Surroundings) -> T) -> T {
         let has_started = self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger));
-        let Replica { storage, cx, voter, rejoin, pacemaker, detector, outbox, app, chain, fetcher, .. } = self;
-        let (ancestry, penalties) = (&mut self.ancestry, &mut self.penalties);
+        let Replica { storage, cx, voter, rejoin, pacemaker, detector, outbox, chain, fetcher, .. } = self;
+        let (app, ancestry, penalties) = (&mut *self.app, &mut self.ancestry, &mut self.penalties);
         #[rustfmt::skip]
         let around = &mut storage::Surroundings {
             cx, voter, rejoin, pacemaker, detector, has_started, outbox, app, chain, fetcher, ancestry, penalties,
@@ -322,13 +320,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn with_gossip<T>(&mut self, step: impl FnOnce(&mut Gossip, &mut gossip::Surroundings) -> T) -> T {
-        let around = &mut gossip::Surroundings { facts: facts!(self), app: &self.app, outbox: &mut self.outbox };
+        let around = &mut gossip::Surroundings { facts: facts!(self), app: &*self.app, outbox: &mut self.outbox };
         step(&mut self.gossip, around)
-    }
-
-    fn gathering(&mut self) -> Gathering<'_> {
-        let (outbox, aggregator, penalties) = (&mut self.outbox, &mut self.aggregator, &mut self.penalties);
-        Gathering { facts: facts!(self), outbox, aggregator, penalties }
     }
 }
 
@@ -432,7 +425,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether `peer` is a validator here, or may follow. Others are only told of handovers.
     pub fn knows(&self, peer: &Identity) -> bool {
-        self.followers.knows(&self.cx, &self.app, peer)
+        self.followers.knows(&self.cx, &*self.app, peer)
     }
 
     /// Whether `peer` is in a ledger's latest set, or the one before.
@@ -442,7 +435,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The account or operator by whose right `peer` follows.
     pub fn account_of(&self, peer: &Identity) -> Option<Party> {
-        self.followers.party_of(&self.app, peer)
+        self.followers.party_of(&*self.app, peer)
     }
 
     pub fn is_leader(&self) -> bool {
@@ -616,7 +609,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 impl<A: Application, D: Disk> Replica<A, D> {
     fn lead(&mut self) {
         for ballot in &self.proposer.ballots().cloned().collect::<Vec<_>>() {
-            match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), &self.app, ballot)) {
+            match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), &*self.app, ballot)) {
                 Some(Start::Propose(block, quorums)) => self.propose(ballot, block, quorums),
                 Some(Start::Build(links)) => self.build(ballot, links, Content::Entries),
                 None => {}
@@ -634,7 +627,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
-        self.proposer.get(ballot)?.proposal_due(facts!(self), &self.app, &self.mempool, ballot)
+        self.proposer.get(ballot)?.proposal_due(facts!(self), &*self.app, &self.mempool, ballot)
     }
 
     fn extend(&mut self, ballot: &Ballot, content: Content) {
@@ -645,7 +638,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
         let Some(lead) = self.proposer.get_mut(ballot) else { return };
-        match (lead.is_new(), lead.build(facts!(self), (&mut self.app, &mut self.mempool), ballot, links, content)) {
+        match (lead.is_new(), lead.build(facts!(self), (&mut *self.app, &mut self.mempool), ballot, links, content)) {
             (is_new, Ok(built)) => {
                 let block = self.executor.adopt_own(&mut surroundings!(self), built);
                 self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
@@ -678,7 +671,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.accept(&proposal, offer);
         self.chain.set_followed(&hash, more);
         self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(&self.cx, &proposal, hash, settles));
-        voting!(self).vote_on_offers(&self.app);
+        voting!(self).vote_on_offers(&*self.app);
     }
 
     fn heartbeat_due(&self) -> Option<Duration> {
@@ -717,7 +710,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.prompt(from);
         }
         if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
-            && let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from)
+            && let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from)
         {
             self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
         }
@@ -728,7 +721,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if gossip::should_tell_complainer(&self.cx, &from, &hash) {
             self.prompt(from);
         }
-        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+        if let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from) {
             self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
         }
     }
@@ -746,7 +739,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return self.inform(from);
         }
         let is_repeated = *kind == Kind::Timeout && self.aggregator.has_vote(&from, statement);
-        let (audit_at, sum) = (self.aggregator.deadline(), self.gathering().count(from, &vote, macs));
+        let (audit_at, sum) = (self.aggregator.deadline(), gathering!(self).count(from, &vote, macs));
         match sum {
             Sum::Unaudited(sum) => self.pass_on(&sum),
             Sum::Audited(cert) if *kind == Kind::Timeout => self.on_timeout_quorum(cert),
@@ -755,13 +748,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.learn(cert);
             }
             Sum::Short if *kind == Kind::OneB && self.proposer.leads(ballot) => {
-                self.gathering().show_partial_polka(statement);
+                gathering!(self).show_partial_polka(statement);
             }
             Sum::Short | Sum::Useless => {}
         }
         self.wants_tick |= self.aggregator.deadline() != audit_at;
         if is_repeated {
-            self.gathering().show_timeouts(statement);
+            gathering!(self).show_timeouts(statement);
         }
         if matches!(kind, Kind::OneB | Kind::TwoA) {
             self.proposer.on_vote(&self.cx, &from, statement);
@@ -776,7 +769,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.believe(sum);
         }
         let needs_decisions = self.proposer.leads(&statement.ballot) || self.reader.is_recent(&self.cx);
-        self.gathering().plan_audit(statement, needs_decisions);
+        gathering!(self).plan_audit(statement, needs_decisions);
     }
 
     fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
@@ -786,14 +779,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if quorum.statement.kind == Kind::OneB {
             self.mempool.on_polka(&self.cx, &quorum.statement.block);
         }
-        self.gathering().announce(quorum, ledgers);
+        gathering!(self).announce(quorum, ledgers);
     }
 
     fn on_timeout_quorum(&mut self, cert: Verified) {
         let (ledger, view) = (cert.ledgers()[0], self.pacemaker.view(cert.ledgers()[0]));
         self.learn(cert);
         if self.pacemaker.view(ledger) != view {
-            self.gathering().announce_view(ledger);
+            gathering!(self).announce_view(ledger);
         }
     }
 
@@ -1100,7 +1093,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
         if self.with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
             let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(&self.cx));
-            let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(&self.app, &self.mempool, l));
+            let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(&*self.app, &self.mempool, l));
             self.detector.probe(&self.cx, &mut self.outbox, peers);
         }
     }
@@ -1110,7 +1103,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
-        if let Some(payer) = self.followers.payer_of(&self.cx, &self.app, &from) {
+        if let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from) {
             self.followers.subscribe(&self.cx, from, payer, proposals, dormant);
         }
         self.overlay.release(&mut self.outbox, &from);
@@ -1122,7 +1115,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
         let heard_at = |peer: &Identity| self.detector.heard_at(peer);
-        let evicted = self.followers.on_introduction(&self.cx, &self.app, (from, key, signature), heard_at);
+        let evicted = self.followers.on_introduction(&self.cx, &*self.app, (from, key, signature), heard_at);
         evicted.iter().for_each(|peer| self.forget_unless_known(peer));
     }
 
@@ -1170,7 +1163,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn on_snapshot_quorum(&mut self, quorum: &Quorum) {
         if self.storage.on_snapshot_quorum(&self.cx, quorum) {
-            self.gathering().announce_snapshot(quorum);
+            gathering!(self).announce_snapshot(quorum);
             self.compare_snapshot();
         }
     }
@@ -1219,7 +1212,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn restore(&mut self, manifest: &Arc<Manifest>) -> bool {
-        let is_restored = self.storage.restore(&mut self.outbox, &mut self.app, &mut self.chain, manifest);
+        let is_restored = self.storage.restore(&mut self.outbox, &mut *self.app, &mut self.chain, manifest);
         if is_restored {
             self.executor.on_new_root(&self.chain);
             self.quota.on_restored();
@@ -1240,7 +1233,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let tree = Tree::at_origin(&cx.config.network, cx.config.partition);
         let mut replica = Replica {
             outbox: Outbox::default(),
-            app,
+            app: Box::new(app),
             next_step: now.monotonic,
             look_at: None,
             wants_tick: true,
@@ -1436,7 +1429,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if anchor.next_set.is_some() {
             return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
         }
-        let built = salvage::build(facts!(self), &mut self.app, ledger, anchor, entry)?;
+        let built = salvage::build(facts!(self), &mut *self.app, ledger, anchor, entry)?;
         Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
     }
 

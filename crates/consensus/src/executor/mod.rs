@@ -69,7 +69,7 @@ macro_rules! surroundings {
             cx: &$owner.cx,
             pacemaker: &$owner.pacemaker,
             outbox: &mut $owner.outbox,
-            app: &mut $owner.app,
+            app: &mut *$owner.app,
             chain: &mut $owner.chain,
             offers: &mut $owner.offers,
             quota: &mut $owner.quota,

@@ -47,7 +47,8 @@ fn a_proposal_without_outcomes_is_blamed_on_its_sender_however_old_the_clock_mak
     let (mut modules, [Whole { block, .. }, _]) = behind(Kind::TwoA);
     let (routes, patience) = (facts!(modules).routes(), Duration::ZERO);
     let Modules { mempool, cx, outbox, app, chain, .. } = &mut modules;
-    let around = &mut crate::mempool::Surroundings { cx, outbox, app, tree: chain.tree(), routes, patience };
+    let around =
+        &mut crate::mempool::Surroundings { cx, outbox, app: &mut **app, tree: chain.tree(), routes, patience };
     let entry = mempool.submit(around, Stub::batch(1, 0, 100, 0)).unwrap();
     (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(entry)), true);
     modules.cx.now.wall_ms = block.header.draft.time_ms + 4_500;

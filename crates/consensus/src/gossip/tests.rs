@@ -7,7 +7,7 @@ use crate::testing::{A, Modules, one_b, peer, verified};
 fn statuses_that_nobody_asked_for_are_limited_and_an_unknown_peers_has_no_quorums() {
     let ((mut modules, [block]), mut gossip) = (Modules::with_blocks(0), Gossip::default());
     modules.chain.raise(&verified(one_b(1, block), 0..8));
-    let around = &mut Surroundings { facts: facts!(modules), app: &modules.app, outbox: &mut modules.outbox };
+    let around = &mut Surroundings { facts: facts!(modules), app: &*modules.app, outbox: &mut modules.outbox };
     [1, 1, 9].into_iter().for_each(|index| gossip.send_unasked(around, peer(index), true));
     let quorums =
         |(to, message)| if let Message::Status(status) = message { (to, status.quorums.len()) } else { panic!() };

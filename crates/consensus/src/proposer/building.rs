@@ -37,7 +37,7 @@ pub(crate) enum Start {
 
 impl Lead {
     /// `None` while it must wait, and once it has begun.
-    pub fn start(&self, facts: Facts, app: &impl Application, ballot: &Ballot) -> Option<Start> {
+    pub fn start(&self, facts: Facts, app: &dyn Application, ballot: &Ballot) -> Option<Start> {
         let Facts { cx, chain, voter, pacemaker, detector, offers, .. } = facts;
         if self.last.is_some() || !ballot.ledgers().all(|ledger| facts.has_caught_up(ledger)) {
             return None;

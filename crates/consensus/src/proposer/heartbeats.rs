@@ -5,7 +5,7 @@ use chimera_types::{Ballot, Height, Identity, Kind, Quorum};
 use super::Proposer;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
-use crate::traffic::Traffic;
+use crate::steps::traffic::Traffic;
 use crate::{Heartbeat, Message, Route};
 
 impl Proposer {

@@ -13,10 +13,10 @@ use crate::VoteRefusal;
 use crate::context::Context;
 
 /// A proposal whose block has been executed, with all that a 1b on it depends on.
-pub(crate) struct Candidate<'a, A> {
+pub(crate) struct Candidate<'a> {
     pub cx: &'a Context,
     pub chain: &'a Chain,
-    pub app: &'a A,
+    pub app: &'a dyn Application,
     pub vote: &'a Statement,
     /// The ballot's ledgers that this validator belongs to.
     pub mine: &'a [LedgerId],
@@ -44,7 +44,7 @@ pub(crate) struct Voter {
 
 /// Casting votes.
 impl Voter {
-    pub fn one_b<A: Application>(&mut self, candidate: &Candidate<A>) -> Result<Cast, VoteRefusal> {
+    pub fn one_b(&mut self, candidate: &Candidate) -> Result<Cast, VoteRefusal> {
         let &Candidate { cx, chain, app, vote, mine, .. } = candidate;
         let node = chain.tree().get(&vote.block).expect("rule 1: a block is executed before a vote");
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
@@ -85,7 +85,7 @@ impl Voter {
     }
 
     /// What must hold of the block's ancestors on one ledger's chain.
-    fn check_chain<A>(&self, candidate: &Candidate<A>, set: SetId, node: &Node) -> Result<(), VoteRefusal> {
+    fn check_chain(&self, candidate: &Candidate, set: SetId, node: &Node) -> Result<(), VoteRefusal> {
         let (&Candidate { cx, chain, vote, .. }, draft, ledger) = (candidate, node.draft(), set.ledger);
         let (decided_height, decided) = chain.decided(ledger);
         // Rule 9.
@@ -104,7 +104,7 @@ impl Voter {
         require(self.unvouched(chain, ledger, node).all(|step| settles_truly(chain, step)), VoteRefusal::FalseVerdict)
     }
 
-    fn check_block<A>(&self, candidate: &Candidate<A>, node: &Node) -> Result<(), VoteRefusal> {
+    fn check_block(&self, candidate: &Candidate, node: &Node) -> Result<(), VoteRefusal> {
         let (chain, ballot, is_merge) = (candidate.chain, &candidate.vote.ballot, node.draft().is_merge());
         // Rule 7. Each merge makes the waiting batches stale, so a leader that could merge at will need never order one.
         let has_begun = |&ledger: &LedgerId| {
@@ -125,7 +125,7 @@ impl Voter {
         &self,
         cx: &Context,
         chain: &Chain,
-        app: &impl Application,
+        app: &dyn Application,
         ledger: LedgerId,
         node: &Node,
     ) -> Result<(), VoteRefusal> {
@@ -150,7 +150,7 @@ fn undecided<'a>(chain: &'a Chain, ledger: LedgerId, node: &Node) -> impl Iterat
     chain.tree().chain(ledger, &node.hash).take_while(move |step| step.height() > decided)
 }
 
-impl<A> Candidate<'_, A> {
+impl Candidate<'_> {
     /// Rule 6: whether over a third of each of this validator's ledgers has cast this very vote.
     fn is_followed(&self) -> bool {
         let votes = self.partial_polka.as_ref().map(Signed::votes);

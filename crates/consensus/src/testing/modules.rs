@@ -29,7 +29,7 @@ use crate::{Record, Standing};
 pub(crate) struct Modules {
     pub cx: Context,
     pub outbox: Outbox,
-    pub app: Stub,
+    pub app: Box<Stub>,
     pub ancestry: Ancestry,
     pub chain: Chain,
     pub credentials: Credentials,
@@ -62,7 +62,7 @@ impl Modules {
         storage.end_replay();
         let modules = Modules {
             outbox: Outbox::default(),
-            app: Stub::default(),
+            app: Box::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),
             detector: FailureDetector::default(),
@@ -91,8 +91,8 @@ impl Modules {
     }
 
     pub fn with_storage(&mut self, step: impl FnOnce(&mut Storage<MemoryDisk>, &mut Surroundings)) {
-        let Modules { storage, cx, voter, rejoin, pacemaker, detector, outbox, app, chain, fetcher, .. } = self;
-        let (ancestry, penalties, has_started) = (&mut self.ancestry, &mut self.penalties, true);
+        let Modules { storage, cx, voter, rejoin, pacemaker, detector, outbox, chain, fetcher, .. } = self;
+        let (app, ancestry, penalties, has_started) = (&mut *self.app, &mut self.ancestry, &mut self.penalties, true);
         #[rustfmt::skip]
         let around = &mut Surroundings {
             cx, voter, rejoin, pacemaker, detector, has_started, outbox, app, chain, fetcher, ancestry, penalties,

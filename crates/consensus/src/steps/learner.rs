@@ -2,53 +2,16 @@
 
 use chimera_types::{Ballot, Disk, Hash, Identity, Kind, LedgerId, ProofError, Quorum, SetId, Statement};
 
-use crate::context::Context;
-use crate::offers::Offers;
-use crate::outbox::Outbox;
-use crate::pacemaker::{Pacemaker, View};
-use crate::peers::FailureDetector;
-use crate::penalties::Penalties;
-use crate::quota::{Payer, Quota};
+use crate::pacemaker::View;
+use crate::quota::Payer;
 use crate::safety::certs::{Authenticated, Verified};
-use crate::safety::chain::Chain;
-use crate::safety::voter::Voter;
-use crate::storage::Storage;
-use crate::sync::Ancestry;
 use crate::{Message, Record};
 
-pub(crate) struct Learner<'a, D> {
-    pub cx: &'a Context,
-    pub voter: &'a Voter,
-    pub outbox: &'a mut Outbox,
-    pub chain: &'a mut Chain,
-    pub pacemaker: &'a mut Pacemaker,
-    pub detector: &'a mut FailureDetector,
-    pub offers: &'a mut Offers,
-    pub quota: &'a mut Quota,
-    pub ancestry: &'a mut Ancestry,
-    pub penalties: &'a mut Penalties,
-    pub storage: &'a mut Storage<D>,
+steps! {
+    Learner<D>, built by learner!;
+    reads: cx, voter;
+    changes: outbox, ancestry, chain, detector, offers, pacemaker, penalties, quota, storage;
 }
-
-/// The [`Learner`] of anything that has those modules as fields.
-macro_rules! learner {
-    ($owner:expr) => {
-        $crate::learner::Learner {
-            cx: &$owner.cx,
-            voter: &$owner.voter,
-            outbox: &mut $owner.outbox,
-            chain: &mut $owner.chain,
-            pacemaker: &mut $owner.pacemaker,
-            detector: &mut $owner.detector,
-            offers: &mut $owner.offers,
-            quota: &mut $owner.quota,
-            ancestry: &mut $owner.ancestry,
-            penalties: &mut $owner.penalties,
-            storage: &mut $owner.storage,
-        }
-    };
-}
-pub(crate) use learner;
 
 /// Why a peer's quorum goes no further.
 #[derive(Debug, PartialEq)]

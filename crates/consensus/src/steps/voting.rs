@@ -6,58 +6,15 @@ use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Positio
 
 use crate::acceptor::{Mark, require};
 use crate::context::Context;
-use crate::executor::Executor;
-use crate::offers::Offers;
-use crate::outbox::Outbox;
-use crate::overlay::Overlay;
-use crate::pacemaker::Pacemaker;
-use crate::peers::FailureDetector;
-use crate::penalties::Penalties;
-use crate::quota::Quota;
-use crate::rejoin::Rejoin;
 use crate::safety::certs::{Signed, Verified};
-use crate::safety::chain::Chain;
-use crate::safety::voter::{Candidate, Cast, Voter, is_over_a_third};
-use crate::storage::Storage;
+use crate::safety::voter::{Candidate, Cast, is_over_a_third};
 use crate::{Message, Note, Output, Proposal, Record, VoteRefusal, authenticators};
 
-pub(crate) struct Voting<'a, D> {
-    pub cx: &'a Context,
-    pub chain: &'a Chain,
-    pub pacemaker: &'a Pacemaker,
-    pub overlay: &'a Overlay,
-    pub rejoin: &'a Rejoin,
-    pub quota: &'a Quota,
-    pub executor: &'a Executor,
-    pub outbox: &'a mut Outbox,
-    pub voter: &'a mut Voter,
-    pub detector: &'a mut FailureDetector,
-    pub offers: &'a mut Offers,
-    pub penalties: &'a mut Penalties,
-    pub storage: &'a mut Storage<D>,
+steps! {
+    Voting<D>, built by voting!;
+    reads: cx, chain, executor, overlay, pacemaker, quota, rejoin;
+    changes: outbox, detector, offers, penalties, storage, voter;
 }
-
-/// The [`Voting`] of anything that has those modules as fields.
-macro_rules! voting {
-    ($owner:expr) => {
-        $crate::voting::Voting {
-            cx: &$owner.cx,
-            chain: &$owner.chain,
-            pacemaker: &$owner.pacemaker,
-            overlay: &$owner.overlay,
-            rejoin: &$owner.rejoin,
-            quota: &$owner.quota,
-            executor: &$owner.executor,
-            outbox: &mut $owner.outbox,
-            voter: &mut $owner.voter,
-            detector: &mut $owner.detector,
-            offers: &mut $owner.offers,
-            penalties: &mut $owner.penalties,
-            storage: &mut $owner.storage,
-        }
-    };
-}
-pub(crate) use voting;
 
 impl<D: Disk> Voting<'_, D> {
     /// The ballot's ledgers that this validator belongs to, if it may vote for them all.
@@ -74,7 +31,7 @@ impl<D: Disk> Voting<'_, D> {
     }
 
     /// Sends a 1b for each proposal that is ready. One that isn't waits, until a later one passes it.
-    pub fn vote_on_offers(&mut self, app: &impl Application) {
+    pub fn vote_on_offers(&mut self, app: &dyn Application) {
         let (cx, tree) = (self.cx, self.chain.tree());
         for &ledger in cx.ledgers() {
             let (mut offers, mut waiting) = (self.offers.take(ledger), VecDeque::new());
@@ -111,7 +68,7 @@ impl<D: Disk> Voting<'_, D> {
     }
 
     /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
-    fn vote_on(&mut self, app: &impl Application, offer: &Statement) -> bool {
+    fn vote_on(&mut self, app: &dyn Application, offer: &Statement) -> bool {
         let verdict = self.voting_for(&offer.ballot).and_then(|mine| match self.one_b(app, offer, &mine, None) {
             Err(doubt @ (VoteRefusal::TimeAhead | VoteRefusal::TimeBehind | VoteRefusal::WrongRules)) => {
                 let partial_polka = self.checked_partial_polka(offer, &mine).ok_or(doubt)?;
@@ -131,7 +88,7 @@ impl<D: Disk> Voting<'_, D> {
 
     fn one_b(
         &mut self,
-        app: &impl Application,
+        app: &dyn Application,
         vote: &Statement,
         mine: &[LedgerId],
         partial_polka: Option<Signed>,
@@ -248,6 +205,7 @@ pub(crate) fn sign(cx: &Context, statement: Statement) -> Vote {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::outbox::Outbox;
     use crate::testing::{A, Modules, one_b};
 
     #[test]
@@ -255,11 +213,11 @@ mod tests {
         let (mut modules, [block]) = Modules::with_blocks(0);
         modules.rejoin.start_over(&modules.cx, &mut Outbox::default(), &modules.chain);
         modules.offers.accept(one_b(1, block), false);
-        voting!(modules).vote_on_offers(&modules.app);
+        voting!(modules).vote_on_offers(&*modules.app);
         assert!(modules.outbox.take().is_empty() && modules.records().is_empty());
 
         modules.rejoin.finish(A, false);
-        voting!(modules).vote_on_offers(&modules.app);
+        voting!(modules).vote_on_offers(&*modules.app);
         let [Output::Send { message: Message::Vote(vote, _), durable: true, .. }] = &modules.outbox.take()[..] else {
             panic!("no vote, or one that needn't wait for the log");
         };

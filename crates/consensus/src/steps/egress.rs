@@ -2,41 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use chimera_types::{Application, Disk, Hash, Identity};
+use chimera_types::{Disk, Hash, Identity};
 
-use crate::context::Context;
-use crate::credentials::Credentials;
-use crate::extracts::{Extracts, has_contents};
-use crate::followers::Followers;
-use crate::safety::tree::Tree;
-use crate::storage::Storage;
+use crate::extracts::has_contents;
 use crate::{Message, Output, disclosure};
 
-pub(crate) struct Egress<'a, D> {
-    pub cx: &'a Context,
-    pub tree: &'a Tree,
-    pub followers: &'a Followers,
-    pub app: &'a mut dyn Application,
-    pub extracts: &'a mut Extracts,
-    pub credentials: &'a mut Credentials,
-    pub storage: &'a mut Storage<D>,
+steps! {
+    Egress<D>, built by egress!;
+    reads: cx, chain, followers;
+    changes: app, credentials, extracts, storage;
 }
-
-/// The [`Egress`] of anything that has those modules as fields.
-macro_rules! egress {
-    ($owner:expr) => {
-        $crate::egress::Egress {
-            cx: &$owner.cx,
-            tree: $owner.chain.tree(),
-            followers: &$owner.followers,
-            app: &mut $owner.app,
-            extracts: &mut $owner.extracts,
-            credentials: &mut $owner.credentials,
-            storage: &mut $owner.storage,
-        }
-    };
-}
-pub(crate) use egress;
 
 impl<D: Disk> Egress<'_, D> {
     /// Gives each recipient what it may see of a message, after this follower's credentials if it needs them.
@@ -84,7 +59,7 @@ impl<D: Disk> Egress<'_, D> {
             audiences.entry(followers.keys_of(&peer)).or_default().push(peer);
         }
         let Some(views) = self.app.views() else { return Vec::new() };
-        let mut sources = self.storage.sources(views, self.tree);
+        let mut sources = self.storage.sources(views, self.chain.tree());
         let convert = |audience: (_, Vec<_>)| {
             let message = self.extracts.convert(&mut sources, &audience, message, self.cx.now.monotonic)?;
             Some(Output::Send { to: audience.1, message, durable: false })
@@ -95,7 +70,7 @@ impl<D: Disk> Egress<'_, D> {
     /// The proposals that followers have been waiting for, as far as they are executed now.
     fn executed_for_followers(&mut self) -> Vec<Output> {
         let Some(views) = self.app.views().filter(|_| self.extracts.has_waiting()) else { return Vec::new() };
-        let ready = self.extracts.take_executed(&self.storage.sources(views, self.tree), self.cx.now.monotonic);
+        let ready = self.extracts.take_executed(&self.storage.sources(views, self.chain.tree()), self.cx.now.monotonic);
         ready.into_iter().map(|(to, message)| Output::Send { to, message, durable: false }).collect()
     }
 
@@ -103,7 +78,7 @@ impl<D: Disk> Egress<'_, D> {
     pub fn answer_fetch_piece(&mut self, from: &Identity, piece: &Hash) -> Option<Message> {
         let follows = !self.cx.mirrors && self.is_shown_extracts(from) && self.takes_part(from);
         match self.app.views().filter(|_| follows) {
-            Some(views) => self.storage.sources(views, self.tree).piece(piece, &self.followers.keys_of(from)),
+            Some(views) => self.storage.sources(views, self.chain.tree()).piece(piece, &self.followers.keys_of(from)),
             None => self.storage.answer_fetch_piece(piece),
         }
     }

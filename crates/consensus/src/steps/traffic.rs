@@ -6,59 +6,21 @@ use std::time::Duration;
 use chimera_types::{Ballot, Identity, Kind, LedgerId, Quorum, Statement};
 
 use crate::acceptor::{Chains, Mark};
-use crate::context::Context;
 use crate::durations::{
     DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED, HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX,
     MARGIN_MIN, SHARED_STANDBY_PROMISED, STANDBY_PROMISED,
 };
-use crate::executor::Executor;
-use crate::followers::Followers;
-use crate::offers::Offers;
 use crate::orphans::Whole;
-use crate::outbox::Outbox;
-use crate::overlay::{Holdings, Overlay, Progress};
-use crate::pacemaker::Pacemaker;
-use crate::peers::FailureDetector;
-use crate::safety::chain::Chain;
-use crate::safety::voter::Voter;
-use crate::sync::Fetcher;
+use crate::overlay::{Holdings, Progress};
 use crate::{Heartbeat, Proposal};
 
 pub(crate) const QUORUMS_PER_PROPOSAL_MAX: usize = 32;
 
-pub(crate) struct Traffic<'a> {
-    pub cx: &'a Context,
-    pub chain: &'a Chain,
-    pub voter: &'a Voter,
-    pub executor: &'a Executor,
-    pub followers: &'a Followers,
-    pub outbox: &'a mut Outbox,
-    pub detector: &'a mut FailureDetector,
-    pub overlay: &'a mut Overlay,
-    pub pacemaker: &'a mut Pacemaker,
-    pub offers: &'a mut Offers,
-    pub fetcher: &'a mut Fetcher,
+steps! {
+    Traffic, built by traffic!;
+    reads: cx, chain, executor, followers, voter;
+    changes: outbox, detector, fetcher, offers, overlay, pacemaker;
 }
-
-/// The [`Traffic`] of anything that has those modules as fields.
-macro_rules! traffic {
-    ($owner:expr) => {
-        $crate::traffic::Traffic {
-            cx: &$owner.cx,
-            chain: &$owner.chain,
-            voter: &$owner.voter,
-            executor: &$owner.executor,
-            followers: &$owner.followers,
-            outbox: &mut $owner.outbox,
-            detector: &mut $owner.detector,
-            overlay: &mut $owner.overlay,
-            pacemaker: &mut $owner.pacemaker,
-            offers: &mut $owner.offers,
-            fetcher: &mut $owner.fetcher,
-        }
-    };
-}
-pub(crate) use traffic;
 
 /// What a replica must still do about a heartbeat.
 #[derive(Debug, Default, PartialEq)]

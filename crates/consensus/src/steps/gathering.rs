@@ -25,6 +25,19 @@ pub(crate) struct Gathering<'a> {
     pub penalties: &'a mut Penalties,
 }
 
+/// The [`Gathering`] of anything that has those modules as fields.
+macro_rules! gathering {
+    ($owner:expr) => {
+        $crate::steps::gathering::Gathering {
+            facts: $crate::facts::facts!($owner),
+            outbox: &mut $owner.outbox,
+            aggregator: &mut $owner.aggregator,
+            penalties: &mut $owner.penalties,
+        }
+    };
+}
+pub(crate) use gathering;
+
 /// What the votes on a statement come to.
 pub(crate) enum Sum {
     /// The last vote completed no quorum of every ledger.
@@ -164,8 +177,8 @@ impl Gathering<'_> {
 mod tests {
     use super::*;
     use crate::facts::facts;
+    use crate::steps::voting::sign;
     use crate::testing::{Modules, context, one_b, peer, verified};
-    use crate::voting::sign;
 
     #[test]
     fn a_ballots_first_polka_is_audited_and_later_ones_are_passed_on_unchecked() {

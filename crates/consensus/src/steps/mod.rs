@@ -1,0 +1,77 @@
+//! The steps that change several modules at once. They have no state of their own.
+//!
+//! Each file has a struct that borrows the modules which it names, so the compiler holds it to that list. They form no
+//! cycle, so none can be entered again through another. `docs/architecture.md` lists them in their order.
+
+/// Declares a struct of borrowed modules, and a macro that builds it from anything that has those modules as fields: the
+/// replica, a later step or a test's fixture. A method couldn't do that, since it would borrow all of its owner.
+macro_rules! steps {
+    (
+        $(#[$attribute:meta])?
+        $name:ident $(<$disk:ident>)?, built by $build:ident!;
+        reads: $($read:ident),*;
+        changes: $($changed:ident),*;
+    ) => {
+        $(#[$attribute])?
+        pub(crate) struct $name<'a, $($disk)?> {
+            $(pub $read: &'a module!($read),)*
+            $(pub $changed: &'a mut module!($changed),)*
+        }
+
+        macro_rules! $build {
+            ($owner:expr) => {
+                $crate::steps::$build::$name {
+                    $($read: &$crate::steps::field!($owner, $read),)*
+                    $($changed: &mut $crate::steps::field!($owner, $changed),)*
+                }
+            };
+        }
+        pub(crate) use $build;
+    };
+}
+
+/// The application is a trait object, which has to be borrowed through its pointer.
+#[rustfmt::skip]
+macro_rules! field {
+    ($owner:expr, app) => { *$owner.app };
+    ($owner:expr, $module:ident) => { $owner.$module };
+}
+pub(crate) use field;
+
+/// The type of each module.
+#[rustfmt::skip]
+macro_rules! module {
+    (app) => { dyn chimera_types::Application };
+    (cx) => { $crate::context::Context };
+    (outbox) => { $crate::outbox::Outbox };
+    (aggregator) => { $crate::aggregator::Aggregator };
+    (ancestry) => { $crate::sync::Ancestry };
+    (chain) => { $crate::safety::chain::Chain };
+    (credentials) => { $crate::credentials::Credentials };
+    (detector) => { $crate::peers::FailureDetector };
+    (executor) => { $crate::executor::Executor };
+    (extracts) => { $crate::extracts::Extracts };
+    (fetcher) => { $crate::sync::Fetcher };
+    (followers) => { $crate::followers::Followers };
+    (gossip) => { $crate::gossip::Gossip };
+    (mempool) => { $crate::mempool::Mempool };
+    (offers) => { $crate::offers::Offers };
+    (overlay) => { $crate::overlay::Overlay };
+    (pacemaker) => { $crate::pacemaker::Pacemaker };
+    (parked) => { $crate::sync::ParkedFetches };
+    (penalties) => { $crate::penalties::Penalties };
+    (proposer) => { $crate::proposer::Proposer };
+    (quota) => { $crate::quota::Quota };
+    (reader) => { $crate::reader::Reader };
+    (rejoin) => { $crate::rejoin::Rejoin };
+    (storage) => { $crate::storage::Storage<D> };
+    (subscriptions) => { $crate::gossip::Subscriptions };
+    (verdicts) => { $crate::verdicts::Verdicts };
+    (voter) => { $crate::safety::voter::Voter };
+}
+
+pub(crate) mod egress;
+pub(crate) mod gathering;
+pub(crate) mod learner;
+pub(crate) mod traffic;
+pub(crate) mod voting;
