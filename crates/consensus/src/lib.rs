@@ -43,6 +43,7 @@ mod rejoin;
 mod replica;
 mod safety;
 mod salvage;
+mod schedule;
 mod status;
 mod steps;
 mod storage;

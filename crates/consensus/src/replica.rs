@@ -35,6 +35,7 @@ use crate::safety::certs::{Authenticated, Verified};
 use crate::safety::chain::{Chain, Consequence};
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
+use crate::schedule::Schedule;
 use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
 use crate::steps::learner::{Unused, learner};
@@ -58,11 +59,6 @@ pub struct Replica<A, D> {
     cx: Context,
     outbox: Outbox,
     app: Box<A>,
-    next_step: Duration,
-    /// A step is due then too, unless a heartbeat comes first.
-    look_at: Option<Duration>,
-    /// An input since the last tick has left work for one.
-    wants_tick: bool,
     /// A proposal whose execution waits until the driver has had a chance to send it on, and its sender.
     unfinished: Option<(Identity, Arc<Proposal>, Whole)>,
 
@@ -86,6 +82,7 @@ pub struct Replica<A, D> {
     quota: Quota,
     reader: Reader,
     rejoin: Rejoin,
+    schedule: Schedule,
     storage: Storage<D>,
     subscriptions: Subscriptions,
     verdicts: Verdicts,
@@ -103,7 +100,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if is_known {
             self.detector.on_message(&self.cx, from);
         }
-        self.wants_tick |= !is_known || !message.is_light();
+        self.schedule.want_tick_if(!is_known || !message.is_light());
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
@@ -149,7 +146,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Ask { round } => self.on_ask(from, round),
             Message::Answer { round, heights } => {
-                self.wants_tick |= self.reader.on_answer(&self.cx, from, round, &heights)
+                self.schedule.want_tick_if(self.reader.on_answer(&self.cx, from, round, &heights));
             }
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
@@ -175,7 +172,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The connection to `peer` broke, or could not be made.
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
         self.set_clock(now);
-        self.wants_tick = true;
+        self.schedule.want_tick();
         if !self.knows(&peer) {
             return;
         }
@@ -184,14 +181,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.followers.unsubscribe(&peer);
             self.fetcher.give_up_on(&peer);
             self.subscribe();
-            self.next_step = now.monotonic;
+            self.schedule.step_at(now.monotonic);
         }
     }
 
     /// Whether the inputs since the last tick call for another. If not, the deadline that it left still holds, and a
     /// driver need only take the outputs.
     pub fn wants_tick(&self) -> bool {
-        self.wants_tick
+        self.schedule.wants_tick()
     }
 
     /// Does whatever the inputs since the last tick, or the time, call for.
@@ -220,16 +217,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             decision: self.chain.decision(ledger),
         });
         self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
-        if now.monotonic >= self.next_step || self.look_at.is_some_and(|at| now.monotonic >= at) {
+        if self.schedule.is_step_due(now.monotonic) {
             self.step();
-            self.next_step = now.monotonic + IDLE_STEP;
-        }
-        if self.is_busy() {
-            self.next_step = self.next_step.min(now.monotonic + BUSY_STEP);
+            self.schedule.on_step(now.monotonic);
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
-        self.look_at = self.cx.served().iter().filter_map(look_at).min();
-        self.wants_tick = false;
+        self.schedule.on_tick(now.monotonic, self.is_busy(), self.cx.served().iter().filter_map(look_at).min());
     }
 
     fn set_clock(&mut self, now: Now) {
@@ -280,16 +273,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.aggregator.deadline(),
             self.proposer.ballots().filter_map(|ballot| self.proposal_due(ballot)).min(),
             self.heartbeat_due(),
-            self.look_at,
             self.reader.deadline(facts!(self)),
             self.ancestry.deadline(),
             self.verdicts.deadline(),
         ];
-        // While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-        let relaxed =
-            self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching() && self.next_step > now;
-        let step = if relaxed { self.next_step.max(now + RELAXED_STEP) } else { self.next_step };
-        let deadline = sooner.into_iter().flatten().fold(step, Duration::min);
+        let blocks_flow = self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching();
+        let deadline = sooner.into_iter().flatten().fold(self.schedule.deadline(now, blocks_flow), Duration::min);
         self.detector.expect_turn(&self.cx, deadline);
         deadline
     }
@@ -559,7 +548,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
         if heartbeat.handoff.is_some() {
-            self.next_step = self.cx.now.monotonic;
+            self.schedule.step_at(self.cx.now.monotonic);
         }
         if chores.report {
             self.inform(from);
@@ -752,7 +741,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Sum::Short | Sum::Useless => {}
         }
-        self.wants_tick |= self.aggregator.deadline() != audit_at;
+        self.schedule.want_tick_if(self.aggregator.deadline() != audit_at);
         if is_repeated {
             gathering!(self).show_timeouts(statement);
         }
@@ -774,7 +763,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
         // A leader's window may have opened.
-        self.wants_tick |= self.proposer.leads_any();
+        self.schedule.want_tick_if(self.proposer.leads_any());
         self.proposer.on_quorum(&self.cx, &quorum.statement);
         if quorum.statement.kind == Kind::OneB {
             self.mempool.on_polka(&self.cx, &quorum.statement.block);
@@ -825,7 +814,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn learn(&mut self, cert: Verified) {
-        self.wants_tick = true;
+        self.schedule.want_tick();
         let (quorum, statement, signers) = (cert.quorum(), cert.statement(), cert.ledgers());
         if !self.storage.is_replaying() && rejoin::has_unlogged_vote(&self.cx, &self.voter, quorum) {
             self.on_unlogged_vote(statement);
@@ -981,7 +970,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.subscribe();
         self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
         self.outbox.emit(Output::Changed);
-        self.next_step = self.cx.now.monotonic;
+        self.schedule.step_at(self.cx.now.monotonic);
     }
 
     fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
@@ -1140,8 +1129,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn on_ask(&mut self, from: Identity, round: u64) {
         for no_op in self.reader.on_ask(facts!(self), &mut self.outbox, from, round) {
-            if !self.mempool.contains(&no_op.hash()) {
-                self.wants_tick |= self.submit(no_op).is_ok();
+            if !self.mempool.contains(&no_op.hash()) && self.submit(no_op).is_ok() {
+                self.schedule.want_tick();
             }
         }
     }
@@ -1152,7 +1141,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Takes the result of a [`crate::SnapshotJob`], whose pieces are all durable.
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
         self.set_clock(now);
-        self.wants_tick = true;
+        self.schedule.want_tick();
         if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
             voting!(self).send(statement);
         }
@@ -1234,9 +1223,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let mut replica = Replica {
             outbox: Outbox::default(),
             app: Box::new(app),
-            next_step: now.monotonic,
-            look_at: None,
-            wants_tick: true,
             unfinished: None,
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
@@ -1258,6 +1244,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             quota: Quota::new(cx.config.timing.quota_bytes, cx.ledgers().len()),
             reader: Reader::new(&cx.config.nonce),
             rejoin: Rejoin::new(cx.config.nonce, cx.ledgers().iter().map(|&l| (l, survey.standing(l))).collect()),
+            schedule: Schedule::new(now.monotonic),
             storage: Storage::new(disk, &survey),
             subscriptions: Subscriptions::default(),
             verdicts: Verdicts::default(),

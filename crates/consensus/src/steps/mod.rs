@@ -64,6 +64,7 @@ macro_rules! module {
     (quota) => { $crate::quota::Quota };
     (reader) => { $crate::reader::Reader };
     (rejoin) => { $crate::rejoin::Rejoin };
+    (schedule) => { $crate::schedule::Schedule };
     (storage) => { $crate::storage::Storage<D> };
     (subscriptions) => { $crate::gossip::Subscriptions };
     (verdicts) => { $crate::verdicts::Verdicts };

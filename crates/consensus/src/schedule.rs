@@ -1,0 +1,76 @@
+//! When a replica next needs a tick, and when a tick also takes a *step*, in which it looks at the timeouts.
+
+use std::time::Duration;
+
+use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP};
+
+pub(crate) struct Schedule {
+    next_step: Duration,
+    /// A step is due then too, unless a heartbeat comes first.
+    look_at: Option<Duration>,
+    /// An input since the last tick has left work for one.
+    wants_tick: bool,
+}
+
+impl Schedule {
+    pub fn new(now: Duration) -> Schedule {
+        Schedule { next_step: now, look_at: None, wants_tick: true }
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.wants_tick
+    }
+
+    pub fn want_tick(&mut self) {
+        self.wants_tick = true;
+    }
+
+    pub fn want_tick_if(&mut self, has_work: bool) {
+        self.wants_tick |= has_work;
+    }
+
+    pub fn step_at(&mut self, at: Duration) {
+        self.next_step = at;
+    }
+
+    pub fn is_step_due(&self, now: Duration) -> bool {
+        now >= self.next_step || self.look_at.is_some_and(|at| now >= at)
+    }
+
+    pub fn on_step(&mut self, now: Duration) {
+        self.next_step = now + IDLE_STEP;
+    }
+
+    pub fn on_tick(&mut self, now: Duration, is_busy: bool, look_at: Option<Duration>) {
+        if is_busy {
+            self.next_step = self.next_step.min(now + BUSY_STEP);
+        }
+        (self.look_at, self.wants_tick) = (look_at, false);
+    }
+
+    /// While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
+    pub fn deadline(&self, now: Duration, blocks_flow: bool) -> Duration {
+        let is_relaxed = blocks_flow && self.next_step > now;
+        let step = if is_relaxed { self.next_step.max(now + RELAXED_STEP) } else { self.next_step };
+        self.look_at.map_or(step, |at| at.min(step))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flowing_blocks_put_off_a_routine_step_but_not_a_look_at_the_leader_or_a_step_that_is_due() {
+        let now = Duration::from_secs(1);
+        let mut schedule = Schedule::new(now);
+        assert_eq!(schedule.deadline(now, true), now);
+        schedule.on_step(now);
+        schedule.on_tick(now, true, None);
+        assert_eq!([false, true].map(|flow| schedule.deadline(now, flow) - now), [BUSY_STEP, RELAXED_STEP]);
+        let look_at = now + BUSY_STEP / 2;
+        schedule.on_tick(now, true, Some(look_at));
+        assert_eq!(schedule.deadline(now, true), look_at);
+        assert!(schedule.is_step_due(look_at) && !schedule.is_step_due(now) && !schedule.wants_tick());
+    }
+}
