@@ -38,6 +38,7 @@ use crate::safety::voter::Voter;
 use crate::schedule::Schedule;
 use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
+use crate::steps::gossiping::gossiping;
 use crate::steps::learner::{Unused, learner};
 use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::steps::voting::{sign, voting};
@@ -111,7 +112,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Steps { .. } => {}
             Message::Line { handover, line } => self.on_line(from, &handover, line),
             Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
-            _ if !is_known => self.with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message)),
+            _ if !is_known => {
+                gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
+            }
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
             Message::AuthenticatedPolka { polka, mac } => self.on_authenticated_polka(from, polka, mac),
@@ -180,7 +183,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.detector.on_broken(&self.cx, peer) {
             self.followers.unsubscribe(&peer);
             self.fetcher.give_up_on(&peer);
-            self.subscribe();
+            gossiping!(self).subscribe();
             self.schedule.step_at(now.monotonic);
         }
     }
@@ -307,11 +310,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         step(storage, around)
     }
-
-    fn with_gossip<T>(&mut self, step: impl FnOnce(&mut Gossip, &mut gossip::Surroundings) -> T) -> T {
-        let around = &mut gossip::Surroundings { facts: facts!(self), app: &*self.app, outbox: &mut self.outbox };
-        step(&mut self.gossip, around)
-    }
 }
 
 /// What a driver may ask and tell.
@@ -331,11 +329,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
     pub fn begin_read(&mut self) -> u64 {
-        let (was_idle, id) = (!self.reader.is_recent(&self.cx), self.reader.begin(&self.cx));
-        if was_idle {
-            self.subscribe();
-        }
-        id
+        gossiping!(self).begin_read()
     }
 
     /// Keeps asking for reads that were begun long ago, which would otherwise be given up.
@@ -504,7 +498,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !self.is_current(&proposal.ballot) {
             self.on_quorums(from, &proposal.quorums);
             if !self.is_current(&proposal.ballot) {
-                return self.prompt(from);
+                return gossiping!(self).prompt(from);
             }
         }
         let offer = offer_of(&proposal);
@@ -521,7 +515,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn accept(&mut self, proposal: &Proposal, offer: Statement) {
         self.voter.on_header(&self.cx, offer.block, &proposal.block.header);
         if traffic!(self).follow_route(proposal) {
-            self.subscribe();
+            gossiping!(self).subscribe();
         }
         traffic!(self).accept(proposal, offer);
     }
@@ -544,21 +538,21 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
         if !self.is_current(&heartbeat.ballot) {
-            return self.prompt(from);
+            return gossiping!(self).prompt(from);
         }
         let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
         if heartbeat.handoff.is_some() {
             self.schedule.step_at(self.cx.now.monotonic);
         }
         if chores.report {
-            self.inform(from);
+            gossiping!(self).inform(from);
         }
         chores.quorums.into_iter().for_each(|quorum| self.on_quorum(from, quorum));
         if chores.repeat_votes && self.is_current(&heartbeat.ballot) {
             voting!(self).repeat(&heartbeat.ballot);
         }
         if chores.route_changed {
-            self.subscribe();
+            gossiping!(self).subscribe();
         }
     }
 
@@ -696,7 +690,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn on_submit(&mut self, from: Identity, entry: Entry) {
         let leads = self.proposer.leads_any();
         if !leads {
-            self.prompt(from);
+            gossiping!(self).prompt(from);
         }
         if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
             && let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from)
@@ -708,7 +702,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn on_complaint(&mut self, from: Identity, entry: Entry) {
         let hash = entry.hash();
         if gossip::should_tell_complainer(&self.cx, &from, &hash) {
-            self.prompt(from);
+            gossiping!(self).prompt(from);
         }
         if let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from) {
             self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
@@ -723,9 +717,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if ballot.sets.len() > self.cx.ledgers().len() {
             return;
         } else if ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
-            return self.prompt(from);
+            return gossiping!(self).prompt(from);
         } else if *kind == Kind::Timeout && !self.pacemaker.is_ahead(ballot) {
-            return self.inform(from);
+            return gossiping!(self).inform(from);
         }
         let is_repeated = *kind == Kind::Timeout && self.aggregator.has_vote(&from, statement);
         let (audit_at, sum) = (self.aggregator.deadline(), gathering!(self).count(from, &vote, macs));
@@ -808,7 +802,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.fetcher.hint(from);
                 self.learn(cert);
             }
-            Err(Unused::UnknownSets) => self.prompt(from),
+            Err(Unused::UnknownSets) => gossiping!(self).prompt(from),
             Err(Unused::Ignored | Unused::Forged) => {}
         }
     }
@@ -965,9 +959,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         ballots.retain(|ballot| self.is_current(ballot));
         self.proposer.on_new_ballots(&self.cx, &self.overlay, ballots.into_iter());
         if !self.cx.mine().is_empty() {
-            self.send_status(new_leaders, false);
+            gossiping!(self).send_status(new_leaders, false);
         }
-        self.subscribe();
+        gossiping!(self).subscribe();
         self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
         self.outbox.emit(Output::Changed);
         self.schedule.step_at(self.cx.now.monotonic);
@@ -981,7 +975,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         if self.cx.sets().latest_ids() != before {
-            self.send_status([from], true);
+            gossiping!(self).send_status([from], true);
         }
     }
 
@@ -1006,7 +1000,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.storage.log(Record::Handover(handover));
         if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
             let everyone = self.cx.members.everyone().clone();
-            self.send_status(everyone.members().filter(|member| old.committee.index_of(member).is_none()), true);
+            gossiping!(self)
+                .send_status(everyone.members().filter(|member| old.committee.index_of(member).is_none()), true);
         }
         // A joint ballot changes for every ledger when one of them hands over.
         let changed: Vec<_> = facts!(self).ballot(ledger).ledgers().collect();
@@ -1028,7 +1023,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.storage.log(Record::Rival(rival.clone()));
             self.outbox.note(Note::RivalSets(rival.set.id.ledger));
             let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));
-            self.send_status(everyone.collect::<Vec<_>>(), true);
+            gossiping!(self).send_status(everyone.collect::<Vec<_>>(), true);
             self.outbox.emit(Output::Changed);
         }
     }
@@ -1036,20 +1031,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
 /// Statuses, followers and reads.
 impl<A: Application, D: Disk> Replica<A, D> {
-    fn send_status(&mut self, to: impl IntoIterator<Item = Identity>, reply: bool) {
-        self.with_gossip(|gossip, around| gossip.send_status(around, to, reply));
-    }
-
-    /// Exchanges statuses with a peer that seems to know more or less than this replica.
-    fn prompt(&mut self, peer: Identity) {
-        self.with_gossip(|gossip, around| gossip.send_unasked(around, peer, true));
-    }
-
-    /// The same, for a peer that knows less.
-    fn inform(&mut self, peer: Identity) {
-        self.with_gossip(|gossip, around| gossip.send_unasked(around, peer, false));
-    }
-
     fn on_status(&mut self, from: Identity, status: &Status) {
         let Some(comparison) = gossip::compare(&self.cx, &mut self.outbox, from, status) else { return };
         for claim in Claim::all_in(status) {
@@ -1065,7 +1046,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.proposer.on_report(from, &status.sides);
             self.rejoin.on_status(&self.cx, from, &status.sides);
         }
-        self.with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
+        gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
     }
 
     fn keep_in_touch(&mut self) {
@@ -1074,21 +1055,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
         self.detector.set_dormant(&self.cx, dormant || self.proposer.is_dormant());
         if self.subscriptions.expire(self.cx.now.monotonic, dormant) {
-            self.subscribe();
+            gossiping!(self).subscribe();
         }
         if dormant {
-            return self.with_gossip(Gossip::on_dormant_timer);
+            return gossiping!(self).with_gossip(Gossip::on_dormant_timer);
         }
         let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
-        if self.with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
+        if gossiping!(self).with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
             let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(&self.cx));
             let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(&*self.app, &self.mempool, l));
             self.detector.probe(&self.cx, &mut self.outbox, peers);
         }
-    }
-
-    fn subscribe(&mut self) {
-        self.subscriptions.update(facts!(self), &mut self.outbox, &self.extracts, self.reader.is_recent(&self.cx));
     }
 
     fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
@@ -1099,7 +1076,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if !dormant {
             self.proposer.on_inquiry();
         }
-        self.send_status([from], false);
+        gossiping!(self).send_status([from], false);
     }
 
     fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
@@ -1124,7 +1101,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.extracts.distrust(validator, self.cx.now.monotonic);
         self.credentials.show_again(&validator);
         self.fetcher.pass_over(validator);
-        self.subscribe();
+        gossiping!(self).subscribe();
     }
 
     fn on_ask(&mut self, from: Identity, round: u64) {
@@ -1367,7 +1344,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 None => {}
             }
         }
-        self.send_status(unheard, true);
+        gossiping!(self).send_status(unheard, true);
     }
 
     fn resume(&mut self, ledger: LedgerId, trusted: bool) {
@@ -1400,7 +1377,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn canvass(&mut self) {
         self.prove_locks();
         let everyone = self.cx.members.everyone().clone();
-        self.send_status(everyone.members(), true);
+        gossiping!(self).send_status(everyone.members(), true);
     }
 
     /// The block of the ledger's highest polka, or why nothing can be built on it.

@@ -73,6 +73,7 @@ macro_rules! module {
 
 pub(crate) mod egress;
 pub(crate) mod gathering;
+pub(crate) mod gossiping;
 pub(crate) mod learner;
 pub(crate) mod traffic;
 pub(crate) mod voting;
