@@ -36,6 +36,7 @@ use crate::safety::chain::{Chain, Consequence};
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::schedule::Schedule;
+use crate::steps::contacts::contacts;
 use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
 use crate::steps::gossiping::gossiping;
@@ -111,7 +112,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Steps { .. } => {}
             Message::Line { handover, line } => self.on_line(from, &handover, line),
-            Message::Introduce { account, signature } => self.on_introduction(from, account, &signature),
+            Message::Introduce { account, signature } => contacts!(self).on_introduction(from, account, &signature),
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
@@ -125,7 +126,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => self.on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
-            Message::Follow { proposals, dormant } => self.on_follow(from, proposals, dormant),
+            Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
             Message::Fetch { above, block } => self.on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
             Message::Snapshot { manifest, quorum } => self.on_offer(from, Offer { manifest, quorum, guide: None }),
@@ -176,16 +177,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
         self.set_clock(now);
         self.schedule.want_tick();
-        if !self.knows(&peer) {
-            return;
-        }
-        self.credentials.show_again(&peer);
-        if self.detector.on_broken(&self.cx, peer) {
-            self.followers.unsubscribe(&peer);
-            self.fetcher.give_up_on(&peer);
-            gossiping!(self).subscribe();
-            self.schedule.step_at(now.monotonic);
-        }
+        contacts!(self).on_broken(peer);
     }
 
     /// Whether the inputs since the last tick call for another. If not, the deadline that it left still holds, and a
@@ -250,7 +242,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
-        self.keep_in_touch();
+        let is_busy = self.is_busy();
+        contacts!(self).keep_in_touch(is_busy);
         self.with_storage(Storage::look_for_damage);
         self.fetch_pieces();
         self.with_storage(Storage::advance_repair);
@@ -560,7 +553,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
             match self.executor.reach(&mut surroundings!(self), wanted) {
                 Err(Failure::Diverged(height)) => self.diverge(height, 0),
-                Err(Failure::BadExtract(sender, problem)) => self.turn_from(sender, problem),
+                Err(Failure::BadExtract(sender, problem)) => contacts!(self).turn_from(sender, problem),
                 Ok(()) | Err(Failure::Refused) => {}
             }
         }
@@ -996,7 +989,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voting!(self).log_votes();
         }
         let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
-        long_gone.iter().flat_map(|set| &set.validators).for_each(|gone| self.forget_unless_known(&gone.card.identity));
+        long_gone
+            .iter()
+            .flat_map(|set| &set.validators)
+            .for_each(|gone| contacts!(self).forget_unless_known(&gone.card.identity));
         self.storage.log(Record::Handover(handover));
         if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
             let everyone = self.cx.members.everyone().clone();
@@ -1049,61 +1045,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
     }
 
-    fn keep_in_touch(&mut self) {
-        self.followers.on_timer(&self.cx);
-        let has_work = self.is_busy() || self.reader.is_recent(&self.cx);
-        let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
-        self.detector.set_dormant(&self.cx, dormant || self.proposer.is_dormant());
-        if self.subscriptions.expire(self.cx.now.monotonic, dormant) {
-            gossiping!(self).subscribe();
-        }
-        if dormant {
-            return gossiping!(self).with_gossip(Gossip::on_dormant_timer);
-        }
-        let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
-        if gossiping!(self).with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
-            let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(&self.cx));
-            let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(&*self.app, &self.mempool, l));
-            self.detector.probe(&self.cx, &mut self.outbox, peers);
-        }
-    }
-
-    fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
-        if let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from) {
-            self.followers.subscribe(&self.cx, from, payer, proposals, dormant);
-        }
-        self.overlay.release(&mut self.outbox, &from);
-        if !dormant {
-            self.proposer.on_inquiry();
-        }
-        gossiping!(self).send_status([from], false);
-    }
-
-    fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
-        let heard_at = |peer: &Identity| self.detector.heard_at(peer);
-        let evicted = self.followers.on_introduction(&self.cx, &*self.app, (from, key, signature), heard_at);
-        evicted.iter().for_each(|peer| self.forget_unless_known(peer));
-    }
-
-    fn forget_unless_known(&mut self, peer: &Identity) {
-        if !self.knows(peer) {
-            self.credentials.show_again(peer);
-            self.detector.forget(peer);
-            self.gossip.forget(peer);
-            self.penalties.forget(peer);
-            self.reader.forget(peer);
-        }
-    }
-
-    /// A validator has sent a bad extract. It may also just have missed one of this follower's credentials.
-    fn turn_from(&mut self, validator: Identity, problem: String) {
-        self.outbox.note(Note::BadExtract(validator, problem));
-        self.extracts.distrust(validator, self.cx.now.monotonic);
-        self.credentials.show_again(&validator);
-        self.fetcher.pass_over(validator);
-        gossiping!(self).subscribe();
-    }
-
     fn on_ask(&mut self, from: Identity, round: u64) {
         for no_op in self.reader.on_ask(facts!(self), &mut self.outbox, from, round) {
             if !self.mempool.contains(&no_op.hash()) && self.submit(no_op).is_ok() {
@@ -1149,7 +1090,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         match self.with_storage(|storage, around| storage.on_offer(around, from, offer)) {
             Ok(false) => return,
             Ok(true) => {}
-            Err(problem) => self.turn_from(from, problem),
+            Err(problem) => contacts!(self).turn_from(from, problem),
         }
         self.fetch_pieces();
     }

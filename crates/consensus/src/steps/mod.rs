@@ -71,6 +71,7 @@ macro_rules! module {
     (voter) => { $crate::safety::voter::Voter };
 }
 
+pub(crate) mod contacts;
 pub(crate) mod egress;
 pub(crate) mod gathering;
 pub(crate) mod gossiping;

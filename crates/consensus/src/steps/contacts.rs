@@ -1,0 +1,85 @@
+//! Keeps in touch with peers, takes on followers, and turns from those that fail.
+
+use chimera_types::{Disk, Identity, Signature};
+
+use super::gossiping::gossiping;
+use crate::Note;
+use crate::facts::facts;
+use crate::gossip::{self, Gossip};
+
+steps! {
+    Contacts<D>, built by contacts!;
+    reads: cx, app, chain, executor, mempool, offers, pacemaker, quota, rejoin, storage, voter;
+    changes: outbox, credentials, detector, extracts, fetcher, followers, gossip, overlay, penalties, proposer, reader,
+        schedule, subscriptions;
+}
+
+impl<D: Disk> Contacts<'_, D> {
+    pub fn keep_in_touch(&mut self, is_busy: bool) {
+        self.followers.on_timer(self.cx);
+        let has_work = is_busy || self.reader.is_recent(self.cx);
+        let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
+        self.detector.set_dormant(self.cx, dormant || self.proposer.is_dormant());
+        if self.subscriptions.expire(self.cx.now.monotonic, dormant) {
+            gossiping!(self).subscribe();
+        }
+        if dormant {
+            return gossiping!(self).with_gossip(Gossip::on_dormant_timer);
+        }
+        let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
+        if gossiping!(self).with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
+            let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(self.cx));
+            let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(self.app, self.mempool, l));
+            self.detector.probe(self.cx, self.outbox, peers);
+        }
+    }
+
+    pub fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
+        if let Some(payer) = self.followers.payer_of(self.cx, self.app, &from) {
+            self.followers.subscribe(self.cx, from, payer, proposals, dormant);
+        }
+        self.overlay.release(self.outbox, &from);
+        if !dormant {
+            self.proposer.on_inquiry();
+        }
+        gossiping!(self).send_status([from], false);
+    }
+
+    pub fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
+        let heard_at = |peer: &Identity| self.detector.heard_at(peer);
+        let evicted = self.followers.on_introduction(self.cx, self.app, (from, key, signature), heard_at);
+        evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+    }
+
+    pub fn on_broken(&mut self, peer: Identity) {
+        if !self.followers.knows(self.cx, self.app, &peer) {
+            return;
+        }
+        self.credentials.show_again(&peer);
+        if self.detector.on_broken(self.cx, peer) {
+            self.followers.unsubscribe(&peer);
+            self.fetcher.give_up_on(&peer);
+            gossiping!(self).subscribe();
+            self.schedule.step_at(self.cx.now.monotonic);
+        }
+    }
+
+    pub fn forget_unless_known(&mut self, peer: &Identity) {
+        if !self.followers.knows(self.cx, self.app, peer) {
+            self.credentials.show_again(peer);
+            self.detector.forget(peer);
+            self.gossip.forget(peer);
+            self.penalties.forget(peer);
+            self.reader.forget(peer);
+        }
+    }
+
+    /// A validator has sent a bad extract. It may also just have missed one of this follower's credentials.
+    pub fn turn_from(&mut self, validator: Identity, problem: String) {
+        self.outbox.note(Note::BadExtract(validator, problem));
+        self.extracts.distrust(validator, self.cx.now.monotonic);
+        self.credentials.show_again(&validator);
+        self.fetcher.pass_over(validator);
+        gossiping!(self).subscribe();
+    }
+}
