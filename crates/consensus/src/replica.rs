@@ -19,7 +19,7 @@ use crate::facts::facts;
 use crate::followers::Followers;
 use crate::gossip::{self, Gossip, Subscriptions};
 use crate::membership::HANDOVERS_PER_MESSAGE_MAX;
-use crate::mempool::{self, Mempool, Refusal};
+use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
 use crate::orphans::Whole;
 use crate::outbox::Outbox;
@@ -41,6 +41,7 @@ use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
 use crate::steps::gossiping::gossiping;
 use crate::steps::learner::{Unused, learner};
+use crate::steps::submitting::submitting;
 use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::steps::voting::{sign, voting};
 use crate::storage::{self, Offer, Refused, Replayed, Storage};
@@ -122,8 +123,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Quorum(quorum) => self.on_quorum(from, quorum),
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
-            Message::Submit(entry) => self.on_submit(from, entry),
-            Message::Complain(entry) => self.on_complaint(from, entry),
+            Message::Submit(entry) => submitting!(self).on_submit(from, entry),
+            Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
             Message::Status(status) => self.on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
@@ -148,7 +149,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
-            Message::Ask { round } => self.on_ask(from, round),
+            Message::Ask { round } => submitting!(self).on_ask(from, round),
             Message::Answer { round, heights } => {
                 self.schedule.want_tick_if(self.reader.on_answer(&self.cx, from, round, &heights));
             }
@@ -230,9 +231,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let disk = self.storage.disk_mut();
         self.detector.watch_disk(&self.cx, |position| disk.is_durable(position));
         self.advance_start();
-        let heir = |&ledger| self.pacemaker.heir(&self.cx, &self.detector, ledger);
-        self.mempool.on_heirs(&self.cx, self.cx.ledgers().iter().filter_map(heir).collect());
-        self.with_mempool(Mempool::on_timer);
+        submitting!(self).on_timer();
         // The last quorum that was missing may be that of a ledger which has just turned out to have rival sets.
         if self.cx.members.has_rivals() {
             self.enter_certified_term();
@@ -284,15 +283,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         egress!(self).filter(self.outbox.take())
     }
 
-    fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut mempool::Surroundings) -> T) -> T {
-        let (routes, patience) = (facts!(self).routes(), self.detector.patience(&self.cx));
-        let Replica { mempool, cx, outbox, chain, .. } = self;
-        step(
-            mempool,
-            &mut mempool::Surroundings { cx, outbox, app: &mut *self.app, tree: chain.tree(), routes, patience },
-        )
-    }
-
     fn with_storage<T>(&mut self, step: impl FnOnce(&mut Storage<D>, &mut storage::Surroundings) -> T) -> T {
         let has_started = self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger));
         let Replica { storage, cx, voter, rejoin, pacemaker, detector, outbox, chain, fetcher, .. } = self;
@@ -311,13 +301,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
     ///
     /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        self.with_mempool(|mempool, around| mempool.submit(around, entry))
+        submitting!(self).submit(entry)
     }
 
     /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
     /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        self.with_mempool(|mempool, around| mempool.carry(around, entry))
+        submitting!(self).carry(entry)
     }
 
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
@@ -677,30 +667,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
     }
-
-    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
-    /// the leader.
-    fn on_submit(&mut self, from: Identity, entry: Entry) {
-        let leads = self.proposer.leads_any();
-        if !leads {
-            gossiping!(self).prompt(from);
-        }
-        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(&self.cx, ledger)))
-            && let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from)
-        {
-            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
-        }
-    }
-
-    fn on_complaint(&mut self, from: Identity, entry: Entry) {
-        let hash = entry.hash();
-        if gossip::should_tell_complainer(&self.cx, &from, &hash) {
-            gossiping!(self).prompt(from);
-        }
-        if let Some(payer) = self.followers.payer_of(&self.cx, &*self.app, &from) {
-            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
-        }
-    }
 }
 
 /// Votes, quorums, and what follows from them.
@@ -955,7 +921,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             gossiping!(self).send_status(new_leaders, false);
         }
         gossiping!(self).subscribe();
-        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
+        submitting!(self).on_new_leaders(ledgers);
         self.outbox.emit(Output::Changed);
         self.schedule.step_at(self.cx.now.monotonic);
     }
@@ -1044,14 +1010,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
     }
-
-    fn on_ask(&mut self, from: Identity, round: u64) {
-        for no_op in self.reader.on_ask(facts!(self), &mut self.outbox, from, round) {
-            if !self.mempool.contains(&no_op.hash()) && self.submit(no_op).is_ok() {
-                self.schedule.want_tick();
-            }
-        }
-    }
 }
 
 /// Snapshots.
@@ -1114,8 +1072,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.start_over();
         }
         self.with_storage(|storage, around| storage.on_installed(around, snapshot, logged));
-        let ledgers = self.cx.ledgers().to_vec();
-        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, &ledgers));
+        submitting!(self).on_new_leaders(self.cx.ledgers());
     }
 
     fn restore(&mut self, manifest: &Arc<Manifest>) -> bool {

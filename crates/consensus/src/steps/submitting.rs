@@ -1,0 +1,73 @@
+//! Gives the mempool this replica's entries and its peers', and tells it who leads.
+
+use chimera_types::{Disk, Entry, Hash, Identity, LedgerId};
+
+use super::gossiping::gossiping;
+use crate::facts::facts;
+use crate::gossip;
+use crate::mempool::{self, Mempool, Refusal};
+
+steps! {
+    Submitting<D>, built by submitting!;
+    reads: cx, chain, detector, executor, extracts, followers, offers, overlay, pacemaker, proposer, quota, rejoin,
+        storage, voter;
+    changes: outbox, app, gossip, mempool, reader, schedule, subscriptions;
+}
+
+impl<D: Disk> Submitting<'_, D> {
+    fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut mempool::Surroundings) -> T) -> T {
+        let (routes, patience) = (facts!(self).routes(), self.detector.patience(self.cx));
+        let Self { mempool, cx, outbox, chain, .. } = self;
+        step(mempool, &mut mempool::Surroundings { cx, outbox, app: self.app, tree: chain.tree(), routes, patience })
+    }
+
+    pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.submit(around, entry))
+    }
+
+    pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.carry(around, entry))
+    }
+
+    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
+    /// the leader.
+    pub fn on_submit(&mut self, from: Identity, entry: Entry) {
+        let leads = self.proposer.leads_any();
+        if !leads {
+            gossiping!(self).prompt(from);
+        }
+        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(self.cx, ledger)))
+            && let Some(payer) = self.followers.payer_of(self.cx, self.app, &from)
+        {
+            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
+        }
+    }
+
+    pub fn on_complaint(&mut self, from: Identity, entry: Entry) {
+        let hash = entry.hash();
+        if gossip::should_tell_complainer(self.cx, &from, &hash) {
+            gossiping!(self).prompt(from);
+        }
+        if let Some(payer) = self.followers.payer_of(self.cx, self.app, &from) {
+            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
+        }
+    }
+
+    pub fn on_ask(&mut self, from: Identity, round: u64) {
+        for no_op in self.reader.on_ask(facts!(self), self.outbox, from, round) {
+            if !self.mempool.contains(&no_op.hash()) && self.submit(no_op).is_ok() {
+                self.schedule.want_tick();
+            }
+        }
+    }
+
+    pub fn on_new_leaders(&mut self, ledgers: &[LedgerId]) {
+        self.with_mempool(|mempool, around| mempool.on_new_leaders(around, ledgers));
+    }
+
+    pub fn on_timer(&mut self) {
+        let heir = |&ledger| self.pacemaker.heir(self.cx, self.detector, ledger);
+        self.mempool.on_heirs(self.cx, self.cx.ledgers().iter().filter_map(heir).collect());
+        self.with_mempool(Mempool::on_timer);
+    }
+}
