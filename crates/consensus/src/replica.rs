@@ -30,7 +30,7 @@ use crate::penalties::Penalties;
 use crate::proposer::{self, Content, Proposer, Start};
 use crate::quota::{Payer, Quota};
 use crate::reader::Reader;
-use crate::rejoin::{self, Claim, Rejoin, Step};
+use crate::rejoin::{self, Claim, Rejoin};
 use crate::safety::certs::{Authenticated, Verified};
 use crate::safety::chain::{Chain, Consequence};
 use crate::safety::tree::Tree;
@@ -41,9 +41,10 @@ use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
 use crate::steps::gossiping::gossiping;
 use crate::steps::learner::{Unused, learner};
+use crate::steps::rejoining::rejoining;
 use crate::steps::submitting::submitting;
 use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
-use crate::steps::voting::{sign, voting};
+use crate::steps::voting::voting;
 use crate::storage::{self, Offer, Refused, Replayed, Storage};
 use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
@@ -230,7 +231,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn step(&mut self) {
         let disk = self.storage.disk_mut();
         self.detector.watch_disk(&self.cx, |position| disk.is_durable(position));
-        self.advance_start();
+        rejoining!(self).advance_start();
         submitting!(self).on_timer();
         // The last quorum that was missing may be that of a ledger which has just turned out to have rival sets.
         if self.cx.members.has_rivals() {
@@ -770,7 +771,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.schedule.want_tick();
         let (quorum, statement, signers) = (cert.quorum(), cert.statement(), cert.ledgers());
         if !self.storage.is_replaying() && rejoin::has_unlogged_vote(&self.cx, &self.voter, quorum) {
-            self.on_unlogged_vote(statement);
+            rejoining!(self).on_unlogged_vote(statement);
         }
         let Some(payer) = self.quota.payer_of_quorum(quorum, signers) else { return };
         match statement.kind {
@@ -951,7 +952,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if salvage::has_signed_in_vain(&self.voter, &handover) {
             self.rejoin.on_epoch_ended(ledger, true);
-            self.start_over();
+            rejoining!(self).start_over();
             voting!(self).log_votes();
         }
         let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
@@ -997,7 +998,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let Some(comparison) = gossip::compare(&self.cx, &mut self.outbox, from, status) else { return };
         for claim in Claim::all_in(status) {
             if let Some(statement) = claim.prove(&self.cx, &self.voter, &mut self.penalties, from) {
-                self.on_unlogged_vote(statement);
+                rejoining!(self).on_unlogged_vote(statement);
             }
         }
         gossip::news(facts!(self), status).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
@@ -1040,7 +1041,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The state was found wrong at `height`. Nothing is voted on or answered until a snapshot from `least` up replaces it.
     fn diverge(&mut self, height: Height, least: Height) {
         if self.storage.diverge(&mut self.outbox, height, least) {
-            self.start_over();
+            rejoining!(self).start_over();
         }
     }
 
@@ -1069,7 +1070,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // For a ledger that hasn't vouched, this may be another past. It counts once it has led to that ledger's handover.
         if doubted.into_iter().any(|ledger| self.rejoin.is_ready(ledger)) {
-            self.start_over();
+            rejoining!(self).start_over();
         }
         self.with_storage(|storage, around| storage.on_installed(around, snapshot, logged));
         submitting!(self).on_new_leaders(self.cx.ledgers());
@@ -1212,57 +1213,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.on_new_ballots(&ledgers);
         self.storage.start_snapshot(&mut self.outbox);
     }
-
-    fn advance_start(&mut self) {
-        let waiting: Vec<_> = self.cx.ledgers().iter().copied().filter(|&ledger| !self.has_started(ledger)).collect();
-        if waiting.is_empty() || self.storage.snapshots().has_diverged() {
-            return;
-        }
-        let (query, mut unheard) = (self.rejoin.is_query_due(self.cx.now.monotonic), Vec::new());
-        for ledger in waiting {
-            match rejoin::next_step(facts!(self), &self.reader, ledger, query) {
-                Some(Step::Read) => _ = self.begin_read(),
-                Some(Step::Resume) => {
-                    self.voter.on_rejoined(&self.chain, ledger);
-                    self.outbox.note(Note::Rejoined(ledger));
-                    self.resume(ledger, false);
-                }
-                Some(Step::TrustLog) => {
-                    self.resume(ledger, true);
-                    self.begin_read();
-                }
-                Some(Step::Ask) => {
-                    unheard.extend(self.rejoin.ask(self.cx.sets().latest(ledger), self.cx.now.monotonic));
-                    if let Some(marker) = rejoin::marker_to_offer(facts!(self), &self.mempool, ledger)
-                        && let Ok(hash) = self.submit(marker)
-                    {
-                        self.rejoin.note_offered(ledger, hash);
-                    }
-                }
-                None => {}
-            }
-        }
-        gossiping!(self).send_status(unheard, true);
-    }
-
-    fn resume(&mut self, ledger: LedgerId, trusted: bool) {
-        self.rejoin.finish(ledger, trusted).iter().for_each(|marker| self.mempool.remove(marker));
-        voting!(self).log_votes();
-        self.outbox.emit(Output::Changed);
-    }
-
-    fn on_unlogged_vote(&mut self, statement: &Statement) {
-        if self.rejoin.on_unlogged_vote(&self.cx, &mut self.outbox, &mut self.voter, statement) {
-            self.start_over();
-        }
-        voting!(self).log_votes();
-    }
-
-    /// Stops voting and answering, as at a start.
-    fn start_over(&mut self) {
-        let markers = self.rejoin.start_over(&self.cx, &mut self.outbox, &self.chain);
-        markers.iter().for_each(|marker| self.mempool.remove(marker));
-    }
 }
 
 /// The recovery of a ledger by its operator.
@@ -1300,13 +1250,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun. But a handover that
     /// was proposed before the loss may have been decided then, so a log that was lost stays so.
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
-        let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
-        let ledger = anchor.ballot.sets[0].ledger;
-        if !self.voter.end_epoch(ledger, &ending) {
-            return Err(salvage::LOCKED.into());
-        }
-        self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());
-        voting!(self).log_votes();
-        Ok(sign(&self.cx, statement))
+        rejoining!(self).sign_recovery(anchor, header, abandon)
     }
 }

@@ -1,0 +1,82 @@
+//! Stops this validator from voting when its log is in doubt, and lets it vote again once it has caught up.
+
+use chimera_types::{Disk, Header, LedgerId, Statement, Vote};
+
+use super::gossiping::gossiping;
+use super::submitting::submitting;
+use super::voting::{sign, voting};
+use crate::facts::facts;
+use crate::rejoin::{self, Step};
+use crate::{Anchor, Note, Output, salvage};
+
+steps! {
+    Rejoining<D>, built by rejoining!;
+    reads: cx, chain, executor, extracts, followers, overlay, pacemaker, proposer, quota;
+    changes: outbox, app, detector, gossip, mempool, offers, penalties, reader, rejoin, schedule, storage,
+        subscriptions, voter;
+}
+
+impl<D: Disk> Rejoining<'_, D> {
+    pub fn advance_start(&mut self) {
+        let is_waiting = |&ledger: &LedgerId| !rejoin::has_started(facts!(self), self.reader, ledger);
+        let waiting: Vec<_> = self.cx.ledgers().iter().copied().filter(is_waiting).collect();
+        if waiting.is_empty() || self.storage.snapshots().has_diverged() {
+            return;
+        }
+        let (query, mut unheard) = (self.rejoin.is_query_due(self.cx.now.monotonic), Vec::new());
+        for ledger in waiting {
+            match rejoin::next_step(facts!(self), self.reader, ledger, query) {
+                Some(Step::Read) => _ = gossiping!(self).begin_read(),
+                Some(Step::Resume) => {
+                    self.voter.on_rejoined(self.chain, ledger);
+                    self.outbox.note(Note::Rejoined(ledger));
+                    self.resume(ledger, false);
+                }
+                Some(Step::TrustLog) => {
+                    self.resume(ledger, true);
+                    gossiping!(self).begin_read();
+                }
+                Some(Step::Ask) => {
+                    unheard.extend(self.rejoin.ask(self.cx.sets().latest(ledger), self.cx.now.monotonic));
+                    if let Some(marker) = rejoin::marker_to_offer(facts!(self), self.mempool, ledger)
+                        && let Ok(hash) = submitting!(self).submit(marker)
+                    {
+                        self.rejoin.note_offered(ledger, hash);
+                    }
+                }
+                None => {}
+            }
+        }
+        gossiping!(self).send_status(unheard, true);
+    }
+
+    fn resume(&mut self, ledger: LedgerId, trusted: bool) {
+        self.rejoin.finish(ledger, trusted).iter().for_each(|marker| self.mempool.remove(marker));
+        voting!(self).log_votes();
+        self.outbox.emit(Output::Changed);
+    }
+
+    pub fn on_unlogged_vote(&mut self, statement: &Statement) {
+        if self.rejoin.on_unlogged_vote(self.cx, self.outbox, self.voter, statement) {
+            self.start_over();
+        }
+        voting!(self).log_votes();
+    }
+
+    /// Stops voting and answering, as at a start.
+    pub fn start_over(&mut self) {
+        let markers = self.rejoin.start_over(self.cx, self.outbox, self.chain);
+        markers.iter().for_each(|marker| self.mempool.remove(marker));
+    }
+
+    pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
+        let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
+        let ledger = anchor.ballot.sets[0].ledger;
+        if !self.voter.end_epoch(ledger, &ending) {
+            return Err(salvage::LOCKED.into());
+        }
+        self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());
+        voting!(self).log_votes();
+        Ok(sign(self.cx, statement))
+    }
+}
