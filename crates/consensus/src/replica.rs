@@ -42,11 +42,12 @@ use crate::steps::gathering::{Sum, gathering};
 use crate::steps::gossiping::gossiping;
 use crate::steps::learner::{Unused, learner};
 use crate::steps::rejoining::rejoining;
+use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
 use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
 use crate::steps::voting::voting;
-use crate::storage::{self, Offer, Refused, Replayed, Storage};
-use crate::sync::{Ancestry, Certified, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
+use crate::storage::{Offer, Refused, Replayed, Storage};
+use crate::sync::{Ancestry, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
 use crate::{
@@ -131,19 +132,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
             Message::Fetch { above, block } => self.on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
-            Message::Snapshot { manifest, quorum } => self.on_offer(from, Offer { manifest, quorum, guide: None }),
+            Message::Snapshot { manifest, quorum } => {
+                storing!(self).on_offer(from, Offer { manifest, quorum, guide: None })
+            }
             Message::Export { manifest, quorum, guide } => {
-                self.on_offer(from, Offer { manifest, quorum, guide: Some(guide) });
+                storing!(self).on_offer(from, Offer { manifest, quorum, guide: Some(guide) });
             }
             Message::FetchPiece(hash) => {
                 let answer = egress!(self).answer_fetch_piece(&from, &hash);
                 answer.into_iter().for_each(|answer| self.outbox.send([from], answer));
             }
-            Message::Piece(piece) | Message::ExportedPiece(piece) => {
-                if self.with_storage(|storage, around| storage.on_piece(around, from, piece)) {
-                    self.fetch_pieces();
-                }
-            }
+            Message::Piece(piece) | Message::ExportedPiece(piece) => storing!(self).on_piece(from, piece),
             Message::FetchHeaders { ledger, block, height } => {
                 let headers = self.storage.headers_below(self.chain.tree(), ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
@@ -192,8 +191,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn tick(&mut self, now: Now) {
         self.set_clock(now);
         self.finish_proposal();
-        self.prune();
-        self.review_quota();
+        storing!(self).prune();
+        storing!(self).review_quota();
         for statement in self.aggregator.take_due(now.monotonic) {
             gathering!(self).audit(statement).into_iter().for_each(|cert| self.learn(cert));
         }
@@ -244,9 +243,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let is_busy = self.is_busy();
         contacts!(self).keep_in_touch(is_busy);
-        self.with_storage(Storage::look_for_damage);
-        self.fetch_pieces();
-        self.with_storage(Storage::advance_repair);
+        storing!(self).on_timer();
         self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
         gathering!(self).sweep();
     }
@@ -282,17 +279,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
         egress!(self).filter(self.outbox.take())
-    }
-
-    fn with_storage<T>(&mut self, step: impl FnOnce(&mut Storage<D>, &mut storage::Surroundings) -> T) -> T {
-        let has_started = self.cx.ledgers().iter().all(|&ledger| self.has_started(ledger));
-        let Replica { storage, cx, voter, rejoin, pacemaker, detector, outbox, chain, fetcher, .. } = self;
-        let (app, ancestry, penalties) = (&mut *self.app, &mut self.ancestry, &mut self.penalties);
-        #[rustfmt::skip]
-        let around = &mut storage::Surroundings {
-            cx, voter, rejoin, pacemaker, detector, has_started, outbox, app, chain, fetcher, ancestry, penalties,
-        };
-        step(storage, around)
     }
 }
 
@@ -543,7 +529,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn execute_wanted(&mut self) {
         for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
             match self.executor.reach(&mut surroundings!(self), wanted) {
-                Err(Failure::Diverged(height)) => self.diverge(height, 0),
+                Err(Failure::Diverged(height)) => storing!(self).diverge(height, 0),
                 Err(Failure::BadExtract(sender, problem)) => contacts!(self).turn_from(sender, problem),
                 Ok(()) | Err(Failure::Refused) => {}
             }
@@ -562,7 +548,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if blocks.len() > 2 * FETCH_BLOCKS_MAX {
             return;
         }
-        self.with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
+        storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
         if self.fetcher.was_asked(&from) {
             let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
             self.on_quorums(from, &arrival.decisions);
@@ -775,7 +761,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let Some(payer) = self.quota.payer_of_quorum(quorum, signers) else { return };
         match statement.kind {
-            Kind::Snapshot => return self.on_snapshot_quorum(quorum),
+            Kind::Snapshot => return storing!(self).on_snapshot_quorum(quorum),
             Kind::Timeout => return self.follow_view(quorum, signers, payer),
             Kind::OneB | Kind::TwoA => {}
         }
@@ -852,29 +838,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.outbox.emit(Output::Decided { ledger, hash, block: block.clone() });
         if committed {
             self.outbox.emit(Output::Committed { hash, block });
-        }
-    }
-
-    /// Moves the root up, and what lies below it into the archive.
-    fn prune(&mut self) {
-        let Some((height, root)) = self.chain.due_root() else { return };
-        self.storage.on_settled(&mut self.outbox, &mut self.chain, (height, root));
-        self.quota.on_pruned(&self.chain.prune());
-        self.app.prune(&root);
-        self.voter.forget_below(height);
-        self.executor.on_new_root(&self.chain);
-    }
-
-    fn review_quota(&mut self) {
-        if self.quota.on_certified(self.storage.snapshots().certified_height()) {
-            self.chain.forget_dead();
-        }
-        self.quota.review(&self.cx, &mut self.outbox, self.chain.tree(), self.chain.blocks_with_quorums());
-        if let Some(written) = self.storage.snapshots().uncertified().filter(|_| !self.cx.mine().is_empty())
-            && self.quota.take_snapshot_vote(self.cx.now.monotonic)
-        {
-            let statement = written.statement();
-            voting!(self).send(statement);
         }
     }
 }
@@ -1019,70 +982,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn snapshot_written(&mut self, manifest: Arc<Manifest>, now: Now) {
         self.set_clock(now);
         self.schedule.want_tick();
-        if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
-            voting!(self).send(statement);
-        }
-        self.compare_snapshot();
-        self.with_storage(Storage::drop_unused_pieces);
-        self.storage.start_snapshot(&mut self.outbox);
-    }
-
-    fn on_snapshot_quorum(&mut self, quorum: &Quorum) {
-        if self.storage.on_snapshot_quorum(&self.cx, quorum) {
-            gathering!(self).announce_snapshot(quorum);
-            self.compare_snapshot();
-        }
-    }
-
-    fn compare_snapshot(&mut self) {
-        self.with_storage(Storage::compare_snapshot).into_iter().for_each(|height| self.diverge(height, height));
-    }
-
-    /// The state was found wrong at `height`. Nothing is voted on or answered until a snapshot from `least` up replaces it.
-    fn diverge(&mut self, height: Height, least: Height) {
-        if self.storage.diverge(&mut self.outbox, height, least) {
-            rejoining!(self).start_over();
-        }
-    }
-
-    fn on_offer(&mut self, from: Identity, offer: Offer) {
-        match self.with_storage(|storage, around| storage.on_offer(around, from, offer)) {
-            Ok(false) => return,
-            Ok(true) => {}
-            Err(problem) => contacts!(self).turn_from(from, problem),
-        }
-        self.fetch_pieces();
-    }
-
-    fn fetch_pieces(&mut self) {
-        if let Some(snapshot) = self.with_storage(Storage::end_download) {
-            self.install(snapshot);
-            self.with_storage(Storage::resume_own_download);
-        }
-        self.with_storage(Storage::ask_for_pieces);
-    }
-
-    fn install(&mut self, snapshot: Certified) {
-        let logged = self.storage.logged_above(self.chain.tree(), snapshot.height());
-        let doubted = self.ancestry.doubted(&self.cx, self.chain.tree(), &snapshot.manifest.header);
-        if !self.restore(&snapshot.manifest) {
-            return;
-        }
-        // For a ledger that hasn't vouched, this may be another past. It counts once it has led to that ledger's handover.
-        if doubted.into_iter().any(|ledger| self.rejoin.is_ready(ledger)) {
-            rejoining!(self).start_over();
-        }
-        self.with_storage(|storage, around| storage.on_installed(around, snapshot, logged));
-        submitting!(self).on_new_leaders(self.cx.ledgers());
-    }
-
-    fn restore(&mut self, manifest: &Arc<Manifest>) -> bool {
-        let is_restored = self.storage.restore(&mut self.outbox, &mut *self.app, &mut self.chain, manifest);
-        if is_restored {
-            self.executor.on_new_root(&self.chain);
-            self.quota.on_restored();
-        }
-        is_restored
+        storing!(self).on_snapshot_written(manifest);
     }
 }
 
@@ -1132,7 +1032,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         replica.outbox.mute(false);
         replica.storage.end_replay();
         voting!(replica).log_votes();
-        replica.with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
+        storing!(replica).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
         replica.report_start();
         Ok(replica)
     }
@@ -1143,16 +1043,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
         }
         self.storage.recall_snapshots(survey);
-        survey.bases().any(|base| self.storage.has_pieces(base) && self.restore(base));
+        survey.bases().any(|base| self.storage.has_pieces(base) && storing!(self).restore(base));
         self.storage.archive_blocks_below_base(self.chain.tree(), survey);
-        self.review_quota();
+        storing!(self).review_quota();
         let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
             let mut next = Some(position);
             while let Some(position) = next {
                 self.replay_record(position, &mut refused)?;
                 self.chain.release();
-                self.prune();
+                storing!(self).prune();
                 next = self.storage.next_unstranded();
             }
         }

@@ -77,6 +77,7 @@ pub(crate) mod gathering;
 pub(crate) mod gossiping;
 pub(crate) mod learner;
 pub(crate) mod rejoining;
+pub(crate) mod storing;
 pub(crate) mod submitting;
 pub(crate) mod traffic;
 pub(crate) mod voting;
