@@ -45,6 +45,7 @@ use crate::steps::rejoining::rejoining;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
 use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
+use crate::steps::views::views;
 use crate::steps::voting::voting;
 use crate::storage::{Offer, Refused, Replayed, Storage};
 use crate::sync::{Ancestry, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
@@ -114,7 +115,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 self.cx.members.on_fetch_steps(from, after, count, &mut self.outbox)
             }
             Message::Steps { .. } => {}
-            Message::Line { handover, line } => self.on_line(from, &handover, line),
+            Message::Line { handover, line } => views!(self).on_line(from, &handover, line),
             Message::Introduce { account, signature } => contacts!(self).on_introduction(from, account, &signature),
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
@@ -877,17 +878,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         self.prove_locks();
-        let mut ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| facts!(self).ballot(ledger)).collect();
-        let new_leaders = traffic!(self).on_new_ballots(ledgers, &ballots);
-        ballots.retain(|ballot| self.is_current(ballot));
-        self.proposer.on_new_ballots(&self.cx, &self.overlay, ballots.into_iter());
-        if !self.cx.mine().is_empty() {
-            gossiping!(self).send_status(new_leaders, false);
-        }
-        gossiping!(self).subscribe();
-        submitting!(self).on_new_leaders(ledgers);
-        self.outbox.emit(Output::Changed);
-        self.schedule.step_at(self.cx.now.monotonic);
+        views!(self).on_new_ballots(ledgers);
+    }
+
+    /// Returns whether the handover was valid and new.
+    fn adopt_handover(&mut self, handover: Handover) -> bool {
+        let Some(changed) = views!(self).hand_over(handover) else { return false };
+        self.on_new_ballots(&changed);
+        true
     }
 
     fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
@@ -899,58 +897,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if self.cx.sets().latest_ids() != before {
             gossiping!(self).send_status([from], true);
-        }
-    }
-
-    /// Moves a ledger to its next set. Returns whether the handover was valid and new.
-    fn adopt_handover(&mut self, mut handover: Handover) -> bool {
-        let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
-        let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
-        let handover = Arc::new(handover);
-        if !readable || !self.cx.members.adopt(&handover) {
-            if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
-                self.expose(&handover);
-            }
-            return false;
-        }
-        if salvage::has_signed_in_vain(&self.voter, &handover) {
-            self.rejoin.on_epoch_ended(ledger, true);
-            rejoining!(self).start_over();
-            voting!(self).log_votes();
-        }
-        let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
-        long_gone
-            .iter()
-            .flat_map(|set| &set.validators)
-            .for_each(|gone| contacts!(self).forget_unless_known(&gone.card.identity));
-        self.storage.log(Record::Handover(handover));
-        if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
-            let everyone = self.cx.members.everyone().clone();
-            gossiping!(self)
-                .send_status(everyone.members().filter(|member| old.committee.index_of(member).is_none()), true);
-        }
-        // A joint ballot changes for every ledger when one of them hands over.
-        let changed: Vec<_> = facts!(self).ballot(ledger).ledgers().collect();
-        changed.iter().for_each(|&ledger| self.pacemaker.on_handover(&self.cx, ledger));
-        self.reader.restart();
-        self.on_new_ballots(&changed);
-        true
-    }
-
-    fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
-        if self.cx.members.on_line(from, handover, line, &mut self.outbox) {
-            self.expose(handover);
-        }
-    }
-
-    /// Tells everyone that a ledger has signed two sets under one number.
-    fn expose(&mut self, rival: &Arc<Handover>) {
-        if self.cx.members.add_rival(rival) {
-            self.storage.log(Record::Rival(rival.clone()));
-            self.outbox.note(Note::RivalSets(rival.set.id.ledger));
-            let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));
-            gossiping!(self).send_status(everyone.collect::<Vec<_>>(), true);
-            self.outbox.emit(Output::Changed);
         }
     }
 }

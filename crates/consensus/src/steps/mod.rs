@@ -80,4 +80,5 @@ pub(crate) mod rejoining;
 pub(crate) mod storing;
 pub(crate) mod submitting;
 pub(crate) mod traffic;
+pub(crate) mod views;
 pub(crate) mod voting;

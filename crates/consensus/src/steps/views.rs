@@ -1,0 +1,89 @@
+//! Adopts new validator sets, and tells every module of a new ballot.
+
+use std::sync::Arc;
+
+use chimera_types::{Disk, Handover, Hash, Identity, LedgerId};
+
+use super::contacts::contacts;
+use super::gossiping::gossiping;
+use super::rejoining::rejoining;
+use super::submitting::submitting;
+use super::traffic::traffic;
+use super::voting::voting;
+use crate::facts::facts;
+use crate::{Note, Output, Record, salvage};
+
+steps! {
+    Views<D>, built by views!;
+    reads: chain, executor, quota;
+    changes: cx, outbox, app, credentials, detector, extracts, fetcher, followers, gossip, mempool, offers, overlay,
+        pacemaker, penalties, proposer, reader, rejoin, schedule, storage, subscriptions, voter;
+}
+
+impl<D: Disk> Views<'_, D> {
+    /// The view or the sets of these ledgers have changed, and so perhaps their leader.
+    pub fn on_new_ballots(&mut self, ledgers: &[LedgerId]) {
+        let mut ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| facts!(self).ballot(ledger)).collect();
+        let new_leaders = traffic!(self).on_new_ballots(ledgers, &ballots);
+        ballots.retain(|ballot| facts!(self).is_current(ballot));
+        self.proposer.on_new_ballots(self.cx, self.overlay, ballots.into_iter());
+        if !self.cx.mine().is_empty() {
+            gossiping!(self).send_status(new_leaders, false);
+        }
+        gossiping!(self).subscribe();
+        submitting!(self).on_new_leaders(ledgers);
+        self.outbox.emit(Output::Changed);
+        self.schedule.step_at(self.cx.now.monotonic);
+    }
+
+    /// Moves a ledger to its next set. If the handover was valid and new, returns the ledgers whose ballot it changes.
+    pub fn hand_over(&mut self, mut handover: Handover) -> Option<Vec<LedgerId>> {
+        let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
+        let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
+        let handover = Arc::new(handover);
+        if !readable || !self.cx.members.adopt(&handover) {
+            if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
+                self.expose(&handover);
+            }
+            return None;
+        }
+        if salvage::has_signed_in_vain(self.voter, &handover) {
+            self.rejoin.on_epoch_ended(ledger, true);
+            rejoining!(self).start_over();
+            voting!(self).log_votes();
+        }
+        let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
+        long_gone
+            .iter()
+            .flat_map(|set| &set.validators)
+            .for_each(|gone| contacts!(self).forget_unless_known(&gone.card.identity));
+        self.storage.log(Record::Handover(handover));
+        if self.overlay.route(ledger).aggregators.contains(&self.cx.me) {
+            let everyone = self.cx.members.everyone().clone();
+            gossiping!(self)
+                .send_status(everyone.members().filter(|member| old.committee.index_of(member).is_none()), true);
+        }
+        // A joint ballot changes for every ledger when one of them hands over.
+        let changed: Vec<_> = facts!(self).ballot(ledger).ledgers().collect();
+        changed.iter().for_each(|&ledger| self.pacemaker.on_handover(self.cx, ledger));
+        self.reader.restart();
+        Some(changed)
+    }
+
+    pub fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
+        if self.cx.members.on_line(from, handover, line, self.outbox) {
+            self.expose(handover);
+        }
+    }
+
+    /// Tells everyone that a ledger has signed two sets under one number.
+    fn expose(&mut self, rival: &Arc<Handover>) {
+        if self.cx.members.add_rival(rival) {
+            self.storage.log(Record::Rival(rival.clone()));
+            self.outbox.note(Note::RivalSets(rival.set.id.ledger));
+            let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));
+            gossiping!(self).send_status(everyone.collect::<Vec<_>>(), true);
+            self.outbox.emit(Output::Changed);
+        }
+    }
+}
