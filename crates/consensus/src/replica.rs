@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Link, Mac,
-    Party, Position, Proof, Quorum, SetId, Sets, Signature, Statement, Vote,
+    Application, Ballot, Block, Disk, Entry, Hash, Header, Height, Identity, Kind, LedgerId, Link, Mac, Party,
+    Position, Proof, Quorum, SetId, Sets, Signature, Statement, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -18,29 +18,29 @@ use crate::extracts::Extracts;
 use crate::facts::facts;
 use crate::followers::Followers;
 use crate::gossip::{self, Gossip, Subscriptions};
-use crate::membership::HANDOVERS_PER_MESSAGE_MAX;
 use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
 use crate::orphans::Whole;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::pacemaker::{Pacemaker, View};
+use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::penalties::Penalties;
 use crate::proposer::{self, Content, Proposer, Start};
-use crate::quota::{Payer, Quota};
+use crate::quota::Quota;
 use crate::reader::Reader;
 use crate::rejoin::{self, Claim, Rejoin};
 use crate::safety::certs::{Authenticated, Verified};
-use crate::safety::chain::{Chain, Consequence};
+use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::schedule::Schedule;
 use crate::steps::contacts::contacts;
+use crate::steps::deciding::deciding;
 use crate::steps::egress::egress;
 use crate::steps::gathering::{Sum, gathering};
 use crate::steps::gossiping::gossiping;
-use crate::steps::learner::{Unused, learner};
+use crate::steps::learner::learner;
 use crate::steps::rejoining::rejoining;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
@@ -108,7 +108,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         match message {
-            Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::Handovers(handovers) => deciding!(self).on_handovers(from, &handovers),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::FetchSteps { after, count } => {
@@ -123,7 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
             Message::AuthenticatedPolka { polka, mac } => self.on_authenticated_polka(from, polka, mac),
-            Message::Quorum(quorum) => self.on_quorum(from, quorum),
+            Message::Quorum(quorum) => deciding!(self).on_quorum(from, quorum),
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
             Message::Submit(entry) => submitting!(self).on_submit(from, entry),
@@ -157,7 +157,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
             Message::Timeouts(votes) => {
-                learner!(self).on_timeouts(from, votes).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+                learner!(self)
+                    .on_timeouts(from, votes)
+                    .into_iter()
+                    .for_each(|quorum| deciding!(self).on_quorum(from, quorum));
             }
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
@@ -195,7 +198,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).prune();
         storing!(self).review_quota();
         for statement in self.aggregator.take_due(now.monotonic) {
-            gathering!(self).audit(statement).into_iter().for_each(|cert| self.learn(cert));
+            gathering!(self).audit(statement).into_iter().for_each(|cert| deciding!(self).learn(cert));
         }
         self.replay_stranded();
         self.execute_wanted();
@@ -235,7 +238,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         submitting!(self).on_timer();
         // The last quorum that was missing may be that of a ledger which has just turned out to have rival sets.
         if self.cx.members.has_rivals() {
-            self.enter_certified_term();
+            deciding!(self).enter_certified_term();
         }
         for &ledger in self.cx.mine() {
             let situation = facts!(self).situation(&*self.app, &self.mempool, ledger);
@@ -467,7 +470,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return;
         }
         if !self.is_current(&proposal.ballot) {
-            self.on_quorums(from, &proposal.quorums);
+            deciding!(self).on_quorums(from, &proposal.quorums);
             if !self.is_current(&proposal.ballot) {
                 return gossiping!(self).prompt(from);
             }
@@ -495,7 +498,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn finish_proposal(&mut self) {
         let Some((from, proposal, whole)) = self.unfinished.take() else { return };
         let hash = whole.hash;
-        self.on_quorums(from, &proposal.quorums);
+        deciding!(self).on_quorums(from, &proposal.quorums);
         self.fetcher.hint(from);
         self.executor.receive(self.chain.tree(), whole);
         self.execute_wanted();
@@ -518,7 +521,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if chores.report {
             gossiping!(self).inform(from);
         }
-        chores.quorums.into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+        chores.quorums.into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
         if chores.repeat_votes && self.is_current(&heartbeat.ballot) {
             voting!(self).repeat(&heartbeat.ballot);
         }
@@ -535,7 +538,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Ok(()) | Err(Failure::Refused) => {}
             }
         }
-        self.apply_waiting();
+        deciding!(self).apply_waiting();
     }
 
     fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
@@ -552,7 +555,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
         if self.fetcher.was_asked(&from) {
             let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
-            self.on_quorums(from, &arrival.decisions);
+            deciding!(self).on_quorums(from, &arrival.decisions);
             self.execute_wanted();
             self.executor.judge(&mut surroundings!(self), from, arrival);
         }
@@ -640,7 +643,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for ballot in self.proposer.ballots().cloned().collect::<Vec<_>>() {
             let Some(heartbeat) = self.proposer.heartbeat(&mut traffic!(self), ballot) else { continue };
             if heartbeat.stalled {
-                self.prove_locks();
+                deciding!(self).prove_locks();
             }
             heartbeats.push(Heartbeat { quorums: self.proposer.quorums(facts!(self), &heartbeat), ..heartbeat });
         }
@@ -675,7 +678,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Sum::Audited(cert) if *kind == Kind::Timeout => self.on_timeout_quorum(cert),
             Sum::Audited(cert) => {
                 self.fetcher.hint(from);
-                self.learn(cert);
+                deciding!(self).learn(cert);
             }
             Sum::Short if *kind == Kind::OneB && self.proposer.leads(ballot) => {
                 gathering!(self).show_partial_polka(statement);
@@ -694,7 +697,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn pass_on(&mut self, sum: &Authenticated) {
         let statement = &sum.quorum().statement;
-        self.announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
+        deciding!(self).announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
         if statement.kind == Kind::OneB {
             self.believe(sum);
         }
@@ -702,19 +705,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         gathering!(self).plan_audit(statement, needs_decisions);
     }
 
-    fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
-        // A leader's window may have opened.
-        self.schedule.want_tick_if(self.proposer.leads_any());
-        self.proposer.on_quorum(&self.cx, &quorum.statement);
-        if quorum.statement.kind == Kind::OneB {
-            self.mempool.on_polka(&self.cx, &quorum.statement.block);
-        }
-        gathering!(self).announce(quorum, ledgers);
-    }
-
     fn on_timeout_quorum(&mut self, cert: Verified) {
         let (ledger, view) = (cert.ledgers()[0], self.pacemaker.view(cert.ledgers()[0]));
-        self.learn(cert);
+        deciding!(self).learn(cert);
         if self.pacemaker.view(ledger) != view {
             gathering!(self).announce_view(ledger);
         }
@@ -723,7 +716,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn on_authenticated_polka(&mut self, from: Identity, polka: Quorum, mac: Mac) {
         match authenticators::check(&self.cx, &self.chain, &self.pacemaker, &polka, mac) {
             Some(polka) => self.believe(&polka),
-            None => self.on_quorum(from, polka),
+            None => deciding!(self).on_quorum(from, polka),
         }
     }
 
@@ -734,170 +727,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Verifies the highest polkas that were believed for their MACs, so that this replica's status has them.
     pub fn prove_locks(&mut self) {
-        for ledger in self.cx.ledgers().to_vec() {
-            self.chain.take_unverified(ledger).into_iter().for_each(|polka| self.on_quorum(self.cx.me, polka));
-        }
-    }
-
-    fn on_quorums(&mut self, from: Identity, quorums: &[Quorum]) {
-        quorums.iter().for_each(|quorum| self.on_quorum(from, quorum.clone()));
-    }
-
-    fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
-        match learner!(self).verify(from, quorum) {
-            Ok(cert) => {
-                self.fetcher.hint(from);
-                self.learn(cert);
-            }
-            Err(Unused::UnknownSets) => gossiping!(self).prompt(from),
-            Err(Unused::Ignored | Unused::Forged) => {}
-        }
-    }
-
-    fn learn(&mut self, cert: Verified) {
-        self.schedule.want_tick();
-        let (quorum, statement, signers) = (cert.quorum(), cert.statement(), cert.ledgers());
-        if !self.storage.is_replaying() && rejoin::has_unlogged_vote(&self.cx, &self.voter, quorum) {
-            rejoining!(self).on_unlogged_vote(statement);
-        }
-        let Some(payer) = self.quota.payer_of_quorum(quorum, signers) else { return };
-        match statement.kind {
-            Kind::Snapshot => return storing!(self).on_snapshot_quorum(quorum),
-            Kind::Timeout => return self.follow_view(quorum, signers, payer),
-            Kind::OneB | Kind::TwoA => {}
-        }
-        let trusted = learner!(self).trusted(statement, signers);
-        if trusted.len() < signers.len() && learner!(self).shows_newer_view(statement) {
-            self.follow_view(quorum, signers, payer);
-        }
-        let Some(cert) = cert.narrowed_to(&trusted).filter(|cert| !self.chain.knows(cert.statement(), &trusted)) else {
-            return;
-        };
-        let is_remembered = self.chain.remember(&cert);
-        if is_remembered {
-            self.quota.charge_for_quorum(payer, cert.quorum());
-        }
-        self.follow_view(cert.quorum(), &trusted, payer);
-        // One that isn't remembered is news each time, and aggregators that disagree on the route would pass it round for ever.
-        if is_remembered && !self.aggregator.was_passed_on(cert.statement()) {
-            self.announce(cert.quorum(), &trusted);
-        }
-        learner!(self).raise(cert).iter().for_each(|cert| self.apply(cert));
-    }
-
-    fn apply_waiting(&mut self) {
-        self.executor.sweep_anchors(self.chain.tree());
-        self.chain.take_ready().iter().for_each(|cert| self.apply(cert));
-    }
-
-    /// Acts on a polka or decision whose block has been executed.
-    fn apply(&mut self, cert: &Verified) {
-        self.chain.raise(cert);
-        let Some(node) = self.chain.block_of(cert) else { return };
-        let (statement, block, next_sets) = (cert.statement(), node.block.clone(), node.next_sets.clone());
-        if statement.kind == Kind::TwoA {
-            let position = self.storage.log(Record::Quorum(cert.quorum().clone()));
-            self.chain.record_decision(cert, position).into_iter().for_each(|consequence| self.act_on(consequence));
-            for set in next_sets.into_iter().filter(|set| cert.ledgers().contains(&set.id.ledger)) {
-                self.adopt_handover(Handover { set, header: block.header.clone(), decision: cert.quorum().clone() });
-            }
-        } else if cert.is_complete() {
-            self.chain.record_polka(cert);
-            if !self.aggregator.was_passed_on(statement) {
-                voting!(self).lock_in_view(cert);
-            }
-        } else {
-            return;
-        }
-        for hash in self.chain.assure_by_overlap(self.cx.sets(), &statement.block) {
-            self.block(&hash).cloned().into_iter().for_each(|block| self.outbox.emit(Output::Overlap { hash, block }));
-        }
-    }
-
-    fn act_on(&mut self, consequence: Consequence) {
-        match consequence {
-            Consequence::Decided { ledger, block, committed } => self.on_decided(ledger, block, committed),
-            Consequence::Forked(ledger) => self.outbox.note(Note::LedgerForked(ledger)),
-            Consequence::Settled { root, above } => self.quota.on_settled(&self.chain.tree().ancestry([root], above)),
-        }
-    }
-
-    fn on_decided(&mut self, ledger: LedgerId, hash: Hash, committed: bool) {
-        let node = self.chain.tree().get(&hash).expect("only executed blocks are decided");
-        let (cx, block) = (&self.cx, node.block.clone());
-        self.mempool.on_decided(node, ledger);
-        self.verdicts.on_decided(&block.header.draft);
-        self.quota.on_decided(node);
-        self.app.decide(ledger, &hash);
-        self.rejoin.on_decided(cx, ledger, &block);
-        let joint = committed && self.pacemaker.view(ledger).1 == 0;
-        for &ledger in cx.ledgers().iter().filter(|&&other| joint || other == ledger) {
-            let overdue = |since: Duration| cx.now.monotonic > since + 2 * self.detector.patience(cx);
-            let starving = self.mempool.oldest_watched(ledger).is_some_and(overdue);
-            self.pacemaker.on_decided(cx, ledger, &block, committed, starving);
-        }
-        self.outbox.emit(Output::Decided { ledger, hash, block: block.clone() });
-        if committed {
-            self.outbox.emit(Output::Committed { hash, block });
-        }
-    }
-}
-
-/// New views and new validators.
-impl<A: Application, D: Disk> Replica<A, D> {
-    /// Takes in a verified quorum of `ledgers`, of any kind of vote in a ballot, and enters the view that it shows.
-    fn follow_view(&mut self, quorum: &Quorum, ledgers: &[LedgerId], payer: Payer) {
-        let ballot = &quorum.statement.ballot;
-        if !quorum.statement.is_timeout_for_term() {
-            return self.enter_view((ballot.term, ballot.round), ledgers, std::slice::from_ref(quorum), payer);
-        }
-        self.pacemaker.on_term_quorum(&self.cx, quorum.clone());
-        self.enter_certified_term();
-    }
-
-    fn enter_certified_term(&mut self) {
-        if let Some((term, certificate)) = self.pacemaker.certified_term(&self.cx) {
-            let ledgers: Vec<_> = certificate.iter().map(|quorum| quorum.statement.ballot.sets[0].ledger).collect();
-            self.enter_view((term, 0), &ledgers, &certificate, Payer::Joint);
-        }
-    }
-
-    fn enter_view(&mut self, view: View, ledgers: &[LedgerId], certificate: &[Quorum], payer: Payer) {
-        let entered = learner!(self).enter_view(view, ledgers, certificate, payer);
-        if !entered.is_empty() {
-            for quorum in certificate {
-                self.outbox.send(self.followers.subscribers(false), Message::Quorum(quorum.clone()));
-            }
-            self.on_new_ballots(&entered);
-        }
-    }
-
-    /// The view or the sets of these ledgers have changed, and so perhaps their leader.
-    fn on_new_ballots(&mut self, ledgers: &[LedgerId]) {
-        if self.storage.is_replaying() {
-            return;
-        }
-        self.prove_locks();
-        views!(self).on_new_ballots(ledgers);
-    }
-
-    /// Returns whether the handover was valid and new.
-    fn adopt_handover(&mut self, handover: Handover) -> bool {
-        let Some(changed) = views!(self).hand_over(handover) else { return false };
-        self.on_new_ballots(&changed);
-        true
-    }
-
-    fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
-        let before = self.cx.sets().latest_ids();
-        for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
-            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(Handover::clone(handover)) {
-                self.on_quorum(from, handover.decision.clone());
-            }
-        }
-        if self.cx.sets().latest_ids() != before {
-            gossiping!(self).send_status([from], true);
-        }
+        deciding!(self).prove_locks();
     }
 }
 
@@ -910,7 +740,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 rejoining!(self).on_unlogged_vote(statement);
             }
         }
-        gossip::news(facts!(self), status).into_iter().for_each(|quorum| self.on_quorum(from, quorum));
+        gossip::news(facts!(self), status).into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
         if status.reply {
             self.proposer.on_inquiry();
         }
@@ -1026,7 +856,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     self.storage.give_up_on(&hash);
                     refused.insert(hash, height);
                 }
-                self.apply_waiting();
+                deciding!(self).apply_waiting();
             }
             Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
             Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
@@ -1036,13 +866,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     fn learn_logged(&mut self, quorum: Quorum) {
-        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| self.learn(cert));
+        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| deciding!(self).learn(cert));
     }
 
     fn recall_votes(&mut self) {
         for polka in self.storage.recall_votes(&self.chain, &mut self.voter) {
             let is_news = |cert: &Verified| !self.chain.knows(cert.statement(), cert.ledgers());
-            Verified::from_log(self.cx.sets(), polka).filter(is_news).into_iter().for_each(|cert| self.learn(cert));
+            Verified::from_log(self.cx.sets(), polka)
+                .filter(is_news)
+                .into_iter()
+                .for_each(|cert| deciding!(self).learn(cert));
         }
     }
 
@@ -1056,7 +889,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         self.pacemaker.restart(&self.cx);
-        self.on_new_ballots(&ledgers);
+        deciding!(self).on_new_ballots(&ledgers);
         self.storage.start_snapshot(&mut self.outbox);
     }
 }
@@ -1069,7 +902,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Asks every validator for its highest quorums. Their blocks are then fetched as usual.
     pub fn canvass(&mut self) {
-        self.prove_locks();
+        deciding!(self).prove_locks();
         let everyone = self.cx.members.everyone().clone();
         gossiping!(self).send_status(everyone.members(), true);
     }
@@ -1083,7 +916,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     ///
     /// An anchor that is itself a handover takes no such block, and its own header is returned.
     pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
-        self.on_quorums(self.cx.me, &anchor.quorums);
+        let me = self.cx.me;
+        deciding!(self).on_quorums(me, &anchor.quorums);
         if anchor.next_set.is_some() {
             return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
         }

@@ -28,6 +28,17 @@ macro_rules! steps {
         }
         pub(crate) use $build;
     };
+    // For `deciding`, since a quorum concerns every module, and for the steps that pass quorums on to it.
+    ($name:ident<D>, built by $build:ident!; changes everything;) => {
+        steps! {
+            #[allow(dead_code)]
+            $name<D>, built by $build!;
+            reads: ;
+            changes: cx, outbox, app, aggregator, ancestry, chain, credentials, detector, executor, extracts, fetcher,
+                followers, gossip, mempool, offers, overlay, pacemaker, parked, penalties, proposer, quota, reader,
+                rejoin, schedule, storage, subscriptions, verdicts, voter;
+        }
+    };
 }
 
 /// The application is a trait object, which has to be borrowed through its pointer.
@@ -72,6 +83,7 @@ macro_rules! module {
 }
 
 pub(crate) mod contacts;
+pub(crate) mod deciding;
 pub(crate) mod egress;
 pub(crate) mod gathering;
 pub(crate) mod gossiping;
