@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Hash, Header, Height, Identity, Kind, LedgerId, Link, Mac, Party,
-    Position, Proof, Quorum, SetId, Sets, Signature, Statement, Vote,
+    Application, Ballot, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Link, Party, Position, Proof,
+    Quorum, SetId, Sets, Signature, Statement, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -30,17 +30,17 @@ use crate::proposer::{self, Content, Proposer, Start};
 use crate::quota::Quota;
 use crate::reader::Reader;
 use crate::rejoin::{self, Claim, Rejoin};
-use crate::safety::certs::{Authenticated, Verified};
+use crate::safety::certs::Verified;
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::schedule::Schedule;
 use crate::steps::contacts::contacts;
+use crate::steps::counting::counting;
 use crate::steps::deciding::deciding;
 use crate::steps::egress::egress;
-use crate::steps::gathering::{Sum, gathering};
+use crate::steps::gathering::gathering;
 use crate::steps::gossiping::gossiping;
-use crate::steps::learner::learner;
 use crate::steps::rejoining::rejoining;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
@@ -53,7 +53,7 @@ use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
 use crate::{
     Anchor, Busiest, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output,
-    PartitionStatus, Proposal, Record, Repairs, Status, authenticators, salvage,
+    PartitionStatus, Proposal, Repairs, Status, salvage,
 };
 
 /// How much of the log is replayed in one turn once a hole is filled.
@@ -121,8 +121,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
-            Message::Vote(vote, macs) => self.on_vote(from, vote, macs),
-            Message::AuthenticatedPolka { polka, mac } => self.on_authenticated_polka(from, polka, mac),
+            Message::Vote(vote, macs) => counting!(self).on_vote(from, vote, macs),
+            Message::AuthenticatedPolka { polka, mac } => counting!(self).on_authenticated_polka(from, polka, mac),
             Message::Quorum(quorum) => deciding!(self).on_quorum(from, quorum),
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
@@ -156,12 +156,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
-            Message::Timeouts(votes) => {
-                learner!(self)
-                    .on_timeouts(from, votes)
-                    .into_iter()
-                    .for_each(|quorum| deciding!(self).on_quorum(from, quorum));
-            }
+            Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
         }
@@ -197,9 +192,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.finish_proposal();
         storing!(self).prune();
         storing!(self).review_quota();
-        for statement in self.aggregator.take_due(now.monotonic) {
-            gathering!(self).audit(statement).into_iter().for_each(|cert| deciding!(self).learn(cert));
-        }
+        counting!(self).audit_due();
         self.replay_stranded();
         self.execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
@@ -662,69 +655,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
 /// Votes, quorums, and what follows from them.
 impl<A: Application, D: Disk> Replica<A, D> {
-    fn on_vote(&mut self, from: Identity, vote: Vote, macs: Vec<Mac>) {
-        let (statement, Statement { kind, ballot, .. }) = (&vote.statement, &vote.statement);
-        if ballot.sets.len() > self.cx.ledgers().len() {
-            return;
-        } else if ballot.sets.iter().any(|&set| self.cx.sets().get(set).is_none()) {
-            return gossiping!(self).prompt(from);
-        } else if *kind == Kind::Timeout && !self.pacemaker.is_ahead(ballot) {
-            return gossiping!(self).inform(from);
-        }
-        let is_repeated = *kind == Kind::Timeout && self.aggregator.has_vote(&from, statement);
-        let (audit_at, sum) = (self.aggregator.deadline(), gathering!(self).count(from, &vote, macs));
-        match sum {
-            Sum::Unaudited(sum) => self.pass_on(&sum),
-            Sum::Audited(cert) if *kind == Kind::Timeout => self.on_timeout_quorum(cert),
-            Sum::Audited(cert) => {
-                self.fetcher.hint(from);
-                deciding!(self).learn(cert);
-            }
-            Sum::Short if *kind == Kind::OneB && self.proposer.leads(ballot) => {
-                gathering!(self).show_partial_polka(statement);
-            }
-            Sum::Short | Sum::Useless => {}
-        }
-        self.schedule.want_tick_if(self.aggregator.deadline() != audit_at);
-        if is_repeated {
-            gathering!(self).show_timeouts(statement);
-        }
-        if matches!(kind, Kind::OneB | Kind::TwoA) {
-            self.proposer.on_vote(&self.cx, &from, statement);
-            self.gossip.on_vote(from, vote);
-        }
-    }
-
-    fn pass_on(&mut self, sum: &Authenticated) {
-        let statement = &sum.quorum().statement;
-        deciding!(self).announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
-        if statement.kind == Kind::OneB {
-            self.believe(sum);
-        }
-        let needs_decisions = self.proposer.leads(&statement.ballot) || self.reader.is_recent(&self.cx);
-        gathering!(self).plan_audit(statement, needs_decisions);
-    }
-
-    fn on_timeout_quorum(&mut self, cert: Verified) {
-        let (ledger, view) = (cert.ledgers()[0], self.pacemaker.view(cert.ledgers()[0]));
-        deciding!(self).learn(cert);
-        if self.pacemaker.view(ledger) != view {
-            gathering!(self).announce_view(ledger);
-        }
-    }
-
-    fn on_authenticated_polka(&mut self, from: Identity, polka: Quorum, mac: Mac) {
-        match authenticators::check(&self.cx, &self.chain, &self.pacemaker, &polka, mac) {
-            Some(polka) => self.believe(&polka),
-            None => deciding!(self).on_quorum(from, polka),
-        }
-    }
-
-    fn believe(&mut self, polka: &Authenticated) {
-        learner!(self).believe(polka);
-        voting!(self).lock_on(&polka.quorum().statement, Record::Authenticated(polka.quorum().clone()));
-    }
-
     /// Verifies the highest polkas that were believed for their MACs, so that this replica's status has them.
     pub fn prove_locks(&mut self) {
         deciding!(self).prove_locks();

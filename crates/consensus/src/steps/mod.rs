@@ -83,6 +83,7 @@ macro_rules! module {
 }
 
 pub(crate) mod contacts;
+pub(crate) mod counting;
 pub(crate) mod deciding;
 pub(crate) mod egress;
 pub(crate) mod gathering;
