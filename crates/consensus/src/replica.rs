@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use chimera_types::{
     Application, Ballot, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Link, Party, Position, Proof,
-    Quorum, SetId, Sets, Signature, Statement, Vote,
+    Quorum, SetId, Sets, Signature, Vote,
 };
 
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
-use crate::executor::{Executor, Failure, surroundings};
+use crate::executor::{Executor, surroundings};
 use crate::extracts::Extracts;
 use crate::facts::facts;
 use crate::followers::Followers;
-use crate::gossip::{self, Gossip, Subscriptions};
+use crate::gossip::{Gossip, Subscriptions};
 use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
 use crate::orphans::Whole;
@@ -29,7 +29,7 @@ use crate::penalties::Penalties;
 use crate::proposer::{self, Content, Proposer, Start};
 use crate::quota::Quota;
 use crate::reader::Reader;
-use crate::rejoin::{self, Claim, Rejoin};
+use crate::rejoin::{self, Rejoin};
 use crate::safety::certs::Verified;
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
@@ -41,19 +41,20 @@ use crate::steps::deciding::deciding;
 use crate::steps::egress::egress;
 use crate::steps::gathering::gathering;
 use crate::steps::gossiping::gossiping;
+use crate::steps::receiving::{Unfinished, receiving};
 use crate::steps::rejoining::rejoining;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
-use crate::steps::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
+use crate::steps::traffic::{offer_of, traffic};
 use crate::steps::views::views;
 use crate::steps::voting::voting;
 use crate::storage::{Offer, Refused, Replayed, Storage};
-use crate::sync::{Ancestry, FETCH_BLOCKS_MAX, Fetcher, ParkedFetches};
+use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
 use crate::{
     Anchor, Busiest, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output,
-    PartitionStatus, Proposal, Repairs, Status, salvage,
+    PartitionStatus, Proposal, Repairs, salvage,
 };
 
 /// How much of the log is replayed in one turn once a hole is filled.
@@ -65,8 +66,8 @@ pub struct Replica<A, D> {
     cx: Context,
     outbox: Outbox,
     app: Box<A>,
-    /// A proposal whose execution waits until the driver has had a chance to send it on, and its sender.
-    unfinished: Option<(Identity, Arc<Proposal>, Whole)>,
+    /// A proposal whose execution waits until the driver has had a chance to send it on.
+    unfinished: Option<Unfinished>,
 
     aggregator: Aggregator,
     ancestry: Ancestry,
@@ -120,7 +121,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
-            Message::Proposal(proposal) => self.on_proposal(from, proposal),
+            Message::Proposal(proposal) => {
+                self.unfinished = receiving!(self).on_proposal(from, proposal);
+                if !self.overlay.feeds_others() {
+                    self.finish_proposal();
+                }
+            }
             Message::Vote(vote, macs) => counting!(self).on_vote(from, vote, macs),
             Message::AuthenticatedPolka { polka, mac } => counting!(self).on_authenticated_polka(from, polka, mac),
             Message::Quorum(quorum) => deciding!(self).on_quorum(from, quorum),
@@ -128,11 +134,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
             Message::Submit(entry) => submitting!(self).on_submit(from, entry),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
-            Message::Status(status) => self.on_status(from, &status),
+            Message::Status(status) => receiving!(self).on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
-            Message::Fetch { above, block } => self.on_fetch(from, above, block),
-            Message::Blocks { blocks, quorums, settled_to } => self.on_blocks(from, blocks, quorums, settled_to),
+            Message::Fetch { above, block } => receiving!(self).on_fetch(from, above, block),
+            Message::Blocks { blocks, quorums, settled_to } => {
+                receiving!(self).on_blocks(from, blocks, quorums, settled_to)
+            }
             Message::Snapshot { manifest, quorum } => {
                 storing!(self).on_offer(from, Offer { manifest, quorum, guide: None })
             }
@@ -157,7 +165,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
             Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
-            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Heartbeat(heartbeat) => receiving!(self).on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
         }
     }
@@ -194,13 +202,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).review_quota();
         counting!(self).audit_due();
         self.replay_stranded();
-        self.execute_wanted();
+        receiving!(self).execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
         self.lead();
-        self.executor.fetch_wanted(&mut surroundings!(self), &mut self.detector, &self.overlay);
-        for (peer, above, block) in self.parked.take_due(&self.cx, self.chain.tree(), self.fetcher.is_fetching()) {
-            self.outbox.send([peer], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, Some(block)));
-        }
+        receiving!(self).advance_fetches();
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
         self.reader.on_tick(facts!(self), &mut self.outbox);
         let known = self.cx.ledgers().iter().map(|&ledger| Known {
@@ -458,99 +463,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.pacemaker.is_current(&self.cx, ballot)
     }
 
-    fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) {
-        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || self.extracts.distrusts(&from, self.cx.now.monotonic) {
-            return;
-        }
-        if !self.is_current(&proposal.ballot) {
-            deciding!(self).on_quorums(from, &proposal.quorums);
-            if !self.is_current(&proposal.ballot) {
-                return gossiping!(self).prompt(from);
-            }
-        }
-        let offer = offer_of(&proposal);
-        let Some(whole) = traffic!(self).check(from, &proposal, &offer) else { return };
-        if traffic!(self).relay(&proposal) || !self.offers.is_stale(&offer) {
-            self.accept(&proposal, offer);
-        }
-        self.unfinished = Some((from, proposal, whole));
-        if !self.overlay.feeds_others() {
-            self.finish_proposal();
-        }
-    }
-
-    fn accept(&mut self, proposal: &Proposal, offer: Statement) {
-        self.voter.on_header(&self.cx, offer.block, &proposal.block.header);
-        if traffic!(self).follow_route(proposal) {
-            gossiping!(self).subscribe();
-        }
-        traffic!(self).accept(proposal, offer);
-    }
-
     /// The costly part of taking a proposal. A relay does it at its next input or tick, so that the block can leave first.
     pub fn finish_proposal(&mut self) {
-        let Some((from, proposal, whole)) = self.unfinished.take() else { return };
-        let hash = whole.hash;
-        deciding!(self).on_quorums(from, &proposal.quorums);
-        self.fetcher.hint(from);
-        self.executor.receive(self.chain.tree(), whole);
-        self.execute_wanted();
-        self.chain.set_followed(&hash, proposal.more);
-        if let Some(node) = self.chain.tree().get(&hash) {
-            self.fetcher.on_fed(node.height(), self.cx.now.monotonic);
-        }
-        self.offers.drop_forks(self.chain.tree(), proposal.ballot.sets[0].ledger);
-        voting!(self).lock_late(&proposal);
-    }
-
-    fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
-        if !self.is_current(&heartbeat.ballot) {
-            return gossiping!(self).prompt(from);
-        }
-        let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
-        if heartbeat.handoff.is_some() {
-            self.schedule.step_at(self.cx.now.monotonic);
-        }
-        if chores.report {
-            gossiping!(self).inform(from);
-        }
-        chores.quorums.into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
-        if chores.repeat_votes && self.is_current(&heartbeat.ballot) {
-            voting!(self).repeat(&heartbeat.ballot);
-        }
-        if chores.route_changed {
-            gossiping!(self).subscribe();
-        }
-    }
-
-    fn execute_wanted(&mut self) {
-        for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
-            match self.executor.reach(&mut surroundings!(self), wanted) {
-                Err(Failure::Diverged(height)) => storing!(self).diverge(height, 0),
-                Err(Failure::BadExtract(sender, problem)) => contacts!(self).turn_from(sender, problem),
-                Ok(()) | Err(Failure::Refused) => {}
-            }
-        }
-        deciding!(self).apply_waiting();
-    }
-
-    fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
-        let may_wait = self.overlay.feeds_others() && self.fetcher.is_fetching() && !self.fetcher.was_asked(&from);
-        if !(may_wait && self.parked.park(&self.cx, self.chain.tree(), from, above, block)) {
-            self.outbox.send([from], self.storage.answer_fetch(&self.cx, self.chain.tree(), above, block));
-        }
-    }
-
-    fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>, settled_to: Height) {
-        if blocks.len() > 2 * FETCH_BLOCKS_MAX {
-            return;
-        }
-        storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
-        if self.fetcher.was_asked(&from) {
-            let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
-            deciding!(self).on_quorums(from, &arrival.decisions);
-            self.execute_wanted();
-            self.executor.judge(&mut surroundings!(self), from, arrival);
+        if let Some(unfinished) = self.unfinished.take() {
+            receiving!(self).finish_proposal(unfinished);
         }
     }
 }
@@ -618,7 +534,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.send_heartbeats();
         }
         traffic!(self).relay(&proposal);
-        self.accept(&proposal, offer);
+        receiving!(self).accept(&proposal, offer);
         self.chain.set_followed(&hash, more);
         self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(&self.cx, &proposal, hash, settles));
         voting!(self).vote_on_offers(&*self.app);
@@ -658,27 +574,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Verifies the highest polkas that were believed for their MACs, so that this replica's status has them.
     pub fn prove_locks(&mut self) {
         deciding!(self).prove_locks();
-    }
-}
-
-/// Statuses, followers and reads.
-impl<A: Application, D: Disk> Replica<A, D> {
-    fn on_status(&mut self, from: Identity, status: &Status) {
-        let Some(comparison) = gossip::compare(&self.cx, &mut self.outbox, from, status) else { return };
-        for claim in Claim::all_in(status) {
-            if let Some(statement) = claim.prove(&self.cx, &self.voter, &mut self.penalties, from) {
-                rejoining!(self).on_unlogged_vote(statement);
-            }
-        }
-        gossip::news(facts!(self), status).into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
-        if status.reply {
-            self.proposer.on_inquiry();
-        }
-        if !comparison.is_behind {
-            self.proposer.on_report(from, &status.sides);
-            self.rejoin.on_status(&self.cx, from, &status.sides);
-        }
-        gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
     }
 }
 

@@ -89,6 +89,7 @@ pub(crate) mod egress;
 pub(crate) mod gathering;
 pub(crate) mod gossiping;
 pub(crate) mod learner;
+pub(crate) mod receiving;
 pub(crate) mod rejoining;
 pub(crate) mod storing;
 pub(crate) mod submitting;

@@ -1,0 +1,152 @@
+//! Takes in what leaders and peers send of the chain, and has its blocks executed or fetched.
+
+use std::sync::Arc;
+
+use chimera_types::{Block, Disk, Hash, Height, Identity, Quorum, Statement};
+
+use super::contacts::contacts;
+use super::deciding::deciding;
+use super::gossiping::gossiping;
+use super::rejoining::rejoining;
+use super::storing::storing;
+use super::traffic::{QUORUMS_PER_PROPOSAL_MAX, offer_of, traffic};
+use super::voting::voting;
+use crate::executor::{Failure, surroundings};
+use crate::facts::facts;
+use crate::gossip;
+use crate::orphans::Whole;
+use crate::rejoin::Claim;
+use crate::sync::FETCH_BLOCKS_MAX;
+use crate::{Heartbeat, Proposal, Status};
+
+steps! {
+    Receiving<D>, built by receiving!;
+    changes everything;
+}
+
+/// A proposal that has been checked and passed on, and not executed.
+pub(crate) struct Unfinished {
+    from: Identity,
+    proposal: Arc<Proposal>,
+    whole: Whole,
+}
+
+impl<D: Disk> Receiving<'_, D> {
+    /// Checks a proposal and passes it on. Returns it if it may be of use.
+    pub fn on_proposal(&mut self, from: Identity, proposal: Arc<Proposal>) -> Option<Unfinished> {
+        if proposal.quorums.len() > QUORUMS_PER_PROPOSAL_MAX || self.extracts.distrusts(&from, self.cx.now.monotonic) {
+            return None;
+        }
+        if !facts!(self).is_current(&proposal.ballot) {
+            deciding!(self).on_quorums(from, &proposal.quorums);
+            if !facts!(self).is_current(&proposal.ballot) {
+                gossiping!(self).prompt(from);
+                return None;
+            }
+        }
+        let offer = offer_of(&proposal);
+        let whole = traffic!(self).check(from, &proposal, &offer)?;
+        if traffic!(self).relay(&proposal) || !self.offers.is_stale(&offer) {
+            self.accept(&proposal, offer);
+        }
+        Some(Unfinished { from, proposal, whole })
+    }
+
+    pub fn accept(&mut self, proposal: &Proposal, offer: Statement) {
+        self.voter.on_header(self.cx, offer.block, &proposal.block.header);
+        if traffic!(self).follow_route(proposal) {
+            gossiping!(self).subscribe();
+        }
+        traffic!(self).accept(proposal, offer);
+    }
+
+    pub fn finish_proposal(&mut self, Unfinished { from, proposal, whole }: Unfinished) {
+        let hash = whole.hash;
+        deciding!(self).on_quorums(from, &proposal.quorums);
+        self.fetcher.hint(from);
+        self.executor.receive(self.chain.tree(), whole);
+        self.execute_wanted();
+        self.chain.set_followed(&hash, proposal.more);
+        if let Some(node) = self.chain.tree().get(&hash) {
+            self.fetcher.on_fed(node.height(), self.cx.now.monotonic);
+        }
+        self.offers.drop_forks(self.chain.tree(), proposal.ballot.sets[0].ledger);
+        voting!(self).lock_late(&proposal);
+    }
+
+    pub fn on_heartbeat(&mut self, from: Identity, heartbeat: &Heartbeat) {
+        if !facts!(self).is_current(&heartbeat.ballot) {
+            return gossiping!(self).prompt(from);
+        }
+        let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
+        if heartbeat.handoff.is_some() {
+            self.schedule.step_at(self.cx.now.monotonic);
+        }
+        if chores.report {
+            gossiping!(self).inform(from);
+        }
+        chores.quorums.into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
+        if chores.repeat_votes && facts!(self).is_current(&heartbeat.ballot) {
+            voting!(self).repeat(&heartbeat.ballot);
+        }
+        if chores.route_changed {
+            gossiping!(self).subscribe();
+        }
+    }
+
+    pub fn on_status(&mut self, from: Identity, status: &Status) {
+        let Some(comparison) = gossip::compare(self.cx, self.outbox, from, status) else { return };
+        for claim in Claim::all_in(status) {
+            if let Some(statement) = claim.prove(self.cx, self.voter, self.penalties, from) {
+                rejoining!(self).on_unlogged_vote(statement);
+            }
+        }
+        gossip::news(facts!(self), status).into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
+        if status.reply {
+            self.proposer.on_inquiry();
+        }
+        if !comparison.is_behind {
+            self.proposer.on_report(from, &status.sides);
+            self.rejoin.on_status(self.cx, from, &status.sides);
+        }
+        gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
+    }
+
+    pub fn execute_wanted(&mut self) {
+        for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
+            match self.executor.reach(&mut surroundings!(self), wanted) {
+                Err(Failure::Diverged(height)) => storing!(self).diverge(height, 0),
+                Err(Failure::BadExtract(sender, problem)) => contacts!(self).turn_from(sender, problem),
+                Ok(()) | Err(Failure::Refused) => {}
+            }
+        }
+        deciding!(self).apply_waiting();
+    }
+
+    pub fn advance_fetches(&mut self) {
+        self.executor.fetch_wanted(&mut surroundings!(self), self.detector, self.overlay);
+        for (peer, above, block) in self.parked.take_due(self.cx, self.chain.tree(), self.fetcher.is_fetching()) {
+            self.outbox.send([peer], self.storage.answer_fetch(self.cx, self.chain.tree(), above, Some(block)));
+        }
+    }
+
+    pub fn on_fetch(&mut self, from: Identity, above: Height, block: Option<Hash>) {
+        let may_wait = self.overlay.feeds_others() && self.fetcher.is_fetching() && !self.fetcher.was_asked(&from);
+        if !(may_wait && self.parked.park(self.cx, self.chain.tree(), from, above, block)) {
+            self.outbox.send([from], self.storage.answer_fetch(self.cx, self.chain.tree(), above, block));
+        }
+    }
+
+    pub fn on_blocks(&mut self, from: Identity, blocks: Vec<Arc<Block>>, quorums: Vec<Quorum>, settled_to: Height) {
+        if blocks.len() > 2 * FETCH_BLOCKS_MAX {
+            return;
+        }
+        storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
+        if self.fetcher.was_asked(&from) {
+            let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
+            deciding!(self).on_quorums(from, &arrival.decisions);
+            self.execute_wanted();
+            self.executor.judge(&mut surroundings!(self), from, arrival);
+        }
+    }
+}
