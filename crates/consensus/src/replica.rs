@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Ballot, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Link, Party, Position, Proof,
-    Quorum, SetId, Sets, Signature, Vote,
+    Application, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Party, Position, Proof, Quorum, SetId,
+    Sets, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -26,7 +26,7 @@ use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::penalties::Penalties;
-use crate::proposer::{self, Content, Proposer, Start};
+use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::reader::Reader;
 use crate::rejoin::{self, Rejoin};
@@ -41,11 +41,11 @@ use crate::steps::deciding::deciding;
 use crate::steps::egress::egress;
 use crate::steps::gathering::gathering;
 use crate::steps::gossiping::gossiping;
+use crate::steps::leading::{self, leading};
 use crate::steps::receiving::{Unfinished, receiving};
 use crate::steps::rejoining::rejoining;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
-use crate::steps::traffic::{offer_of, traffic};
 use crate::steps::views::views;
 use crate::steps::voting::voting;
 use crate::storage::{Offer, Refused, Replayed, Storage};
@@ -53,13 +53,11 @@ use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
 use crate::{
-    Anchor, Busiest, Config, Heartbeat, Lack, LedgerStatus, Manifest, Message, Note, Now, OpenError, Output,
-    PartitionStatus, Proposal, Repairs, salvage,
+    Anchor, Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs, salvage,
 };
 
 /// How much of the log is replayed in one turn once a hole is filled.
 const RECORDS_PER_TURN_MAX: usize = 64;
-const FILLERS_MAX: usize = 3;
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
@@ -166,7 +164,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
             Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
             Message::Heartbeat(heartbeat) => receiving!(self).on_heartbeat(from, &heartbeat),
-            Message::Ack { ballot, lack } => self.on_ack(from, &ballot, lack),
+            Message::Ack { ballot, lack } => leading!(self).on_ack(from, &ballot, lack),
         }
     }
 
@@ -204,7 +202,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.replay_stranded();
         receiving!(self).execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
-        self.lead();
+        leading!(self).lead();
         receiving!(self).advance_fetches();
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
         self.reader.on_tick(facts!(self), &mut self.outbox);
@@ -266,8 +264,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let sooner = [
             self.aggregator.deadline(),
-            self.proposer.ballots().filter_map(|ballot| self.proposal_due(ballot)).min(),
-            self.heartbeat_due(),
+            leading::deadline(facts!(self), &*self.app, &self.proposer, &self.mempool),
             self.reader.deadline(facts!(self)),
             self.ancestry.deadline(),
             self.verdicts.deadline(),
@@ -459,112 +456,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
 /// Proposals and heartbeats.
 impl<A: Application, D: Disk> Replica<A, D> {
-    fn is_current(&self, ballot: &Ballot) -> bool {
-        self.pacemaker.is_current(&self.cx, ballot)
-    }
-
     /// The costly part of taking a proposal. A relay does it at its next input or tick, so that the block can leave first.
     pub fn finish_proposal(&mut self) {
         if let Some(unfinished) = self.unfinished.take() {
             receiving!(self).finish_proposal(unfinished);
-        }
-    }
-}
-
-/// Leading.
-impl<A: Application, D: Disk> Replica<A, D> {
-    fn lead(&mut self) {
-        for ballot in &self.proposer.ballots().cloned().collect::<Vec<_>>() {
-            match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), &*self.app, ballot)) {
-                Some(Start::Propose(block, quorums)) => self.propose(ballot, block, quorums),
-                Some(Start::Build(links)) => self.build(ballot, links, Content::Entries),
-                None => {}
-            }
-            if self.proposal_due(ballot).is_some_and(|due| due <= self.cx.now.monotonic) {
-                for _ in 0..FILLERS_MAX {
-                    if self.proposer.get(ballot).is_some_and(|lead| lead.needs_filler(facts!(self), ballot)) {
-                        self.extend(ballot, Content::Nothing);
-                    }
-                }
-                self.extend(ballot, Content::Entries);
-            }
-        }
-        self.send_heartbeats();
-    }
-
-    fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
-        self.proposer.get(ballot)?.proposal_due(facts!(self), &*self.app, &self.mempool, ballot)
-    }
-
-    fn extend(&mut self, ballot: &Ballot, content: Content) {
-        if let Some(links) = self.proposal_due(ballot).and_then(|_| self.proposer.get(ballot)?.next_links(ballot)) {
-            self.build(ballot, links, content);
-        }
-    }
-
-    fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
-        let Some(lead) = self.proposer.get_mut(ballot) else { return };
-        match (lead.is_new(), lead.build(facts!(self), (&mut *self.app, &mut self.mempool), ballot, links, content)) {
-            (is_new, Ok(built)) => {
-                let block = self.executor.adopt_own(&mut surroundings!(self), built);
-                self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
-            }
-            (_, Err(problem)) => {
-                self.proposer.abandon(ballot);
-                self.outbox.note(Note::InvalidBlock(problem));
-            }
-        }
-    }
-
-    fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {
-        let verdict = proposer::verdict(facts!(self), &block.header.draft);
-        let (settles, more) = (verdict.is_some(), proposer::promises_more(facts!(self), ballot, &block));
-        quorums.extend(verdict.into_iter().flatten());
-        let route = self.proposer.plan_route(&mut traffic!(self), ballot, block.header.draft.height, more);
-        let mut proposal =
-            Proposal { ballot: ballot.clone(), block, route, more, signature: Signature([0; 64]), quorums };
-        proposal.sign(&self.cx.config.network, &self.cx.config.secret);
-        let (offer, proposal) = (offer_of(&proposal), Arc::new(proposal));
-        let hash = offer.block;
-
-        voting!(self).lock_late(&proposal);
-        if self.proposer.get_mut(ballot).is_some_and(|lead| lead.turns_bulky(&self.cx, proposal.block.size())) {
-            // The warning must not queue behind the block.
-            self.proposer.beat_at_once();
-            self.send_heartbeats();
-        }
-        traffic!(self).relay(&proposal);
-        receiving!(self).accept(&proposal, offer);
-        self.chain.set_followed(&hash, more);
-        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(&self.cx, &proposal, hash, settles));
-        voting!(self).vote_on_offers(&*self.app);
-    }
-
-    fn heartbeat_due(&self) -> Option<Duration> {
-        self.proposer.heartbeat_due(&self.cx, |ballot| self.chain.decided_in(ballot))
-    }
-
-    fn send_heartbeats(&mut self) {
-        if self.heartbeat_due().is_none_or(|at| self.cx.now.monotonic < at) {
-            return;
-        }
-        let mut heartbeats = Vec::new();
-        for ballot in self.proposer.ballots().cloned().collect::<Vec<_>>() {
-            let Some(heartbeat) = self.proposer.heartbeat(&mut traffic!(self), ballot) else { continue };
-            if heartbeat.stalled {
-                deciding!(self).prove_locks();
-            }
-            heartbeats.push(Heartbeat { quorums: self.proposer.quorums(facts!(self), &heartbeat), ..heartbeat });
-        }
-        self.proposer.send_heartbeats(facts!(self), &mut self.outbox, heartbeats);
-    }
-
-    fn on_ack(&mut self, from: Identity, ballot: &Ballot, lack: Lack) {
-        if self.is_current(ballot) {
-            self.proposer.on_ack(&self.cx, &self.detector, &from, ballot, lack);
-            if let Lack::Proposals { from: height, resend: true } = lack {
-                self.overlay.resend(&self.cx, &mut self.outbox, ballot, from, height);
-            }
         }
     }
 }

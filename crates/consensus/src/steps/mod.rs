@@ -88,6 +88,7 @@ pub(crate) mod deciding;
 pub(crate) mod egress;
 pub(crate) mod gathering;
 pub(crate) mod gossiping;
+pub(crate) mod leading;
 pub(crate) mod learner;
 pub(crate) mod receiving;
 pub(crate) mod rejoining;

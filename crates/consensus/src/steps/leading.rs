@@ -1,0 +1,132 @@
+//! A leader's turn: builds and proposes the blocks that are due, and sends heartbeats.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Ballot, Block, Disk, Identity, Link, Quorum, Signature};
+
+use super::deciding::deciding;
+use super::receiving::receiving;
+use super::traffic::{offer_of, traffic};
+use super::voting::voting;
+use crate::executor::surroundings;
+use crate::facts::{Facts, facts};
+use crate::mempool::Mempool;
+use crate::proposer::{self, Content, Proposer, Start};
+use crate::{Heartbeat, Lack, Note, Proposal};
+
+steps! {
+    Leading<D>, built by leading!;
+    changes everything;
+}
+
+const FILLERS_MAX: usize = 3;
+
+impl<D: Disk> Leading<'_, D> {
+    pub fn lead(&mut self) {
+        for ballot in &self.proposer.ballots().cloned().collect::<Vec<_>>() {
+            match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), self.app, ballot)) {
+                Some(Start::Propose(block, quorums)) => self.propose(ballot, block, quorums),
+                Some(Start::Build(links)) => self.build(ballot, links, Content::Entries),
+                None => {}
+            }
+            if self.proposal_due(ballot).is_some_and(|due| due <= self.cx.now.monotonic) {
+                for _ in 0..FILLERS_MAX {
+                    if self.proposer.get(ballot).is_some_and(|lead| lead.needs_filler(facts!(self), ballot)) {
+                        self.extend(ballot, Content::Nothing);
+                    }
+                }
+                self.extend(ballot, Content::Entries);
+            }
+        }
+        self.send_heartbeats();
+    }
+
+    fn proposal_due(&self, ballot: &Ballot) -> Option<Duration> {
+        self.proposer.get(ballot)?.proposal_due(facts!(self), self.app, self.mempool, ballot)
+    }
+
+    fn extend(&mut self, ballot: &Ballot, content: Content) {
+        if let Some(links) = self.proposal_due(ballot).and_then(|_| self.proposer.get(ballot)?.next_links(ballot)) {
+            self.build(ballot, links, content);
+        }
+    }
+
+    fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
+        let Some(lead) = self.proposer.get_mut(ballot) else { return };
+        match (lead.is_new(), lead.build(facts!(self), (self.app, self.mempool), ballot, links, content)) {
+            (is_new, Ok(built)) => {
+                let block = self.executor.adopt_own(&mut surroundings!(self), built);
+                self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
+            }
+            (_, Err(problem)) => {
+                self.proposer.abandon(ballot);
+                self.outbox.note(Note::InvalidBlock(problem));
+            }
+        }
+    }
+
+    fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {
+        let verdict = proposer::verdict(facts!(self), &block.header.draft);
+        let (settles, more) = (verdict.is_some(), proposer::promises_more(facts!(self), ballot, &block));
+        quorums.extend(verdict.into_iter().flatten());
+        let route = self.proposer.plan_route(&mut traffic!(self), ballot, block.header.draft.height, more);
+        let mut proposal =
+            Proposal { ballot: ballot.clone(), block, route, more, signature: Signature([0; 64]), quorums };
+        proposal.sign(&self.cx.config.network, &self.cx.config.secret);
+        let (offer, proposal) = (offer_of(&proposal), Arc::new(proposal));
+        let hash = offer.block;
+
+        voting!(self).lock_late(&proposal);
+        if self.proposer.get_mut(ballot).is_some_and(|lead| lead.turns_bulky(self.cx, proposal.block.size())) {
+            // The warning must not queue behind the block.
+            self.proposer.beat_at_once();
+            self.send_heartbeats();
+        }
+        traffic!(self).relay(&proposal);
+        receiving!(self).accept(&proposal, offer);
+        self.chain.set_followed(&hash, more);
+        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(self.cx, &proposal, hash, settles));
+        voting!(self).vote_on_offers(self.app);
+    }
+
+    fn send_heartbeats(&mut self) {
+        if heartbeat_due(facts!(self), self.proposer).is_none_or(|at| self.cx.now.monotonic < at) {
+            return;
+        }
+        let mut heartbeats = Vec::new();
+        for ballot in self.proposer.ballots().cloned().collect::<Vec<_>>() {
+            let Some(heartbeat) = self.proposer.heartbeat(&mut traffic!(self), ballot) else { continue };
+            if heartbeat.stalled {
+                deciding!(self).prove_locks();
+            }
+            heartbeats.push(Heartbeat { quorums: self.proposer.quorums(facts!(self), &heartbeat), ..heartbeat });
+        }
+        self.proposer.send_heartbeats(facts!(self), self.outbox, heartbeats);
+    }
+
+    pub fn on_ack(&mut self, from: Identity, ballot: &Ballot, lack: Lack) {
+        if facts!(self).is_current(ballot) {
+            self.proposer.on_ack(self.cx, self.detector, &from, ballot, lack);
+            if let Lack::Proposals { from: height, resend: true } = lack {
+                self.overlay.resend(self.cx, self.outbox, ballot, from, height);
+            }
+        }
+    }
+}
+
+/// When the next block or heartbeat is due.
+pub(crate) fn deadline(
+    facts: Facts,
+    app: &dyn Application,
+    proposer: &Proposer,
+    mempool: &Mempool,
+) -> Option<Duration> {
+    let proposals =
+        proposer.ballots().filter_map(|ballot| proposer.get(ballot)?.proposal_due(facts, app, mempool, ballot));
+    proposals.chain(heartbeat_due(facts, proposer)).min()
+}
+
+fn heartbeat_due(facts: Facts, proposer: &Proposer) -> Option<Duration> {
+    proposer.heartbeat_due(facts.cx, |ballot| facts.chain.decided_in(ballot))
+}
