@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Party, Position, Proof, Quorum, SetId,
-    Sets, Vote,
+    Application, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Vote,
 };
 
 use crate::acceptor::Chains;
@@ -20,7 +19,6 @@ use crate::followers::Followers;
 use crate::gossip::{Gossip, Subscriptions};
 use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
-use crate::orphans::Whole;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
@@ -30,7 +28,6 @@ use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::reader::Reader;
 use crate::rejoin::{self, Rejoin};
-use crate::safety::certs::Verified;
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
@@ -44,20 +41,18 @@ use crate::steps::gossiping::gossiping;
 use crate::steps::leading::{self, leading};
 use crate::steps::receiving::{Unfinished, receiving};
 use crate::steps::rejoining::rejoining;
+use crate::steps::replaying::replaying;
 use crate::steps::storing::storing;
 use crate::steps::submitting::submitting;
 use crate::steps::views::views;
 use crate::steps::voting::voting;
-use crate::storage::{Offer, Refused, Replayed, Storage};
+use crate::storage::{Offer, Storage};
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
 use crate::{
     Anchor, Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs, salvage,
 };
-
-/// How much of the log is replayed in one turn once a hole is filled.
-const RECORDS_PER_TURN_MAX: usize = 64;
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
@@ -199,7 +194,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).prune();
         storing!(self).review_quota();
         counting!(self).audit_due();
-        self.replay_stranded();
+        replaying!(self).replay_stranded();
         receiving!(self).execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
         leading!(self).lead();
@@ -482,11 +477,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 }
 
-/// Starting and rejoining.
+/// Starting.
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Opens a replica on a new application and a log, which it replays.
     ///
-    /// An empty log is taken for a lost one. One with just [`Record::Born`] is intact, and may be an old copy like any other.
+    /// An empty log is taken for a lost one. One with just [`crate::Record::Born`] is intact, and may be an old copy like any other.
     pub fn open(config: Config, mut app: A, mut disk: D, now: Now) -> Result<Replica<A, D>, OpenError> {
         let survey = Survey::of(&mut disk)?;
         let mirrors = !config.accounts.is_empty() && app.views().is_some();
@@ -523,94 +518,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voter: Voter::from_log(survey.acceptor.clone(), cx.ledgers()),
             cx,
         };
-        replica.outbox.mute(true);
-        replica.replay(&survey)?;
-        replica.outbox.mute(false);
-        replica.storage.end_replay();
-        voting!(replica).log_votes();
-        storing!(replica).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
-        replica.report_start();
+        replaying!(replica).start(survey)?;
         Ok(replica)
-    }
-
-    fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
-        self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
-        for &ledger in self.cx.ledgers() {
-            self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
-        }
-        self.storage.recall_snapshots(survey);
-        survey.bases().any(|base| self.storage.has_pieces(base) && storing!(self).restore(base));
-        self.storage.archive_blocks_below_base(self.chain.tree(), survey);
-        storing!(self).review_quota();
-        let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
-        for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
-            let mut next = Some(position);
-            while let Some(position) = next {
-                self.replay_record(position, &mut refused)?;
-                self.chain.release();
-                storing!(self).prune();
-                next = self.storage.next_unstranded();
-            }
-        }
-        survey.polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
-        self.storage.keep_votes(self.chain.tree(), survey);
-        self.recall_votes();
-        Ok(())
-    }
-
-    /// Carries on with the log where a hole had stopped the replay.
-    fn replay_stranded(&mut self) {
-        for _ in 0..RECORDS_PER_TURN_MAX {
-            let Some(position) = self.storage.next_unstranded() else { return self.recall_votes() };
-            // If a block that is refused here was decided, it comes again from a peer and shows the state to be wrong.
-            let _ = self.replay_record(position, &mut Refused::new());
-        }
-    }
-
-    fn replay_record(&mut self, position: Position, refused: &mut Refused) -> Result<(), OpenError> {
-        match self.storage.read_back(self.chain.tree(), position, refused)? {
-            Some(Replayed::Block(hash, block)) => {
-                let (height, whole) = (block.header.draft.height, Whole::check(&self.cx, block, None));
-                // A leader whose state had diverged has logged blocks that nobody voted for.
-                if whole.is_none_or(|whole| self.executor.execute(&mut surroundings!(self), whole, true).is_err()) {
-                    self.storage.give_up_on(&hash);
-                    refused.insert(hash, height);
-                }
-                deciding!(self).apply_waiting();
-            }
-            Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
-            Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
-            None => {}
-        }
-        Ok(())
-    }
-
-    fn learn_logged(&mut self, quorum: Quorum) {
-        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| deciding!(self).learn(cert));
-    }
-
-    fn recall_votes(&mut self) {
-        for polka in self.storage.recall_votes(&self.chain, &mut self.voter) {
-            let is_news = |cert: &Verified| !self.chain.knows(cert.statement(), cert.ledgers());
-            Verified::from_log(self.cx.sets(), polka)
-                .filter(is_news)
-                .into_iter()
-                .for_each(|cert| deciding!(self).learn(cert));
-        }
-    }
-
-    /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
-    fn report_start(&mut self) {
-        let ledgers = self.cx.ledgers().to_vec();
-        for &ledger in &ledgers {
-            let hash = self.chain.decided(ledger).1;
-            if let Some(block) = self.block(&hash).filter(|_| self.proof(&hash).is_some()).cloned() {
-                self.outbox.emit(Output::Decided { ledger, hash, block });
-            }
-        }
-        self.pacemaker.restart(&self.cx);
-        deciding!(self).on_new_ballots(&ledgers);
-        self.storage.start_snapshot(&mut self.outbox);
     }
 }
 

@@ -92,6 +92,7 @@ pub(crate) mod leading;
 pub(crate) mod learner;
 pub(crate) mod receiving;
 pub(crate) mod rejoining;
+pub(crate) mod replaying;
 pub(crate) mod storing;
 pub(crate) mod submitting;
 pub(crate) mod traffic;

@@ -1,0 +1,115 @@
+//! Replays the log at a start, and what lay beyond a hole in it once that is filled.
+
+use chimera_types::{Disk, Position, Quorum};
+
+use super::deciding::deciding;
+use super::storing::storing;
+use super::voting::voting;
+use crate::acceptor::Chains;
+use crate::executor::surroundings;
+use crate::orphans::Whole;
+use crate::safety::certs::Verified;
+use crate::storage::{Refused, Replayed};
+use crate::wal::Survey;
+use crate::{OpenError, Output};
+
+steps! {
+    Replaying<D>, built by replaying!;
+    changes everything;
+}
+
+/// How much of the log is replayed in one turn once a hole is filled.
+const RECORDS_PER_TURN_MAX: usize = 64;
+
+impl<D: Disk> Replaying<'_, D> {
+    pub fn start(&mut self, survey: Survey) -> Result<(), OpenError> {
+        self.outbox.mute(true);
+        self.replay(&survey)?;
+        self.outbox.mute(false);
+        self.storage.end_replay();
+        voting!(self).log_votes();
+        storing!(self).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
+        self.report_start();
+        Ok(())
+    }
+
+    fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
+        self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
+        for &ledger in self.cx.ledgers() {
+            self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
+        }
+        self.storage.recall_snapshots(survey);
+        survey.bases().any(|base| self.storage.has_pieces(base) && storing!(self).restore(base));
+        self.storage.archive_blocks_below_base(self.chain.tree(), survey);
+        storing!(self).review_quota();
+        let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
+        for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
+            let mut next = Some(position);
+            while let Some(position) = next {
+                self.replay_record(position, &mut refused)?;
+                self.chain.release();
+                storing!(self).prune();
+                next = self.storage.next_unstranded();
+            }
+        }
+        survey.polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
+        self.storage.keep_votes(self.chain.tree(), survey);
+        self.recall_votes();
+        Ok(())
+    }
+
+    /// Carries on with the log where a hole had stopped the replay.
+    pub fn replay_stranded(&mut self) {
+        for _ in 0..RECORDS_PER_TURN_MAX {
+            let Some(position) = self.storage.next_unstranded() else { return self.recall_votes() };
+            // If a block that is refused here was decided, it comes again from a peer and shows the state to be wrong.
+            let _ = self.replay_record(position, &mut Refused::new());
+        }
+    }
+
+    fn replay_record(&mut self, position: Position, refused: &mut Refused) -> Result<(), OpenError> {
+        match self.storage.read_back(self.chain.tree(), position, refused)? {
+            Some(Replayed::Block(hash, block)) => {
+                let (height, whole) = (block.header.draft.height, Whole::check(self.cx, block, None));
+                // A leader whose state had diverged has logged blocks that nobody voted for.
+                if whole.is_none_or(|whole| self.executor.execute(&mut surroundings!(self), whole, true).is_err()) {
+                    self.storage.give_up_on(&hash);
+                    refused.insert(hash, height);
+                }
+                deciding!(self).apply_waiting();
+            }
+            Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
+            Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn learn_logged(&mut self, quorum: Quorum) {
+        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| deciding!(self).learn(cert));
+    }
+
+    fn recall_votes(&mut self) {
+        for polka in self.storage.recall_votes(self.chain, self.voter) {
+            let is_news = |cert: &Verified| !self.chain.knows(cert.statement(), cert.ledgers());
+            Verified::from_log(self.cx.sets(), polka)
+                .filter(is_news)
+                .into_iter()
+                .for_each(|cert| deciding!(self).learn(cert));
+        }
+    }
+
+    /// Tells the driver where each ledger stands, so that it can carry on with what the blocks so far have sent.
+    fn report_start(&mut self) {
+        let ledgers = self.cx.ledgers().to_vec();
+        for &ledger in &ledgers {
+            let (tree, hash) = (self.chain.tree(), self.chain.decided(ledger).1);
+            if let Some(node) = tree.get(&hash).filter(|_| tree.proof(&hash, self.cx.sets()).is_some()) {
+                self.outbox.emit(Output::Decided { ledger, hash, block: node.block.clone() });
+            }
+        }
+        self.pacemaker.restart(self.cx);
+        deciding!(self).on_new_ballots(&ledgers);
+        self.storage.start_snapshot(self.outbox);
+    }
+}
