@@ -48,6 +48,12 @@ A new channel was at first billed to its block at the largest size that an intro
 those put a ledger over it for good when the newcomer never settled anything, and its units could not come home. That was 6 of about 460 seeds. It is now
 billed at its real size.
 
+A [recovery](../docs/recovery.md) from a backup that was older than an addition could not work. A partition that had never heard from the base
+chain knew no operator's key, so nobody could sign for it. A base chain that had forgotten its approval had no channel to the partition, and could
+not approve it again, since its epoch had moved on. For the same reason it would have refused every later addition. Refusing such a plan, as for a
+forgotten handover, would have lost the ledger for good. So the plan opens the missing channels and records the last addition. It
+opens them at both ends at once, without a greeting: the signers are a quorum, and show by signing that they run the partition.
+
 ## Figures
 
 One run of a development build on a busy machine, with seven validators and 200 bundles a second: `ledger add` took 2.8 s and `partition add` 2.2 s.

@@ -20,7 +20,7 @@ const CHANNELS_MAX: usize = 32;
 const INTRODUCTION_BYTES_MAX: usize = 512 << 10;
 
 /// What a side needs to check another partition's proofs.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Introduction {
     peer: PartitionId,
     first: Vec<Arc<ValidatorSet>>,
@@ -32,6 +32,10 @@ impl Introduction {
     pub fn of(sets: &Sets) -> Introduction {
         let first = sets.ledgers().iter().map(|&ledger| sets.first(ledger).clone()).collect();
         Introduction { peer: sets.partition(), first, last: sets.tail(1) }
+    }
+
+    pub fn peer(&self) -> PartitionId {
+        self.peer
     }
 
     pub fn size(&self) -> usize {
@@ -144,6 +148,15 @@ impl Side {
         if is_new && self.summary.channels.len() < CHANNELS_MAX && first.iter().any(|set| set.id.ledger == self.ledger)
         {
             self.add_channel(Added(introduction, true));
+        }
+    }
+
+    /// In a recovery, opens a channel that is missing or closed. A closed one may be left from another proposal, so it
+    /// begins anew.
+    pub fn reopen(&mut self, introduction: &Introduction) {
+        if introduction.is_valid() && !self.summary.reaches(introduction.peer) {
+            self.summary.channels.remove(&introduction.peer);
+            self.meet(introduction.clone());
         }
     }
 

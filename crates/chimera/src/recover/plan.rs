@@ -151,9 +151,12 @@ impl Plan {
             }
             let witnesses = names([set], |validator| witnesses.contains(validator));
             println!("  Witnesses, whose disks are intact and who must sign: {witnesses}.");
-            for (to, next) in &repair.sent {
-                let to =
-                    network.partitions().find(|partition| partition == to).map_or("?", |to| network.partition_name(to));
+            let name_of = |to| if network.partitions().contains(&to) { network.partition_name(to) } else { "?" };
+            for introduction in &repair.open {
+                println!("  It opens a channel to {}, which it lacks.", name_of(introduction.peer()));
+            }
+            for &(to, next) in &repair.sent {
+                let to = name_of(to);
                 println!("  Its channel to {to} goes on at transfer {next}, and drops what it had not delivered.");
             }
             if !repair.strike.is_empty() {

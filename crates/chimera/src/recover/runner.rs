@@ -97,6 +97,14 @@ impl Runner {
         Ok(own)
     }
 
+    /// They stand in for those of an added partition that has not been told them yet.
+    pub fn operators_on_base_chain(&self, ledger: LedgerId) -> Result<Vec<Identity>> {
+        self.patiently(self.network.base_chain(ledger), move |replica: &mut Replica, _: &Canvasser| {
+            let block = replica.anchor(ledger).map_or(replica.decided(ledger).1, |anchor| anchor.block);
+            replica.app().operators(ledger, block).ok_or("the last block's state is gone".into())
+        })
+    }
+
     /// Runs `task` on a partition's thread.
     pub fn on<T: Send + 'static>(
         &self,

@@ -58,12 +58,13 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     ensure!(!own.is_empty(), "this key is in none of the validator sets that must sign");
     let approvals = own.keys().map(|&&partition| file.approved(partition)).collect::<Result<Vec<_>>>()?;
     runner.canvass(&Vec::from_iter(own.keys().copied().copied()))?;
-    let mut headers = Vec::new();
+    let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
     for ((&&partition, &part), approved) in own.iter().zip(approvals) {
         if part.anchor.next_set.is_none() {
             ensure_next_set_is_due(&runner, part)?;
         }
         let Part { set, anchor, witnesses, .. } = part.clone();
+        let is_known_to_base = base_operators.contains(&approved.operator);
         headers.push(runner.patiently(partition, move |replica: &mut Replica, _: &Canvasser| {
             if *replica.sets().latest(ledger) != set {
                 return Err("the plan's validator set is not the present one".into());
@@ -73,7 +74,8 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
             }
             let header = replica.build_recovery(ledger, &anchor, approved.entry())?;
             // A handover that was proposed before the loss has no entry whose execution would check this.
-            let is_approved = replica.app_mut().is_approved(&approved);
+            let knows_operator = replica.app().operators(ledger, anchor.block).is_some_and(|keys| !keys.is_empty());
+            let is_approved = replica.app_mut().is_approved(&approved) && (knows_operator || is_known_to_base);
             is_approved.then_some(header).ok_or("the ledger's operator has not signed this plan".into())
         })?);
     }

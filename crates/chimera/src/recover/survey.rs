@@ -21,6 +21,7 @@ struct Finding {
     /// No ledger has a witness in every quorum, so committed blocks may be lost.
     is_doubtful: bool,
     census: Census,
+    operators: Vec<Identity>,
 }
 
 type Findings = BTreeMap<PartitionId, Finding>;
@@ -61,10 +62,13 @@ fn examine(
     let members = set.validators.iter().map(|validator| validator.card.identity);
     let witnesses = members.clone().filter(is_witness).collect();
     let unheard = members.filter(|validator| is_lost(validator).is_none()).collect();
-    let census = replica.app_mut().census(ledger, anchor.block).ok_or("the last block's state is gone")?;
+    let sets = replica.sets().clone();
+    let census = replica.app_mut().census(ledger, anchor.block, &sets);
+    let (census, operators) =
+        census.zip(replica.app().operators(ledger, anchor.block)).ok_or("the last block's state is gone")?;
     let next_set = anchor.next_set.clone().unwrap_or_else(|| renewed(&set));
     let part = Part { set, next_set, anchor, witnesses, repair: Repair::default() };
-    Ok(Some(Finding { part, unheard, is_doubtful, census }))
+    Ok(Some(Finding { part, unheard, is_doubtful, census, operators }))
 }
 
 /// The partitions in which a change of validators must be finished by a plan of its own, before any can be repaired.
@@ -108,7 +112,7 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = reconcile(&sides, base, &doubtful);
+    let mut audit = reconcile(network, &sides, base, &doubtful);
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
         ensure!(
@@ -129,7 +133,12 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
         let without = without.to_vec();
         let task = move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without);
         match runner.patiently(partition, task)? {
-            Some(finding) => _ = findings.insert(partition, finding),
+            Some(mut finding) => {
+                if finding.operators.is_empty() {
+                    finding.operators = runner.operators_on_base_chain(ledger)?;
+                }
+                findings.insert(partition, finding);
+            }
             None => unseen.push(partition),
         }
     }
@@ -143,7 +152,7 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
     ensure!(!out.exists() && !list.exists(), "{} or its list of units exists already", out.display());
     let runner = Runner::start(config)?;
     let network = runner.network.clone();
-    let ledger = network.ledger_named(name).with_context(|| format!("the genesis has no ledger {name:?}"))?;
+    let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
     let (base, (mut findings, unseen, base_sets)) = (network.base_chain(ledger), survey(runner, ledger, without)?);
     let members: Vec<_> = findings.values().flat_map(|finding| &finding.part.set.validators).collect();
     if let Some(other) = without.iter().find(|other| members.iter().all(|member| member.card.name != **other)) {
@@ -168,7 +177,7 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;
     }
-    let operators = findings.get(&base).or(findings.values().next()).map(|finding| finding.census.operators.clone());
+    let operators = findings.get(&base).or(findings.values().next()).map(|finding| finding.operators.clone());
     let (parts, audit) = match is_preliminary {
         true => {
             (findings.into_iter().map(|(partition, finding)| (partition, finding.part)).collect(), Audit::default())

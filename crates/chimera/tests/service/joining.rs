@@ -4,14 +4,21 @@ use serde_json::Value;
 
 use crate::site::*;
 
-fn approve_by_all(site: &Site, file: &str, ledgers: &[&str], flags: &str) {
+pub fn approve_by_all(site: &Site, file: &str, ledgers: &[&str], flags: &str) {
     for ledger in ledgers {
         site.run(ledger, &format!("directory approve {file} --ledger {ledger}{flags}")).ok();
     }
 }
 
-fn install(site: &Site, files: &str) -> crate::common::Ran {
+pub fn install(site: &Site, files: &str) -> crate::common::Ran {
     site.local(&format!("directory install {files} --genesis genesis.json"))
+}
+
+impl Site {
+    pub fn give_the_gateway_ferrys_key(&self) {
+        let (config, keys) = (self.read("gateway.gateway.toml"), "[operator_keys]\nferry = 'ferry.operator.key'");
+        self.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
+    }
 }
 
 #[test]
@@ -49,11 +56,7 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     assert!(!site.path("directory.json").exists());
 
     approve_by_all(&site, "copy.json", &["rail"], " --replace");
-    let config = site.read("gateway.gateway.toml");
-    site.write(
-        "gateway.gateway.toml",
-        config.replace("[operator_keys]", "[operator_keys]\nferry = 'ferry.operator.key'"),
-    );
+    site.give_the_gateway_ferrys_key();
     install(&site, "ferry.json copy.json").ok();
     site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
     site.local("validator init --config f.validator.toml").ok();

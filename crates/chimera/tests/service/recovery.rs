@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::common::*;
+use crate::joining::{approve_by_all, install};
 use crate::site::*;
 
 const PLAN: &str = "recover plan --config a.validator.toml --ledger hotel";
@@ -62,9 +63,13 @@ impl Site {
 
     /// Plans on the first of `signers`, and carries that through. Returns the plan in words.
     fn recover(&mut self, plan: &str, signers: &[&str]) -> String {
-        let words = format!("recover plan --config {}.validator.toml --ledger hotel --out {plan}", signers[0]);
+        self.recover_ledger("hotel", plan, signers)
+    }
+
+    fn recover_ledger(&mut self, ledger: &str, plan: &str, signers: &[&str]) -> String {
+        let words = format!("recover plan --config {}.validator.toml --ledger {ledger} --out {plan}", signers[0]);
         let shown = self.without(signers[0], &words).ok().out;
-        self.approve(plan, "hotel").ok();
+        self.approve(plan, ledger).ok();
         signers.iter().for_each(|name| drop(self.sign(name, plan).ok()));
         self.finish(plan, signers).ok();
         shown
@@ -273,6 +278,64 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
     site.start("b");
     site.await_unready("b", "has blocks that a recovery has dropped");
     assert!(site.run("hotel", "status").ok().out.contains("hotel has no quorum"));
+}
+
+#[test]
+fn ledgers_recover_on_a_network_that_has_grown_since_their_backups() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.back_up("a");
+    site.local("keygen operator ferry").ok();
+    ["f", "g"].iter().for_each(|name| site.configure_validator(name, "ferry"));
+    let cards = ["f", "g", "ferry.operator", "../keys/marketplace.account"].map(|of| format!("--cards {of}.card.json"));
+    site.run("account", &format!("ledger add ferry f=1 g=1 {}", cards.join(" "))).ok();
+    approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
+    site.give_the_gateway_ferrys_key();
+    install(&site, "ferry.proposal.json").ok();
+    site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
+    for name in ["f", "g"] {
+        site.local(&format!("validator init --config {name}.validator.toml")).ok();
+        site.start(name);
+    }
+    let approve = |site: &Site, partition: &str| {
+        site.run("account", &format!("partition add {partition}")).ok();
+        approve_by_all(site, &format!("{partition}.proposal.json"), &["ferry", "hotel", "rail"], "");
+    };
+    let add = |site: &Site, partition: &str| {
+        install(site, &format!("{partition}.proposal.json")).ok();
+        site.await_log(GATEWAY, partition);
+    };
+    site.await_ready("f");
+    approve(&site, "ferry+hotel");
+    add(&site, "ferry+hotel");
+    site.write("ferry.csv", "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel");
+    site.run("ferry", "stock import ferry.csv").ok();
+    site.run("hotel", "move --ledger hotel room --count 5 --from hotel+rail --to ferry+hotel").ok();
+    site.run("account", "book --key crossing ferry:deck hotel:room").ok();
+
+    // The newcomer loses half of its disks.
+    site.kill("g");
+    site.replace_disk("g", None);
+    let plan = site.recover_ledger("ferry", "ferry.plan", &["f", "g"]);
+    assert_eq!(plan.matches("no decided block is lost").count(), 2, "{plan}");
+    site.run("account", "book ferry:deck hotel:room").ok();
+
+    // The hotel forgets every addition, the last of which has never heard from it.
+    approve(&site, "ferry+hotel+rail");
+    site.kill("a");
+    add(&site, "ferry+hotel+rail");
+    site.kill(GATEWAY);
+    site.replace_disk("a", Some("a.backup"));
+    site.recover("hotel.plan", &["a"]);
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("crossing", "ferry+hotel"), "booked");
+    site.run("account", "book ferry:deck hotel:room").ok();
+    site.run("hotel", "move --ledger hotel room --count 2 --from ferry+hotel --to ferry+hotel+rail").ok();
+    site.run("hotel", "move --ledger hotel room --count 1 --from ferry+hotel+rail --to hotel").ok();
+    site.run("hotel", "move --ledger hotel room --count 1 --from hotel --to ferry+hotel").ok();
+    assert_eq!([site.free("room", "ferry+hotel"), site.free("room", "ferry+hotel+rail")], [json!([3]), json!([4])]);
+    approve(&site, "ferry+rail");
 }
 
 #[test]

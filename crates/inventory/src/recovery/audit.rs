@@ -8,16 +8,18 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use chimera_ops::{Lot, Units};
-use chimera_types::{Hash, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
+use chimera_types::{Hash, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet};
 
 use super::Repair;
 use crate::Inventory;
 use crate::channel::{Channel, Item};
+use crate::opening::Introduction;
 
 /// One side's state at one block.
 pub struct Census {
     pub set: Arc<ValidatorSet>,
-    pub operators: Vec<Identity>,
+    introduction: Introduction,
+    approved: Option<(PartitionId, Hash)>,
     channels: BTreeMap<PartitionId, Channel>,
     pools: BTreeMap<String, Holding>,
 }
@@ -45,11 +47,15 @@ impl Census {
     pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
         self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
     }
+
+    fn open_channel(&self, peer: PartitionId) -> Option<&Channel> {
+        self.channels.get(&peer).filter(|channel| channel.is_open)
+    }
 }
 
 impl Inventory {
-    /// The block must have been executed, and not pruned.
-    pub fn census(&mut self, ledger: LedgerId, block: Hash) -> Option<Census> {
+    /// The block must have been executed, and not pruned. `sets` are this partition's.
+    pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
         let slot = self.slot(ledger)?;
         let track = &mut self.sides[slot];
         let census = track.seek(block).then(|| {
@@ -62,7 +68,8 @@ impl Inventory {
             };
             Census {
                 set: side.summary.set.clone(),
-                operators: side.summary.authority.operators.clone(),
+                introduction: Introduction::of(sets),
+                approved: side.summary.v2.approved,
                 channels: side.summary.channels.clone(),
                 pools: side.pools.numbers().map(holding).collect(),
             }
@@ -90,9 +97,20 @@ fn lot(pool: &str, units: Units) -> Option<Lot> {
 }
 
 /// `doubtful` are the partitions in which a lost block may have sold anything that is free.
-pub fn reconcile(sides: &BTreeMap<PartitionId, Census>, base: PartitionId, doubtful: &BTreeSet<PartitionId>) -> Audit {
+pub fn reconcile(
+    network: &Network,
+    sides: &BTreeMap<PartitionId, Census>,
+    base: PartitionId,
+    doubtful: &BTreeSet<PartitionId>,
+) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
     let mut audit = Audit { repairs: sides.keys().map(repair).collect(), ..Audit::default() };
+    let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
+    // A later approval awaits those of other ledgers.
+    let is_forgotten = |last: &(PartitionId, Hash)| {
+        sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
+    };
+    audit.repair(base).approved = last.filter(is_forgotten);
     let mut transits = audit.join_channels(sides, doubtful);
     let names: BTreeSet<_> =
         sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
@@ -108,7 +126,14 @@ impl Audit {
         self.repairs.entry(partition).or_default()
     }
 
-    /// Makes both ends of each channel agree. What can't be delivered, or may have been sold on arrival, is dropped.
+    fn renumber(&mut self, from: PartitionId, to: PartitionId, next: u64) {
+        if next > 0 {
+            self.repair(from).sent.push((to, next));
+            self.repair(to).received.push((from, next));
+        }
+    }
+
+    /// Makes both ends of each channel open and agree. What can't be delivered, or may have been sold on arrival, is dropped.
     fn join_channels(
         &mut self,
         sides: &BTreeMap<PartitionId, Census>,
@@ -116,15 +141,20 @@ impl Audit {
     ) -> BTreeMap<String, Transit> {
         let mut transits = BTreeMap::<String, Transit>::new();
         for (&from, side) in sides {
-            for (&to, channel) in &side.channels {
-                // A closed channel may lead nowhere, and an open one to an end that is yet to open.
-                let Some(peer) = sides.get(&to) else { continue };
-                let (sent, received) = (channel.head.sent, peer.channels.get(&from).map_or(0, |end| end.head.received));
+            for (&to, peer) in sides.iter().filter(|(to, _)| **to != from) {
+                let received = peer.open_channel(from).map_or(0, |end| end.head.received);
+                let Some(channel) = side.open_channel(to) else {
+                    self.repair(from).open.push(peer.introduction.clone());
+                    // A greeting may still be on its way, so its number isn't used again.
+                    let greetings = side.channels.get(&to).map_or(0, |closed| closed.head.sent);
+                    self.renumber(from, to, greetings.max(received));
+                    continue;
+                };
+                let sent = channel.head.sent;
                 let is_whole = (channel.acknowledged()..=sent).contains(&received);
                 let is_kept = is_whole && (received == sent || !doubtful.contains(&to));
                 if !is_kept {
-                    self.repair(from).sent.push((to, sent.max(received)));
-                    self.repair(to).received.push((from, sent.max(received)));
+                    self.renumber(from, to, sent.max(received));
                 }
                 for transfer in channel.outbox.iter().skip(received.saturating_sub(channel.acknowledged()) as usize) {
                     let mut rest = &transfer.bytes[..];

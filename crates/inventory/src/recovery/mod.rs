@@ -12,6 +12,7 @@ use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId
 pub use self::audit::{Audit, Census, reconcile};
 use crate::Inventory;
 use crate::channel::Item;
+use crate::opening::Introduction;
 use crate::pools::Change;
 use crate::side::Side;
 
@@ -34,6 +35,10 @@ pub struct Repair {
     pub retire: Vec<String>,
     /// Pools with a unit that two partitions have booked. They take no more bookings.
     pub withhold: Vec<String>,
+    /// The partitions to which the side has no open channel, since it or they were added too recently.
+    pub open: Vec<Introduction>,
+    /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
+    pub approved: Option<(PartitionId, Hash)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +75,15 @@ impl Approved {
 }
 
 impl Inventory {
+    /// The keys of the ledger's operator as of a block, which must have been executed, and not pruned.
+    pub fn operators(&self, ledger: LedgerId, block: Hash) -> Option<Vec<Identity>> {
+        Some(self.side(ledger)?.mark(&block)?.summary.authority.operators.clone())
+    }
+
     /// Whether the ledger's operator, as of the recovery's parent, has signed it.
+    ///
+    /// An added partition knows no operator until it has heard from the base chain. It takes any key's signature, and the
+    /// validators, whose quorum must sign too, look that key up on the base chain.
     pub fn is_approved(&mut self, approved: &Approved) -> bool {
         let Some(track) = self.slot(approved.recovery.ledger).map(|slot| &mut self.sides[slot]) else { return false };
         let is_approved = track.seek(approved.recovery.parent) && track.state.accepts(&self.network, approved);
@@ -81,7 +94,8 @@ impl Inventory {
 
 impl Side {
     fn accepts(&self, network: &Network, Approved { recovery, operator, signature }: &Approved) -> bool {
-        self.summary.authority.operators.contains(operator)
+        let operators = &self.summary.authority.operators;
+        (operators.contains(operator) || (operators.is_empty() && self.partition != self.base))
             && network.scheme().signed(operator, &recovery.digest(network), signature)
     }
 
@@ -102,6 +116,7 @@ impl Side {
         }
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
+        repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
         for Lot { pool, units } in &repair.strike {
             if let Some(pool) = self.pools.find(&PoolDigest::of(pool)) {
@@ -123,6 +138,7 @@ impl Side {
             self.withdraw_all((draft.partition != base).then_some(base));
         }
         if draft.partition == base {
+            self.summary.v2.approved = repair.approved.or(self.summary.v2.approved);
             // The transfers that told the other partitions may have been dropped, and so may those in which a pool first left.
             self.summary.v2.private_pools = Default::default();
             self.restart_caps();
