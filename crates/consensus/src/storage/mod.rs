@@ -7,6 +7,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_types::{Application, Block, Disk, Hash, Header, Height, LedgerId, Position, Views};
@@ -160,6 +161,8 @@ impl<D: Disk> Storage<D> {
             return self.snapshots.offer().unwrap_or(Message::Blocks { blocks, quorums, settled_to: 0 });
         } else if above < tree.root().height() {
             return self.archive.read_above(above, &mut self.disk);
+        } else if let Some(top) = block.and_then(|block| self.stranded.find(&block)) {
+            return Message::Blocks { blocks: self.read_stranded(top, above), quorums, settled_to: 0 };
         }
         let nodes = block.map_or_else(Vec::new, |block| tree.ancestry([block], above));
         for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
@@ -173,6 +176,22 @@ impl<D: Disk> Storage<D> {
             }
         }
         Message::Blocks { blocks, quorums, settled_to: 0 }
+    }
+
+    /// A block that this replica can't execute, and its like ancestors `above` a height. These may be the last copies.
+    fn read_stranded(&mut self, top: (Height, Position), above: Height) -> Vec<Arc<Block>> {
+        let (mut frontier, mut blocks, mut bytes) = (BTreeSet::from([top]), Vec::new(), 0);
+        while let Some((_, position)) = frontier.pop_last().filter(|&(height, _)| height > above)
+            && blocks.len() < FETCH_BLOCKS_MAX
+            && bytes < FETCH_BYTES_MAX
+        {
+            if let Some(Record::Block(block)) = Record::read(&mut self.disk, position) {
+                frontier.extend(block.header.draft.links.iter().filter_map(|link| self.stranded.find(&link.parent)));
+                bytes += block.size();
+                blocks.push(block);
+            }
+        }
+        blocks
     }
 
     pub fn headers_below(&mut self, tree: &Tree, ledger: LedgerId, top: (Hash, Height)) -> Vec<Header> {

@@ -45,6 +45,11 @@ impl Stranded {
         }
     }
 
+    /// A stranded block's height, and where it is.
+    pub fn find(&self, block: &Hash) -> Option<(Height, Position)> {
+        self.blocks.get(block).map(|logged| (logged.height, logged.position))
+    }
+
     /// Keeps a record for when its block has been executed. Returns whether the block is stranded.
     pub fn attach(&mut self, block: &Hash, position: Position) -> bool {
         self.blocks.get_mut(block).map(|logged| logged.sequels.push(position)).is_some()

@@ -163,6 +163,22 @@ fn validators_that_each_lack_another_piece_repair_each_other() {
 }
 
 #[test]
+fn a_validator_serves_the_blocks_that_it_cannot_execute() {
+    let mut cluster = four();
+    load_up_to(&mut cluster, 250);
+    let height = cluster.replica(GATEWAY).status().committed;
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    (1..4).for_each(|index| cluster.disks[index].lose_records(block_at(230)));
+    // The only copy of that block lies above a snapshot that its holder can't restore.
+    cluster.disks[0].lose_piece(&Hash::of_bulk(&[0]));
+    cluster.losing = Some(|from, message| from == 0 && matches!(message, Message::FetchPiece(_)));
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(0).status().committed, 0);
+    assert!((1..4).all(|index| cluster.replica(index).status().committed >= height));
+}
+
+#[test]
 fn a_lost_block_is_given_up_once_a_snapshot_above_it_is_certified() {
     let mut cluster = four();
     load_up_to(&mut cluster, 300);
