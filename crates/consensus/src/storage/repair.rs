@@ -89,6 +89,7 @@ impl<D: Disk> Storage<D> {
     fn replace_records(&mut self, chain: &mut Chain, gap: &Range<Position>) {
         self.stranded.lose(gap);
         self.archive.lose(gap, self.snapshots.certified_height());
+        self.archive.patchy_to().into_iter().for_each(|top| self.find_holes(top));
         let root = chain.tree().root().hash;
         let hit = chain.tree().nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
         let mut hit: Vec<_> = hit.map(|node| (node.height(), node.hash)).collect();

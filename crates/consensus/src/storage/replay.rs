@@ -38,7 +38,8 @@ impl<D: Disk> Storage<D> {
         if heights.is_empty() {
             return;
         }
-        self.archive = Archive::patchy_above(self.snapshots.certified_height());
+        let top = (tree.root().height(), tree.root().hash);
+        self.archive = Archive::patchy(self.snapshots.certified_height(), top);
         for &(position, _) in &survey.chain {
             match Record::read(&mut self.disk, position) {
                 Some(Record::Block(block)) if heights.contains(&block.header.draft.height) => {
@@ -52,7 +53,7 @@ impl<D: Disk> Storage<D> {
                 _ => {}
             }
         }
-        self.find_holes((tree.root().height(), tree.root().hash));
+        self.find_holes(top);
     }
 
     /// The next record that had to wait for a block, and no longer does.

@@ -34,7 +34,8 @@ pub(crate) struct Archive {
     /// Who was last asked for those, and when to ask again.
     asked: Option<Identity>,
     ask_at: Duration,
-    patchy: bool,
+    /// Up to this block, the log's blocks were taken unexecuted. Nobody has noticed their holes, and some may be of forks.
+    patchy_to: Option<(Height, Hash)>,
 }
 
 impl Archive {
@@ -42,16 +43,19 @@ impl Archive {
         Archive { floor, ..Archive::default() }
     }
 
-    /// For blocks that were taken from the log unexecuted, so that nobody has noticed their holes.
-    pub fn patchy_above(floor: Height) -> Archive {
-        Archive { patchy: true, ..Archive::above(floor) }
+    pub fn patchy(floor: Height, top: (Height, Hash)) -> Archive {
+        Archive { patchy_to: Some(top), ..Archive::above(floor) }
+    }
+
+    pub fn patchy_to(&self) -> Option<(Height, Hash)> {
+        self.patchy_to
     }
 
     /// Follows a patchy archive down from `top` to the snapshot's block, `bottom`, and notes the first blocks that it lacks.
     pub fn find_holes(&mut self, top: (Height, Hash), bottom: Hash, disk: &mut impl Disk) {
-        let held = self.records.iter().filter(|_| self.patchy);
+        let held = self.records.iter().filter(|_| self.patchy_to.is_some());
         let held: BTreeMap<_, _> = held.filter_map(|record| Some((record.block?, record.position))).collect();
-        let mut frontier = BTreeSet::from_iter(self.patchy.then_some(top));
+        let mut frontier = BTreeSet::from_iter(self.patchy_to.and(Some(top)));
         while let Some((height, hash)) = frontier.pop_last().filter(|&(height, _)| height > self.floor) {
             match held.get(&hash).and_then(|&position| Record::read(disk, position)) {
                 Some(Record::Block(block)) => {
@@ -144,11 +148,14 @@ impl Archive {
     }
 
     /// Forgets the records in a gap. Blocks up to `certified` aren't worth fetching: peers can have the snapshot.
+    ///
+    /// Nobody may have a fork's blocks, so what a patchy stretch lacks is left to [`Archive::find_holes`].
     pub fn lose(&mut self, gap: &Range<Position>, certified: Height) {
         let taken = self.records.iter().filter(|record| gap.contains(&record.position));
         self.lost.extend(taken.filter_map(|record| Some((record.block?, record.height))));
         self.records.retain(|record| !gap.contains(&record.position));
         self.on_certified(certified);
+        self.lost.retain(|_, height| self.patchy_to.is_none_or(|(top, _)| *height > top));
     }
 
     pub fn on_certified(&mut self, certified: Height) {

@@ -1,5 +1,7 @@
 //! Old disks, damaged disks and wrong states.
 
+use std::sync::Arc;
+
 use chimera_consensus::{Message, Note, OpenError, Record, Repairs};
 use chimera_types::{Disk, Hash, Height, Kind};
 
@@ -165,10 +167,10 @@ fn validators_that_each_lack_another_piece_repair_each_other() {
 #[test]
 fn a_validator_serves_the_blocks_that_it_cannot_execute() {
     let mut cluster = four();
-    load_up_to(&mut cluster, 250);
+    load_up_to(&mut cluster, 450);
     let height = cluster.replica(GATEWAY).status().committed;
     (0..=GATEWAY).for_each(|index| cluster.kill(index));
-    (1..4).for_each(|index| cluster.disks[index].lose_records(block_at(230)));
+    (1..4).for_each(|index| cluster.disks[index].lose_records(block_at(430)));
     // The only copy of that block lies above a snapshot that its holder can't restore.
     cluster.disks[0].lose_piece(&Hash::of_bulk(&[0]));
     cluster.losing = Some(|from, message| from == 0 && matches!(message, Message::FetchPiece(_)));
@@ -206,6 +208,21 @@ fn holes_below_a_snapshot_that_has_no_quorum_are_filled() {
     cluster.run(5_000);
     assert!(lost.into_iter().all(|height| !cluster.disks[0].find(block_at(height)).is_empty()));
     assert_eq!(cluster.replica(0).repairs(), Repairs::default());
+}
+
+#[test]
+fn a_lost_block_of_a_fork_below_such_a_snapshot_is_not_asked_for() {
+    let mut cluster = with_only_an_uncertified_snapshot(200);
+    let disk = &mut cluster.disks[0];
+    let position = disk.find(block_at(250))[0];
+    let Some(Record::Block(mut fork)) = Record::read(disk, position) else { panic!("it was just found") };
+    Arc::make_mut(&mut fork).header.draft.time_ms += 1;
+    Record::Block(fork).append_to(disk);
+    cluster.start(0);
+    cluster.run(2_000);
+    cluster.disks[0].lose_records(block_at(250));
+    cluster.run(5_000);
+    assert_eq!((cluster.disks[0].find(block_at(250)).len(), cluster.replica(0).repairs()), (1, Repairs::default()));
 }
 
 #[test]
