@@ -145,6 +145,14 @@ didn't count yet, for want of the headers below a handover (seed 10064295). The 
 
 Reading the quota for those showed a hole that no seed had. A faulty leader of a restricted ledger could put one pending move on each block of an abandoned chain, and
 each copy was charged until a snapshot, which a solo ledger never gets. Past the quota no move home could be ordered. Such a ballot now has one chain.
+A validator that couldn't restore its snapshot served none of the blocks above it, although its log had the last copies (seed 8628073). Blocks that a replica can't execute
+are now served by their hashes.
+
+Below a snapshot without a quorum, a start archives every logged block unexecuted, those of forks too. When damage then took such a fork's block, the replica asked for it for
+ever (seed 10063867). What that stretch lacks is now found by following the chain down from the snapshot.
+
+A gateway that started afresh always drew the same block to fetch first. It lay on a Byzantine ledger's fork, whose validators didn't know of a key's admission and left out its
+parts, so the gateway started afresh 181 times (seed 10058327). The draws now depend on the start's nonce.
 
 ### Reaching the rare paths
 

@@ -40,7 +40,7 @@ impl Executor {
         }
         let decisions: Vec<_> = cx.ledgers().iter().map(|&l| Some(around.chain.decision(l)?.statement.block)).collect();
         let holes = around.storage.stranded().holes().map(|(_, hash)| hash).collect();
-        let Aim { block, by_anchors } = around.fetcher.aim(&wanted, &decisions, &holes);
+        let Aim { block, by_anchors } = around.fetcher.aim(cx, &wanted, &decisions, &holes);
         let target = if by_anchors { self.anchors.lowest_before(around, block) } else { block };
         let (target, tree) = (self.anchors.shorten_the_way(around, &self.orphans, target), around.chain.tree());
         let executed = self.sides.values().filter_map(|side| tree.get(&side.latest)).map(Node::height).min();

@@ -148,7 +148,16 @@ impl Fetcher {
     ///
     /// Half of the draws go to the `holes` in its own log, the lower the more. When every log has holes, a peer can serve
     /// only those below its own.
-    pub fn aim(&mut self, wanted: &[(Height, Hash)], decisions: &[Option<Hash>], holes: &BTreeSet<Hash>) -> Aim {
+    ///
+    /// The draws differ at each start. A follower that starts afresh would otherwise go the same way again, to validators
+    /// who leave out its parts.
+    pub fn aim(
+        &mut self,
+        cx: &Context,
+        wanted: &[(Height, Hash)],
+        decisions: &[Option<Hash>],
+        holes: &BTreeSet<Hash>,
+    ) -> Aim {
         if let Some(peer) = self.asked {
             self.pass_over(peer);
             (self.helper, self.hint, self.cursor, self.from_root) = (None, None, 0, true);
@@ -158,7 +167,8 @@ impl Fetcher {
         if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
             return Aim { block, by_anchors: false };
         }
-        let [side, any, kind, detour, mends, rung, ..] = Hash::of("chimera/1/fetch", &self.turn).0.map(usize::from);
+        let [side, any, kind, detour, mends, rung, ..] =
+            Hash::of("chimera/1/fetch", &(cx.config.nonce, self.turn)).0.map(usize::from);
         let decided = decisions[side % decisions.len()].filter(|block| kind % 4 > 0 && is_wanted(block));
         let mut own = wanted.iter().map(|(_, hash)| *hash).filter(|hash| mends % 2 == 0 && holes.contains(hash));
         let block = own
@@ -229,7 +239,7 @@ mod tests {
     /// Asks for a block at height 1,000, and returns whom, and above which height.
     fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
-        let target = fetcher.aim(&[(1_000, block)], &[None], &BTreeSet::new()).block;
+        let target = fetcher.aim(cx, &[(1_000, block)], &[None], &BTreeSet::new()).block;
         let question =
             Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders: Vec::new() };
         fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
@@ -243,7 +253,8 @@ mod tests {
     fn the_lowest_of_many_holes_is_drawn_often_and_no_wanted_block_never() {
         let wanted: Vec<_> = (1..=20).map(|height| (Height::from(height), Hash([height; 32]))).collect();
         let (mut fetcher, holes) = (Fetcher::default(), wanted[..19].iter().map(|(_, hash)| *hash).collect());
-        let aims: Vec<_> = (0..2_000).map(|_| fetcher.aim(&wanted, &[Some(wanted[19].1)], &holes).block).collect();
+        let cx = context(0);
+        let aims: Vec<_> = (0..2_000).map(|_| fetcher.aim(&cx, &wanted, &[Some(wanted[19].1)], &holes).block).collect();
         let counts: Vec<_> = wanted.iter().map(|(_, hash)| aims.iter().filter(|aim| *aim == hash).count()).collect();
         assert!(counts[0] > 400 && counts[19] > 600 && !counts.contains(&0), "{counts:?}");
     }
@@ -268,7 +279,7 @@ mod tests {
         let (cx, mut fetcher, block) = (context(0), Fetcher::default(), Hash([1; 32]));
         fetcher.hint(peer(5));
         for expected in [5, 2, 1] {
-            let target = fetcher.aim(&[(9, block)], &[None], &BTreeSet::new()).block;
+            let target = fetcher.aim(&cx, &[(9, block)], &[None], &BTreeSet::new()).block;
             let feeders = vec![peer(2), peer(1)];
             let question = Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
@@ -309,6 +320,17 @@ mod tests {
         };
         let sources: BTreeSet<_> = (0..64).map(first_source).collect();
         assert_eq!(sources.len(), context(0).sets().latest(0).validators.len() - 1);
+    }
+
+    #[test]
+    fn nor_does_it_keep_to_one_ledgers_chain() {
+        let wanted = [(9, Hash([1; 32])), (70, Hash([2; 32]))];
+        let first_aim = |start: u64| {
+            let mut cx = context(0);
+            cx.config.nonce = Hash::of("nonce", &start);
+            Fetcher::default().aim(&cx, &wanted, &wanted.map(|(_, block)| Some(block)), &BTreeSet::new()).block
+        };
+        assert_eq!((0..16).map(first_aim).collect::<BTreeSet<_>>().len(), 2);
     }
 
     #[test]
