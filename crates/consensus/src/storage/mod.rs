@@ -195,7 +195,7 @@ impl<D: Disk> Storage<D> {
     }
 
     pub fn headers_below(&mut self, tree: &Tree, ledger: LedgerId, top: (Hash, Height)) -> Vec<Header> {
-        self.archive.headers_below(tree, &mut self.disk, ledger, top)
+        self.archive.headers_below((tree, &self.stranded), &mut self.disk, ledger, top)
     }
 
     /// A piece, or else the newest snapshot, since the asker's may be too old.

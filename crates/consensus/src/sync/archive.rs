@@ -8,6 +8,7 @@ use chimera_types::{Disk, Hash, Header, Height, Identity, LedgerId, Position};
 
 use super::ancestry::HEADERS_PER_MESSAGE_MAX;
 use crate::safety::tree::Tree;
+use crate::wal::Stranded;
 use crate::{Message, Record};
 
 /// Bounds on one answer to a fetch. The last height is always sent whole.
@@ -126,7 +127,7 @@ impl Archive {
     /// The headers of a block that is no higher than `height` and of those before it on one ledger's chain, highest first.
     pub fn headers_below(
         &self,
-        tree: &Tree,
+        (tree, stranded): (&Tree, &Stranded),
         disk: &mut impl Disk,
         ledger: LedgerId,
         (mut block, height): (Hash, Height),
@@ -135,11 +136,12 @@ impl Archive {
         let mut records = self.records.range(..self.first_above(height)).rev();
         while headers.len() < HEADERS_PER_MESSAGE_MAX && bytes < 4 * FETCH_BYTES_MAX {
             let recent = tree.get(&block).filter(|node| node.height() > 0).map(|node| node.block.clone());
-            let archived = || match Record::read(disk, records.find(|record| record.block == Some(block))?.position)? {
+            let mut settled = || records.find(|record| record.block == Some(block)).map(|record| record.position);
+            let logged = || match Record::read(disk, stranded.find(&block).map(|(_, at)| at).or_else(&mut settled)?)? {
                 Record::Block(read) => Some(read).inspect(|read| bytes += read.size()),
                 _ => None,
             };
-            let Some(found) = recent.or_else(archived) else { break };
+            let Some(found) = recent.or_else(logged) else { break };
             let Some(link) = found.header.draft.link(ledger) else { break };
             block = link.parent;
             headers.push(found.header.clone());

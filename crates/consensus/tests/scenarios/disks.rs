@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Note, OpenError, Record, Repairs};
+use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs};
 use chimera_types::{Disk, Hash, Height, Kind};
 
-use crate::cluster::{A, Cluster, GATEWAY, set};
+use crate::cluster::{A, Cluster, GATEWAY, secret, set};
 use crate::fakes::{Command, Flaw, MemoryDisk, Records};
 use crate::is_ready;
 
@@ -178,6 +178,11 @@ fn a_validator_serves_the_blocks_that_it_cannot_execute() {
     cluster.run(10_000);
     assert_eq!(cluster.replica(0).status().committed, 0);
     assert!((1..4).all(|index| cluster.replica(index).status().committed >= height));
+    let question = Message::FetchHeaders { ledger: A, block: cluster.decided[&(A, 440)], height: 440 };
+    let now = cluster.clock();
+    cluster.replica(0).receive(secret(1).identity(), question, now);
+    let has_headers = |output: &Output| matches!(output, Output::Send { message: Message::Headers(_, headers), .. } if headers.len() >= 40);
+    assert!(cluster.replica(0).outputs().iter().any(has_headers));
 }
 
 #[test]
