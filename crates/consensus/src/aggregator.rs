@@ -8,20 +8,19 @@ use chimera_types::{
     Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Mac, Quorum, Sets, Share, Signers, Statement, Vote,
 };
 
-use crate::durations::{TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX};
+use crate::durations::{
+    PARTIAL_DELAY, SNAPSHOT_TALLY_LIFETIME, TALLY_LIFETIME, TALLY_SWEEP_INTERVAL, TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX,
+};
 use crate::safety::certs::{Authenticated, Signed, Verified};
 
 /// How many statements one voter may be the first to bring.
 const OPENED_PER_VOTER_MAX: usize = 512;
-/// How long one ledger's 2a quorum waits for the others', so that in good times there is one quorum to verify.
-const PARTIAL_DELAY: Duration = Duration::from_millis(150);
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 fn lifetime(kind: Kind) -> Duration {
     match kind {
         Kind::Timeout => TIMEOUT_LIFETIME,
-        Kind::OneB | Kind::TwoA => Duration::from_secs(60),
-        Kind::Snapshot => Duration::from_secs(600),
+        Kind::OneB | Kind::TwoA => TALLY_LIFETIME,
+        Kind::Snapshot => SNAPSHOT_TALLY_LIFETIME,
     }
 }
 
@@ -203,7 +202,7 @@ impl Aggregator {
 
     /// Forgets old shares, and votes on blocks below their ballot's `floor`.
     pub fn sweep(&mut self, floor: impl Fn(&Ballot) -> Height, now: Duration) {
-        if now < self.swept_at + SWEEP_INTERVAL {
+        if now < self.swept_at + TALLY_SWEEP_INTERVAL {
             return;
         }
         self.swept_at = now;
@@ -312,7 +311,7 @@ mod tests {
             add(&mut aggregator, &statement(Kind::TwoA, height), 9, 9);
         }
         assert_eq!(aggregator.open.len(), OPENED_PER_VOTER_MAX);
-        aggregator.sweep(|_| Height::MAX, SWEEP_INTERVAL);
+        aggregator.sweep(|_| Height::MAX, TALLY_SWEEP_INTERVAL);
         add(&mut aggregator, &statement(Kind::OneB, 0), 0, 0);
         assert_eq!(aggregator.open.len(), 1);
     }

@@ -1,5 +1,7 @@
-//! How long the failure detector, the overlay, the proposer and the pacemaker wait, in one table. The test below has the
-//! order that they need. Waits that follow [`crate::Timing::timeout`] are given as multiples of it.
+//! Every wait of a replica, in one table. The test below has the order that they need.
+//!
+//! What an operator can set is in [`crate::Timing`], and waits that follow its `timeout` are multiples of it. Estimates of
+//! what a byte or a unit of work costs aren't waits, and stand where they are used.
 
 use std::time::Duration;
 
@@ -136,6 +138,101 @@ pub const CROWDED_BY: [Duration; 2] = [ms(7), ms(20)];
 pub const BAN_MIN: Duration = ms(20_000);
 pub const BAN_MAX: Duration = ms(3_600_000);
 
+// Votes and quorums.
+
+/// How long one ledger's 2a quorum waits for the others', so that in good times there is one quorum to verify.
+pub const PARTIAL_DELAY: Duration = ms(150);
+/// How long the votes on a block, and on a snapshot, are kept without a quorum.
+pub const TALLY_LIFETIME: Duration = ms(60_000);
+pub const SNAPSHOT_TALLY_LIFETIME: Duration = ms(600_000);
+/// Between the sweeps that drop old tallies.
+pub const TALLY_SWEEP_INTERVAL: Duration = ms(250);
+/// How long each false signature counts against its sender. A correct aggregator passes on a false sum for each block
+/// in flight, until it has found the voter at fault.
+pub const FALSEHOOD_PENALTY: Duration = ms(200);
+/// Before a replica asks for the other ledgers' decisions, which usually follow sooner.
+pub const VERDICT_QUESTION_DELAY: Duration = ms(100);
+/// Between its questions, and how long each is kept until it can be answered.
+pub const VERDICT_QUESTION_INTERVAL: Duration = ms(500);
+pub const VERDICT_QUESTION_LIFETIME: Duration = ms(1_200);
+/// Between repeats of the vote on a snapshot that isn't certified.
+pub const SNAPSHOT_VOTE_INTERVAL: Duration = ms(2_000);
+/// Between the weighings of what a partner has made a replica hold, each of which walks the whole tree.
+pub const WEIGHING_INTERVAL: Duration = ms(2_000);
+/// How long the latest votes may lie before other records. Damage to those would look as if it had taken later votes.
+pub const VOTES_BURIED_MAX: Duration = ms(1_000);
+
+// The mempool.
+
+/// How long a leader keeps a peer's entry. The sender offers it again if it still matters.
+pub const QUEUED_ENTRY_LIFETIME: Duration = ms(5_000);
+/// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
+pub const CARRY_DELAY: Duration = ms(400);
+/// The least and the most time over which the others then take their turns.
+pub const CARRY_SPREAD: Duration = ms(2_000);
+pub const CARRY_SPREAD_MAX: Duration = ms(30_000);
+/// The throttle's rate falls while polkas take this much longer than the quickest.
+pub const THROTTLED_FROM: Duration = ms(20);
+/// How long an account counts as active after one of its batches was ordered.
+pub const ACCOUNT_ACTIVE_FOR: Duration = ms(2_000);
+/// A flow may save up its rate for this long, which covers the time between blocks.
+pub const THROTTLE_SAVINGS: Duration = ms(40);
+
+// Statuses, followers and reads.
+
+/// The least time between the statuses that one peer is sent unasked.
+pub const PROMPT_INTERVAL: Duration = ms(200);
+/// Between renewals of a subscription, and how long a follower's lasts.
+pub const RENEWAL_INTERVAL: Duration = ms(500);
+pub const FOLLOWER_LEASE: Duration = ms(3_000);
+/// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
+pub const READER_LEASE: Duration = ms(750);
+/// A proposal is relayed before it is executed. One that isn't executed by then is left for the follower to fetch.
+pub const EXTRACT_WAIT_MAX: Duration = ms(1_000);
+/// How long a follower takes no proposals from a validator that has sent a false or incomplete extract.
+pub const EXTRACT_DISTRUST: Duration = ms(30_000);
+/// How often a read's round also asks those who have stopped answering.
+pub const RECALL_INTERVAL: Duration = ms(2_000);
+/// How long after its round trip an answer is overdue.
+pub const ANSWER_LATE_BY: Duration = ms(100);
+/// How long after the last read a replica still asks.
+pub const READER_ACTIVE_FOR: Duration = ms(10_000);
+/// How long after the last read a validator still follows decisions closely.
+pub const READER_RECENT_FOR: Duration = ms(500);
+
+// Catching up and rejoining.
+
+/// Proposals that are still asked for this long after they were sent again are taken for lost.
+pub const RESENT_LOST_AFTER: Duration = ms(2_000);
+/// Before a missing block is fetched, since a quorum often overtakes its block by a moment.
+pub const FETCH_GRACE: Duration = ms(10);
+/// The same while proposals are coming. The next few are probably queued, and fetching them would lengthen the queue.
+pub const FEED_PATIENCE: Duration = ms(150);
+/// How long a peer has to answer a fetch.
+pub const FETCH_TIMEOUT: Duration = ms(750);
+/// The pause after an answer that didn't help.
+pub const FETCH_RETRY_DELAY: Duration = ms(50);
+/// How long a relay keeps a question for a block that it is still fetching itself.
+pub const PARKED_FOR: Duration = ms(300);
+/// How long a peer has to send headers.
+pub const HEADERS_TIMEOUT: Duration = ms(500);
+/// How long a peer has to supply a lost block.
+pub const REPAIR_TIMEOUT: Duration = ms(750);
+/// How long a peer has to send a snapshot's piece.
+pub const PIECE_TIMEOUT: Duration = ms(1_000);
+/// A refusal carries a whole list of pieces, so asking for one that nobody has must not spin.
+pub const PIECE_REFUSAL_PAUSE: Duration = ms(100);
+/// With no piece for this long, peers have probably moved on to a newer snapshot.
+pub const DOWNLOAD_STALL: Duration = ms(4_000);
+/// How long a peer has to offer its snapshot to a replica that has diverged.
+pub const OFFER_TIMEOUT: Duration = ms(500);
+/// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
+pub const REJOIN_PATIENCE: Duration = ms(3_000);
+/// How long unheard members get. The only witness may be the farthest, and a connection to it may lose two packets.
+pub const WITNESS_WAIT: Duration = ms(4_000);
+/// Between a restarted validator's questions to its witnesses.
+pub const WITNESS_QUERY_INTERVAL: Duration = ms(500);
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -170,6 +267,28 @@ mod tests {
             ),
             (&CROWDED_BY, "an average can reach the threshold"),
             (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
+            (&[RENEWAL_INTERVAL, READER_LEASE, FOLLOWER_LEASE / 2], "a subscription is renewed before it lapses"),
+            (&[2 * VERDICT_QUESTION_INTERVAL, VERDICT_QUESTION_LIFETIME], "a question outlasts one lost repeat"),
+            (&[FETCH_GRACE, FEED_PATIENCE, FETCH_TIMEOUT], "a block on its way is awaited before a fetch could fail"),
+            (&[PARKED_FOR + ms(300), FETCH_TIMEOUT], "a parked question is answered before its asker gives up"),
+            (
+                &[PIECE_REFUSAL_PAUSE, 2 * PIECE_TIMEOUT, DOWNLOAD_STALL],
+                "several peers are asked before a download ends",
+            ),
+            (
+                &[2 * WITNESS_QUERY_INTERVAL, REJOIN_PATIENCE, WITNESS_WAIT],
+                "a witness is asked again before it is left out",
+            ),
+            (&[2 * SNAPSHOT_VOTE_INTERVAL, SNAPSHOT_TALLY_LIFETIME], "repeated votes on a snapshot add up"),
+            (
+                &[TALLY_SWEEP_INTERVAL, TIMEOUT_LIFETIME, TALLY_LIFETIME],
+                "a timeout vote is dropped about when it lapses",
+            ),
+            (&[CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX], "the leader carries an entry before anybody else does"),
+            (
+                &[READER_RECENT_FOR, RECALL_INTERVAL, READER_ACTIVE_FOR],
+                "a read still asks when the silent are recalled",
+            ),
         ];
         for (durations, reason) in ascending {
             assert!(durations.is_sorted_by(|shorter, longer| shorter < longer), "{reason}: {durations:?}");

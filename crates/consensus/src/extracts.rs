@@ -6,15 +6,12 @@ use std::time::Duration;
 
 use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Identity, Views};
 
+use crate::durations::{EXTRACT_DISTRUST, EXTRACT_WAIT_MAX};
 use crate::safety::tree::Tree;
 use crate::sync::{FETCH_BYTES_MAX, Snapshots};
 use crate::{Message, Proposal};
 
-/// A proposal is relayed before it is executed. One that isn't executed by then is left for the follower to fetch.
-const WAIT_MAX: Duration = Duration::from_secs(1);
 const WAITING_MAX: usize = 1_024;
-/// How long a follower takes no proposals from a validator that has sent a false or incomplete extract.
-const DISTRUST: Duration = Duration::from_secs(30);
 
 /// Followers that have shown the same keys, and so are sent the same.
 pub(crate) type Audience = (Vec<Identity>, Vec<Identity>);
@@ -100,7 +97,7 @@ impl Extracts {
                     audience.clone(),
                     proposal.clone(),
                     proposal.block.header.hash(),
-                    now + WAIT_MAX,
+                    now + EXTRACT_WAIT_MAX,
                 ));
                 None
             }
@@ -128,7 +125,7 @@ impl Extracts {
 
     pub fn distrust(&mut self, validator: Identity, now: Duration) {
         self.distrusted.retain(|_, until| now < *until);
-        self.distrusted.insert(validator, now + DISTRUST);
+        self.distrusted.insert(validator, now + EXTRACT_DISTRUST);
     }
 
     pub fn distrusts(&self, validator: &Identity, now: Duration) -> bool {

@@ -8,16 +8,13 @@ use std::time::Duration;
 use chimera_types::{Application, Hash, Identity, Network, Party, Signature};
 
 use crate::context::Context;
-use crate::durations::DORMANT_PROBE_INTERVAL;
+use crate::durations::{DORMANT_PROBE_INTERVAL, FOLLOWER_LEASE, READER_LEASE};
 use crate::mempool::Payer;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
 const KEYS_PER_FOLLOWER_MAX: usize = 32;
 /// Validators don't count, since their number is bounded.
 const SUBSCRIBERS_MAX: usize = 1_024;
-const LEASE: Duration = Duration::from_secs(3);
-/// A validator pays a pairing for each decision that it is sent, so it stops following soon after its last read.
-const READER_LEASE: Duration = Duration::from_millis(750);
 
 struct Subscription {
     party: Option<Party>,
@@ -105,7 +102,7 @@ impl Followers {
                 self.unsubscribe(&peers[0]);
             }
         }
-        let lease = if party.is_none() && !to_proposals { READER_LEASE } else { LEASE };
+        let lease = if party.is_none() && !to_proposals { READER_LEASE } else { FOLLOWER_LEASE };
         let lease = lease + DORMANT_PROBE_INTERVAL * u32::from(dormant);
         self.subscriptions.insert(peer, Subscription { party, until: cx.now.monotonic + lease, to_proposals });
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use chimera_types::Identity;
 
 use crate::context::Context;
+use crate::durations::FALSEHOOD_PENALTY;
 
 /// A correct aggregator passes on a false sum for each block in flight, until it has found the voter at fault.
 const FALSEHOODS_MAX: u32 = 64;
-const FALSEHOOD_PENALTY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Penalties {

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Ballot, Block, Draft, Entry, Footprint, Hash, Height, LedgerId, Quorum};
 
 use crate::context::Context;
+use crate::durations::{SNAPSHOT_VOTE_INTERVAL, WEIGHING_INTERVAL};
 use crate::outbox::Outbox;
 use crate::safety::tree::{Node, Tree};
 use crate::{Note, Output};
@@ -30,9 +31,6 @@ const LOG_LONG: u64 = 64;
 const LOG_SPARING_LEADER: u64 = 104;
 const LOG_SPARING_VOTER: u64 = 112;
 const LOG_MAX: u64 = 128;
-const SNAPSHOT_VOTE_INTERVAL: Duration = Duration::from_secs(2);
-/// Weighing walks the whole tree.
-const WEIGHING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Whose word made a replica keep something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

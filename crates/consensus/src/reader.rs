@@ -7,24 +7,18 @@ use chimera_types::{Entry, Hash, Height, Identity, LedgerId};
 
 use crate::acceptor::{Chains, Mark};
 use crate::context::Context;
+use crate::durations::{ANSWER_LATE_BY, READER_ACTIVE_FOR, READER_RECENT_FOR, RECALL_INTERVAL};
 use crate::facts::Facts;
 use crate::outbox::Outbox;
 use crate::safety::read_index::{self, ReadIndex};
 use crate::{Message, Output};
 
-/// How often those who have stopped answering are asked as well.
-const RECALL_INTERVAL: Duration = Duration::from_secs(2);
 /// Timeouts between rounds that go to every validator. In an outage each reader would otherwise keep asking them all.
 const WIDEN_TIMEOUTS: u32 = 4;
 const INTERVALS_BETWEEN_ROUNDS_MAX: u32 = 2;
 /// Rounds were half of all messages, and each wakes the voters that bundles wait for. More of them in the network's longest
 /// round trip would shorten a read by little.
 const ROUNDS_PER_TRIP_MAX: u32 = 5;
-const ANSWER_LATE_BY: Duration = Duration::from_millis(100);
-/// How long after the last read a replica still asks.
-const ACTIVE_FOR: Duration = Duration::from_secs(10);
-/// How long after the last read a validator still follows decisions closely.
-const RECENT_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Reader {
@@ -47,11 +41,11 @@ impl Reader {
     }
 
     pub fn is_active(&self, cx: &Context) -> bool {
-        self.begun_at.is_some_and(|at| cx.now.monotonic < at + ACTIVE_FOR)
+        self.begun_at.is_some_and(|at| cx.now.monotonic < at + READER_ACTIVE_FOR)
     }
 
     pub fn is_recent(&self, cx: &Context) -> bool {
-        self.begun_at.is_some_and(|at| cx.now.monotonic < at + RECENT_FOR)
+        self.begun_at.is_some_and(|at| cx.now.monotonic < at + READER_RECENT_FOR)
     }
 
     pub fn is_fresh(&self, id: u64, ledger: LedgerId) -> bool {
@@ -114,7 +108,7 @@ impl Reader {
                 }
             }
         }
-        self.index.sweep(cx, ACTIVE_FOR);
+        self.index.sweep(cx, READER_ACTIVE_FOR);
     }
 
     /// The fewest validators that make a quorum soonest, with some to spare. Now and then all of a ledger's are asked,

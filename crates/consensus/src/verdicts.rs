@@ -12,12 +12,9 @@ use chimera_types::{Draft, Height, Identity, LedgerId, Quorum};
 
 use crate::Message;
 use crate::context::Context;
+use crate::durations::{VERDICT_QUESTION_DELAY, VERDICT_QUESTION_INTERVAL, VERDICT_QUESTION_LIFETIME};
 use crate::outbox::Outbox;
 
-/// The other ledgers' decisions usually follow sooner than this.
-const FIRST_QUESTION: Duration = Duration::from_millis(100);
-const QUESTION_INTERVAL: Duration = Duration::from_millis(500);
-const QUESTION_LIFETIME: Duration = Duration::from_millis(1_200);
 /// The leaders of this many of each ledger's next solo rounds collect. Those of a ledger that isn't dark are up.
 const COLLECTING_ROUNDS: u32 = 2;
 
@@ -45,7 +42,7 @@ impl Verdicts {
 
     pub fn on_question(&mut self, cx: &Context, from: Identity, ledger: LedgerId, above: Height) {
         if cx.ledgers().contains(&ledger) {
-            self.questions.insert((ledger, from), (above, cx.now.monotonic + QUESTION_LIFETIME));
+            self.questions.insert((ledger, from), (above, cx.now.monotonic + VERDICT_QUESTION_LIFETIME));
         }
     }
 
@@ -72,11 +69,11 @@ impl Verdicts {
         }
         let height = |known: &Known| known.decision.map_or(0, |quorum| quorum.statement.height).max(known.decided);
         let mut missing = ledgers.clone().filter(|known| height(known) < self.highest).peekable();
-        self.ask_at = missing.peek().map(|_| self.ask_at.unwrap_or(now + FIRST_QUESTION));
+        self.ask_at = missing.peek().map(|_| self.ask_at.unwrap_or(now + VERDICT_QUESTION_DELAY));
         if self.ask_at.is_none_or(|at| now < at) {
             return;
         }
-        self.ask_at = Some(now + QUESTION_INTERVAL);
+        self.ask_at = Some(now + VERDICT_QUESTION_INTERVAL);
         let mut to: Vec<_> = ledgers.flat_map(|known| collectors(cx, known.ledger, known.view)).collect();
         if to.contains(&cx.me) {
             to.extend(cx.members.everyone().members());

@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use chimera_types::{Disk, Position};
 
+use crate::durations::VOTES_BURIED_MAX;
+
 pub use self::record::Record;
 pub(crate) use self::stranded::Stranded;
 pub use self::survey::OpenError;
 pub(crate) use self::survey::Survey;
-
-/// How long the latest votes may lie before other records. Damage to those would look as if it had taken later votes.
-const VOTES_BURIED_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Wal {

@@ -11,14 +11,13 @@ use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX
 
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
-use crate::durations::{DORMANT_PROBE_INTERVAL, PROBE_INTERVAL};
+use crate::durations::{DORMANT_PROBE_INTERVAL, PROBE_INTERVAL, PROMPT_INTERVAL};
 use crate::facts::{Facts, distinct, highest_quorums};
 use crate::outbox::Outbox;
 use crate::{Message, SideStatus, Status};
 
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
 const SECOND_OPINION_TURNS: usize = 4;
-const PROMPT_INTERVAL: Duration = Duration::from_millis(200);
 /// Each ledger may be in another term, whose certificate has a quorum of every ledger. A snapshot adds one quorum,
 /// and overlap assurance two.
 const QUORUMS_PER_STATUS_MAX: usize = LEDGERS_PER_PARTITION_MAX * (LEDGERS_PER_PARTITION_MAX + 2) + 3;

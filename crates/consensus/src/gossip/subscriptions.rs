@@ -7,12 +7,10 @@ use std::time::Duration;
 use chimera_types::Identity;
 
 use crate::Message;
-use crate::durations::DORMANT_PROBE_INTERVAL;
+use crate::durations::{DORMANT_PROBE_INTERVAL, RENEWAL_INTERVAL};
 use crate::extracts::Extracts;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
-
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {

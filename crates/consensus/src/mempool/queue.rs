@@ -11,14 +11,14 @@ use chimera_types::{Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, H
 use super::throttle::Throttle;
 use super::{Payer, Usage, cost_of};
 
+use crate::durations::QUEUED_ENTRY_LIFETIME;
+
 /// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
 pub(super) const BLOCK_WORK_AIM: u64 = 60_000;
 /// Where blocks are far apart, the aim is this much for each millisecond between them, up to the second figure. Otherwise
 /// a slower pace, which is meant to leave more time for bookings, would cap their rate.
 const WORK_PER_MS: u64 = 1_200;
 const SLOW_BLOCK_WORK_AIM: u64 = 150_000;
-/// The sender offers an entry again if it still matters.
-const LIFETIME: Duration = Duration::from_secs(5);
 
 /// A block takes no further entry beyond either.
 #[derive(Clone, Copy)]
@@ -182,7 +182,7 @@ impl Queue {
     /// Drops what is too old, and what these ledgers may no longer order.
     pub fn sweep(&mut self, now: Duration, essential_only: &[LedgerId]) {
         self.throttle.sweep(now);
-        let old = self.entries.values().take_while(|queued| now >= queued.born_at + LIFETIME);
+        let old = self.entries.values().take_while(|queued| now >= queued.born_at + QUEUED_ENTRY_LIFETIME);
         let is_barred = |a: Admission| !a.essential && a.owner.is_some_and(|owner| essential_only.contains(&owner));
         let barred =
             self.entries.values().take_while(|_| !essential_only.is_empty()).filter(|q| is_barred(q.admission));
@@ -313,7 +313,7 @@ mod tests {
             queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO).hashes,
             [4, 0, 1, 2].map(|index| hashes[index])
         );
-        queue.sweep(LIFETIME, &[]);
+        queue.sweep(QUEUED_ENTRY_LIFETIME, &[]);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
     }
 

@@ -12,18 +12,13 @@ use chimera_types::{Hash, Party};
 use super::Payer;
 use super::queue::Flow;
 use crate::WINDOW;
+use crate::durations::{ACCOUNT_ACTIVE_FOR, THROTTLE_SAVINGS, THROTTLED_FROM};
 
 /// The least and the most work a second. The floor is some 25,000 ordinary bookings.
 const RATE_MIN: u64 = 300_000;
 const RATE_MAX: u64 = 10_000_000;
-/// The rate grows by its own size in this many milliseconds, and falls four times as fast while polkas take this much
-/// longer than the quickest.
+/// The rate grows by its own size in this many milliseconds, and falls four times as fast while polkas are late.
 const GROWTH_MS: u64 = 2_000;
-const LATE_BY: Duration = Duration::from_millis(20);
-/// How long an account counts as active after one of its batches was ordered.
-const ACTIVE_FOR: Duration = Duration::from_secs(2);
-/// A flow may save up its rate for this long, which covers the time between blocks.
-const SAVINGS: Duration = Duration::from_millis(40);
 /// On a real network this many bytes delay a block as much as a unit of work.
 const BYTES_PER_WORK: u64 = 8;
 
@@ -57,8 +52,8 @@ impl Throttle {
         if self.active.len() > 1 {
             let cost = work.max(bytes as u64 / BYTES_PER_WORK);
             let paid_at = self.paid_at.entry(flow).or_default();
-            *paid_at =
-                now.saturating_sub(SAVINGS).max(*paid_at) + Duration::from_secs(cost) / (RATE_MIN + self.extra) as u32;
+            *paid_at = now.saturating_sub(THROTTLE_SAVINGS).max(*paid_at)
+                + Duration::from_secs(cost) / (RATE_MIN + self.extra) as u32;
         }
     }
 
@@ -80,16 +75,16 @@ impl Throttle {
     fn adjust(&mut self, lateness: Duration, now: Duration) {
         let elapsed_ms = (now - std::mem::replace(&mut self.adjusted_at, now)).as_millis().min(100) as u64;
         let rate = RATE_MIN + self.extra;
-        if lateness > LATE_BY {
+        if lateness > THROTTLED_FROM {
             self.extra = self.extra.saturating_sub(4 * rate * elapsed_ms / GROWTH_MS);
-        } else if self.paid_at.values().any(|&at| at + SAVINGS > now) {
+        } else if self.paid_at.values().any(|&at| at + THROTTLE_SAVINGS > now) {
             self.extra = (self.extra + rate * elapsed_ms / GROWTH_MS).min(RATE_MAX - RATE_MIN);
         }
     }
 
     pub fn sweep(&mut self, now: Duration) {
-        self.active.retain(|_, at| now < *at + ACTIVE_FOR);
-        self.paid_at.retain(|_, at| now < *at + SAVINGS);
+        self.active.retain(|_, at| now < *at + ACCOUNT_ACTIVE_FOR);
+        self.paid_at.retain(|_, at| now < *at + THROTTLE_SAVINGS);
         if self.active.len() < 2 {
             self.extra = 0;
         }

@@ -7,13 +7,10 @@ use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party};
 use super::Payer;
 use super::queue::BLOCK_WORK_AIM;
 use crate::context::Context;
+use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX};
 
-/// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.
-const CARRY_DELAY: Duration = Duration::from_millis(400);
-const CARRY_SPREAD: Duration = Duration::from_secs(2);
 /// The turns are further apart if all validators' copies of an entry would otherwise come faster than this.
 const COPIED_BYTES_PER_MS: usize = 2_000;
-const CARRY_SPREAD_MAX: Duration = Duration::from_secs(30);
 /// An author that gets this much ordered within a timeout isn't being ignored.
 const SHARE_WORK: u64 = BLOCK_WORK_AIM / 4;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chimera_types::{Height, Identity};
 
-use crate::durations::{DIRECT_FEED_MAX, DIRECT_FEED_MIN, PROPOSAL_LIFETIME};
+use crate::durations::{DIRECT_FEED_MAX, DIRECT_FEED_MIN, PROPOSAL_LIFETIME, RESENT_LOST_AFTER};
 use crate::outbox::Outbox;
 use crate::{Message, Proposal, WINDOW};
 
@@ -17,8 +17,6 @@ const PROPOSALS_MAX: Height = WINDOW / 2 + 8;
 const BYTES_PER_MS: i64 = 1_000;
 const COPIES_EARNED: i64 = 2;
 const BUDGET_MAX: i64 = 6 << 20;
-/// Proposals that are still asked for this long after they were sent again are taken for lost.
-const RESENT_LOST_AFTER: Duration = Duration::from_secs(2);
 
 /// A replica that is sent each proposal directly.
 struct Feed {

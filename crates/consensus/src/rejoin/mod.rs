@@ -16,16 +16,11 @@ use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, State
 pub(crate) use self::rollback::{Claim, has_unlogged_vote};
 pub(crate) use self::steps::{Step, has_started, marker_to_offer, next_step};
 use crate::context::Context;
+use crate::durations::{REJOIN_PATIENCE, WITNESS_QUERY_INTERVAL, WITNESS_WAIT};
 use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::voter::Voter;
 use crate::{Note, Output, SideStatus, Standing};
-
-/// How long a ledger must have made no progress before a validator with an intact log stops waiting for it.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// How long unheard members get. The only witness may be the farthest, and a connection to it may lose two packets.
-const WITNESS_WAIT: Duration = Duration::from_secs(4);
-const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the members of one set have said. It says nothing about a later set.
 #[derive(Default)]
@@ -128,14 +123,14 @@ impl Rejoin {
         self.since.get_or_insert(now);
         let due = now >= self.query_at;
         if due {
-            self.query_at = now + QUERY_INTERVAL;
+            self.query_at = now + WITNESS_QUERY_INTERVAL;
         }
         due
     }
 
     /// Whether witnesses have yet to answer the first query.
     fn is_early(&self, now: Duration) -> bool {
-        self.since.is_none_or(|since| now < since + QUERY_INTERVAL)
+        self.since.is_none_or(|since| now < since + WITNESS_QUERY_INTERVAL)
     }
 
     fn marker(&self, ledger: LedgerId) -> Entry {
@@ -193,7 +188,7 @@ impl Rejoin {
         let heard = own + weight(&|standing| standing.is_some_and(|standing| standing != Standing::Lost)) >= quorum;
         let waited = hearing.and_then(|hearing| hearing.asked_at).is_some_and(|at| now >= at + WITNESS_WAIT);
         let needed = weight(&|standing| standing.is_none_or(|standing| standing == Standing::Ready)) < quorum;
-        let stalled = self.since.is_some_and(|since| now >= since.max(progressed_at) + PATIENCE);
+        let stalled = self.since.is_some_and(|since| now >= since.max(progressed_at) + REJOIN_PATIENCE);
         heard && (waited || weight(&|standing| standing.is_none()) == 0) && (needed || stalled)
     }
 
@@ -231,7 +226,7 @@ mod tests {
         rejoin.on_witness(set.id, members[1], Standing::Starting);
         assert!(!rejoin.may_trust_log(&set, members[0], zero, 10 * WITNESS_WAIT), "two are no quorum");
         rejoin.on_witness(set.id, members[2], Standing::Starting);
-        assert!(!rejoin.may_trust_log(&set, members[0], zero, PATIENCE));
+        assert!(!rejoin.may_trust_log(&set, members[0], zero, REJOIN_PATIENCE));
         assert!(rejoin.may_trust_log(&set, members[0], zero, WITNESS_WAIT));
         rejoin.on_witness(set.id, members[3], Standing::Lost);
         assert!(rejoin.may_trust_log(&set, members[0], zero, zero));

@@ -2,9 +2,9 @@
 
 use chimera_types::{Entry, LedgerId};
 
-use super::PATIENCE;
 use crate::Standing;
 use crate::acceptor::Chains;
+use crate::durations::REJOIN_PATIENCE;
 use crate::facts::Facts;
 use crate::mempool::Mempool;
 use crate::reader::Reader;
@@ -58,7 +58,8 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
 pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId) -> Option<Entry> {
     let (rejoin, now) = (facts.rejoin, facts.cx.now.monotonic);
     // A leader that takes over after the marker may not know to pad, and is asked again.
-    let padding = rejoin.resume_at(ledger).is_some() && now < facts.pacemaker.progressed_at(ledger) + PATIENCE / 3;
+    let padding =
+        rejoin.resume_at(ledger).is_some() && now < facts.pacemaker.progressed_at(ledger) + REJOIN_PATIENCE / 3;
     let offered = rejoin.markers.get(&ledger).is_some_and(|marker| mempool.contains(marker));
     // When a whole set starts together, nobody needs a marker.
     let early = rejoin.standing(ledger) == Standing::Starting

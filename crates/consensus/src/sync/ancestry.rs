@@ -11,13 +11,13 @@ use chimera_types::{Hash, Header, Height, Identity, LedgerId, SetId};
 
 use crate::Message;
 use crate::context::Context;
+use crate::durations::HEADERS_TIMEOUT;
 use crate::outbox::Outbox;
 use crate::safety::tree::Tree;
 
 pub(crate) const HEADERS_PER_MESSAGE_MAX: usize = 2_048;
 /// More than the log of a correct ledger ever holds. A Byzantine one can make up a chain of any length.
 const TRACED_MAX: usize = 1 << 20;
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How far one ledger's chain has been followed down from a handover.
 #[derive(Default)]
@@ -89,7 +89,7 @@ impl Ancestry {
             let due = trace.wanted && trace.asked.is_none_or(|(_, until)| now >= until);
             if let Some((block, height)) = trace.next.filter(|_| due) {
                 let peer = trace.helper.take().unwrap_or_else(|| trace.next_peer(cx, ledger));
-                (trace.wanted, trace.asked) = (false, Some((peer, now + ANSWER_TIMEOUT)));
+                (trace.wanted, trace.asked) = (false, Some((peer, now + HEADERS_TIMEOUT)));
                 outbox.send([peer], Message::FetchHeaders { ledger, block, height });
             }
         }

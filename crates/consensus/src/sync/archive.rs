@@ -7,6 +7,7 @@ use std::time::Duration;
 use chimera_types::{Disk, Hash, Header, Height, Identity, LedgerId, Position};
 
 use super::ancestry::HEADERS_PER_MESSAGE_MAX;
+use crate::durations::REPAIR_TIMEOUT;
 use crate::safety::tree::Tree;
 use crate::wal::Stranded;
 use crate::{Message, Record};
@@ -14,8 +15,6 @@ use crate::{Message, Record};
 /// Bounds on one answer to a fetch. The last height is always sent whole.
 pub(crate) const FETCH_BYTES_MAX: usize = 2 << 20;
 pub(crate) const FETCH_BLOCKS_MAX: usize = 256;
-/// How long a peer has to supply a lost block.
-const REPAIR_TIMEOUT: Duration = Duration::from_millis(750);
 
 struct Archived {
     height: Height,

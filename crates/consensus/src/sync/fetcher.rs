@@ -9,18 +9,11 @@ use super::FETCH_BLOCKS_MAX;
 use super::sources::{Sources, recent_speaker};
 use crate::Message;
 use crate::context::Context;
-use crate::durations::MARGIN_MIN;
+use crate::durations::{FEED_PATIENCE, FETCH_GRACE, FETCH_RETRY_DELAY, FETCH_TIMEOUT, MARGIN_MIN};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 
-/// A quorum often overtakes its block by a moment.
-const GRACE: Duration = Duration::from_millis(10);
-/// While proposals are coming, the next few are probably queued, and fetching them would only lengthen the queue.
-const FEED_PATIENCE: Duration = Duration::from_millis(150);
 const FEED_LAG_MAX: Height = 16;
-const FETCH_TIMEOUT: Duration = Duration::from_millis(750);
-/// The pause after an answer that didn't help.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -129,7 +122,7 @@ impl Fetcher {
             self.give_up_on(&peer);
         }
         let awaits_feed = self.awaits_feed(cx, detector, wanted);
-        now >= *self.next_at.get_or_insert(now + GRACE + detector.ambient_delay()) && !awaits_feed
+        now >= *self.next_at.get_or_insert(now + FETCH_GRACE + detector.ambient_delay()) && !awaits_feed
     }
 
     /// Whether proposals will probably bring these blocks. A faulty leader can keep promising or repeating some, so a
@@ -222,7 +215,7 @@ impl Fetcher {
             self.sources.acquit(&from);
         } else {
             // Further answers that don't help must not put off asking another peer.
-            self.next_at = Some(self.next_at.map_or(now, |at| at.min(now + RETRY_DELAY)));
+            self.next_at = Some(self.next_at.map_or(now, |at| at.min(now + FETCH_RETRY_DELAY)));
         }
     }
 }

@@ -8,10 +8,8 @@ use std::time::Duration;
 use chimera_types::{Hash, Height, Identity};
 
 use crate::context::Context;
+use crate::durations::PARKED_FOR;
 use crate::safety::tree::Tree;
-
-/// More than the longest round trip, and less than the asker waits.
-const PARKED_FOR: Duration = Duration::from_millis(300);
 
 /// One for each validator: the height above which it wants blocks, the highest, and when it is answered in any case.
 #[derive(Default)]

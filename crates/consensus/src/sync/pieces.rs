@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Identity};
 
+use crate::durations::{PIECE_REFUSAL_PAUSE, PIECE_TIMEOUT};
+
 const IN_FLIGHT_MAX: usize = 8;
-const TIMEOUT: Duration = Duration::from_secs(1);
-/// A refusal carries a whole list of pieces, so asking for one that nobody has must not spin.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct WantedPieces {
@@ -60,7 +59,7 @@ impl WantedPieces {
     }
 
     pub fn note_asked(&mut self, hash: Hash, peer: Identity, now: Duration) {
-        self.asked.insert(hash, (peer, now + TIMEOUT));
+        self.asked.insert(hash, (peer, now + PIECE_TIMEOUT));
         self.last_asked = Some(hash);
     }
 
@@ -76,8 +75,8 @@ impl WantedPieces {
 
     /// A peer lacks a piece. It answers in order, so that is the one which it was asked for first.
     pub fn on_refusal(&mut self, from: &Identity, now: Duration) {
-        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && *until > now + REFUSAL_PAUSE);
-        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = now + REFUSAL_PAUSE);
+        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && *until > now + PIECE_REFUSAL_PAUSE);
+        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = now + PIECE_REFUSAL_PAUSE);
     }
 
     /// Takes back the questions that were in vain, and returns whom they went to.
@@ -97,11 +96,11 @@ mod tests {
         wanted.want_only(BTreeSet::new(), pieces.into_iter());
         wanted.note_asked(pieces[1], silent, Duration::ZERO);
         assert_eq!(wanted.straggler(&quick), None);
-        wanted.note_asked(pieces[0], silent, REFUSAL_PAUSE);
+        wanted.note_asked(pieces[0], silent, PIECE_REFUSAL_PAUSE);
         wanted.note_asked(pieces[2], quick, Duration::ZERO);
         for straggler in [Some(pieces[1]), Some(pieces[0]), None] {
             assert_eq!(wanted.straggler(&quick), straggler);
-            straggler.into_iter().for_each(|hash| wanted.note_asked(hash, quick, TIMEOUT));
+            straggler.into_iter().for_each(|hash| wanted.note_asked(hash, quick, PIECE_TIMEOUT));
         }
     }
 
@@ -120,6 +119,6 @@ mod tests {
         }
         let now = Duration::from_secs(2);
         wanted.on_refusal(&peer, now);
-        assert_eq!((wanted.expire(now), wanted.expire(now + REFUSAL_PAUSE)), (vec![], vec![peer]));
+        assert_eq!((wanted.expire(now), wanted.expire(now + PIECE_REFUSAL_PAUSE)), (vec![], vec![peer]));
     }
 }

@@ -7,12 +7,8 @@ use std::time::Duration;
 use chimera_types::{Aggregate, Hash, Height, Identity, Quorum, Signers, Statement};
 
 use crate::context::Context;
+use crate::durations::{DOWNLOAD_STALL, OFFER_TIMEOUT};
 use crate::{Manifest, Message, SnapshotJob};
-
-/// With no piece for this long, peers have probably moved on to a newer snapshot.
-const DOWNLOAD_STALL: Duration = Duration::from_secs(4);
-/// How long a peer has to offer its snapshot to a replica that has diverged.
-const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct Certified {
