@@ -15,7 +15,7 @@ use crate::operations::EXAMPLES;
 use crate::tape::Tape;
 
 const STEPS_MAX: usize = 48;
-/// Beside the seats: a validator that isn't running, and a stranger.
+/// Beside the seats: a validator that isn't running, and an unknown peer.
 const SENDERS: [u8; 6] = [0, 1, 3, 50, 4, 60];
 
 /// For each partition, the entries that run all the examples there. The first two bring its stock.

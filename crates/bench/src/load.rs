@@ -104,7 +104,7 @@ fn stock(session: &Session, pools: &Pools) -> Result<()> {
     let steps = stockings.iter().map(|(_, requests)| requests.len() as u64).sum();
     let bar = progress(format!("Stocking pools whose names start with {}/", pools.run()), steps);
     let stock_ledger = |ledger: &str, requests: Vec<_>| {
-        let stocked = session.run_errands(
+        let stocked = session.run_unmeasured(
             &Route::Operator(ledger.into()),
             "setup",
             requests.into_iter(),
@@ -121,7 +121,7 @@ fn stock(session: &Session, pools: &Pools) -> Result<()> {
 
 fn audit(session: &Session, pools: &Pools) -> Result<()> {
     let bar = progress("Reading every pool again, for the history".into(), pools.audit_length() as u64);
-    let audited = session.run_errands(&Route::Gateways, "audit", pools.audit(), AUDITS_IN_FLIGHT, &bar);
+    let audited = session.run_unmeasured(&Route::Gateways, "audit", pools.audit(), AUDITS_IN_FLIGHT, &bar);
     audited.context("the history lacks the closing reads of some pools")
 }
 

@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::routes::{Route, Routes, runtime};
 
 /// Setting up and auditing are not measured, and outlast a fault whatever patience the load has.
-const ERRAND_PATIENCE: Duration = Duration::from_secs(60);
+const UNMEASURED_PATIENCE: Duration = Duration::from_secs(60);
 /// How soon a waiting thread notices an interrupt.
 pub const STOP_CHECK_EVERY: Duration = Duration::from_millis(100);
 
@@ -84,12 +84,12 @@ impl Session {
         }
     }
 
-    pub fn errand_client(&self, route: &Route) -> Result<Client> {
-        Ok(Client::new(Config { patience: ERRAND_PATIENCE, ..self.routes.config(0, route)? })?)
+    pub fn unmeasured_client(&self, route: &Route) -> Result<Client> {
+        Ok(Client::new(Config { patience: UNMEASURED_PATIENCE, ..self.routes.config(0, route)? })?)
     }
 
     /// Sends operations that are no part of the load, `window` at a time. Each must succeed.
-    pub fn run_errands(
+    pub fn run_unmeasured(
         &self,
         route: &Route,
         tag: &str,
@@ -98,7 +98,7 @@ impl Session {
         progress: &ProgressBar,
     ) -> Result<()> {
         runtime()?.block_on(async {
-            let (mut stream, mut recorder) = (self.errand_client(route)?.stream(), self.recorder(0));
+            let (mut stream, mut recorder) = (self.unmeasured_client(route)?.stream(), self.recorder(0));
             let mut failure = None;
             loop {
                 if failure.is_some() || self.is_interrupted() {

@@ -195,9 +195,9 @@ fn generators_share_the_rate_and_differ() {
 fn other_ledgers_can_play_air_hotel_and_rail() {
     let flags = "moves --rate 2000 --seconds 3 --ledgers zoo,bus,inn";
     let Plan { pools, .. } = plan(flags, 1);
-    let errands = LEDGERS.into_iter().flat_map(|ledger| pools.stocking(ledger)).chain(pools.audit());
+    let unmeasured = LEDGERS.into_iter().flat_map(|ledger| pools.stocking(ledger)).chain(pools.audit());
     let mut names = HashSet::new();
-    for request in errands.chain(traffic(flags, 1).into_iter().map(|(_, _, request, _)| request)) {
+    for request in unmeasured.chain(traffic(flags, 1).into_iter().map(|(_, _, request, _)| request)) {
         let json = serde_json::to_value(&request).unwrap();
         let legs = json["legs"].as_array().into_iter().flatten().map(|leg| &leg["ledger"]);
         let fields = ["ledger", "partition", "from", "to"].map(|field| &json[field]);

@@ -23,7 +23,7 @@ const KEYS_PER_CARD: usize = 8;
 /// Of those that the receiver must verify on its partition's thread.
 pub(crate) const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
 const STEPS_PER_MESSAGE_MAX: usize = 64;
-/// A message takes no further handover once it has this size, since a stranger's frames must be small.
+/// A message takes no further handover once it has this size, since an unknown peer's frames must be small.
 const HANDOVER_BYTES_FULL: usize = 128 << 10;
 
 pub(crate) struct Membership {

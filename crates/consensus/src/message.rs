@@ -36,7 +36,7 @@ pub enum Message {
         account: Identity,
         signature: Signature,
     },
-    /// Tells a peer that it is a stranger here, so that it introduces itself again.
+    /// Tells a peer that it is unknown here, so that it introduces itself again.
     Unknown,
     /// Subscribes for a few seconds to timeout certificates and decisions, and to proposals if asked.
     Follow {

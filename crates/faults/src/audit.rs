@@ -28,7 +28,7 @@ pub async fn run(session: &Session, rng: &mut Rng) -> Vec<String> {
 }
 
 /// The same for a second account, which has only its writes and bookings.
-pub async fn run_for_guest(session: &Session, rng: &mut Rng) -> Vec<String> {
+pub async fn run_for_second_account(session: &Session, rng: &mut Rng) -> Vec<String> {
     take_steps(session, own_steps(session, rng), rng).await
 }
 

@@ -12,9 +12,9 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::background::BackgroundClients;
 use crate::cluster::{Cluster, Supervisor};
 use crate::drills::Drill;
-use crate::errands::Errands;
 use crate::faults::{Kind, Striker};
 use crate::rounds::Scene;
 use crate::session::Session;
@@ -184,9 +184,11 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     load::stock(&session, &mut rng.fork()).await?;
     println!("Stocked. Clients start {} stories a second.", args.rate);
     let (stop, stopped) = tokio::sync::watch::channel(());
-    let errands = match args.wide {
+    let background = match args.wide {
         // With their own generator, they leave the other choices of a seed as they are.
-        true => Some(Errands::start(&session, cluster, args.rate, Rng::with_seed(!args.seed), &stopped).await?),
+        true => {
+            Some(BackgroundClients::start(&session, cluster, args.rate, Rng::with_seed(!args.seed), &stopped).await?)
+        }
         false => None,
     };
     let clients = tokio::spawn(load::run(session.clone(), load::Story::tell, args.rate, rng.fork(), stopped));
@@ -206,8 +208,8 @@ async fn drive(args: &Args, session: Arc<Session>, cluster: Option<&Cluster>) ->
     drop(stop);
     println!("Resolving open operations, and reading everything back");
     summary.skipped_stories = clients.await?;
-    match errands {
-        Some(errands) => errands.audit(&mut summary, &mut rng).await?,
+    match background {
+        Some(background) => background.audit(&mut summary, &mut rng).await?,
         None => summary.failures.extend(audit::run(&session, &mut rng).await),
     }
     for gateway in &session.target().gateways {

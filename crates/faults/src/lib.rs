@@ -5,18 +5,18 @@
 //! The seed fixes the choices, but not the timing of real processes.
 
 mod audit;
+mod background;
 mod cluster;
 mod command;
 mod damage;
 mod drills;
-mod errands;
 mod faults;
 mod feeds;
-mod guest;
 mod keys;
 mod load;
 mod probes;
 mod rounds;
+mod second_account;
 mod session;
 mod summary;
 mod target;

@@ -1,4 +1,4 @@
-//! What a peer can cost. A *stranger* is a peer that the endpoint's owner has not marked as known.
+//! What a peer can cost. An *unknown peer* is one that the endpoint's owner has not marked as known.
 
 use std::time::Duration;
 
@@ -14,15 +14,15 @@ pub const FRAMES_PER_TURN_MAX: usize = 64;
 /// The most bytes that one poll reads from, or writes to, one socket.
 pub const BYTES_PER_TURN_MAX: usize = 512 << 10;
 
-/// Bounds a stranger's frames, and what may wait to be sent to it. A stranger may be a new validator that brings the
+/// Bounds an unknown peer's frames, and what may wait to be sent to it. It may be a new validator that brings the
 /// handovers which prove it, and each of those lists a whole set.
-pub const STRANGER_BYTES_MAX: usize = 1 << 20;
-/// The oldest stranger is dropped to make room for another.
-pub const STRANGERS_MAX: usize = 32;
-/// The least time between two frames of one stranger.
-pub const STRANGER_FRAME_GAP: Duration = Duration::from_millis(5);
-/// How long a stranger's large frame waits, unread, for the stranger to become known.
-pub const STRANGER_GRACE: Duration = Duration::from_secs(2);
+pub const UNKNOWN_PEER_BYTES_MAX: usize = 1 << 20;
+/// The oldest unknown peer is dropped to make room for another.
+pub const UNKNOWN_PEERS_MAX: usize = 32;
+/// The least time between two frames of one unknown peer.
+pub const UNKNOWN_PEER_FRAME_GAP: Duration = Duration::from_millis(5);
+/// How long an unknown peer's large frame waits, unread, for that peer to become known.
+pub const UNKNOWN_PEER_GRACE: Duration = Duration::from_secs(2);
 
 /// Accepted sockets that have not proved a key yet. The oldest is dropped to make room for another.
 pub const HANDSHAKES_MAX: usize = 256;
@@ -37,5 +37,5 @@ pub const IDLE_TIME_DEFAULT: Duration = Duration::from_secs(180);
 
 /// What a queued frame counts for besides its bytes, so that empty frames fill a queue too.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 64;
-/// One read. It is below [`STRANGER_BYTES_MAX`], so a frame's length is seen before too much of it is in memory.
+/// One read. It is below [`UNKNOWN_PEER_BYTES_MAX`], so a frame's length is seen before too much of it is in memory.
 pub(crate) const READ_BYTES: usize = 64 << 10;

@@ -12,7 +12,7 @@ use crate::conditions::Route;
 use crate::poller::Time;
 use crate::{
     BACKOFF_MAX, BACKOFF_MIN, Event, FRAME_OVERHEAD_BYTES, FRAMES_PER_TURN_MAX, HELD_BYTES_MAX, SEND_QUEUE_BYTES_MAX,
-    STRANGER_BYTES_MAX, STRANGER_FRAME_GAP, UNDELIVERED_BYTES_MAX,
+    UNDELIVERED_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX, UNKNOWN_PEER_FRAME_GAP,
 };
 
 /// Frames to one peer arrive in order within a lane.
@@ -75,7 +75,7 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub fn is_clogged(&self) -> bool {
-        self.outbox.bytes > if self.known { SEND_QUEUE_BYTES_MAX } else { STRANGER_BYTES_MAX }
+        self.outbox.bytes > if self.known { SEND_QUEUE_BYTES_MAX } else { UNKNOWN_PEER_BYTES_MAX }
     }
 
     pub fn has_room(&self) -> bool {
@@ -123,7 +123,7 @@ impl Peer {
     }
 
     fn next_delivery(&self) -> Option<Time> {
-        let earliest = if self.known { Time::ZERO } else { self.last_delivery + STRANGER_FRAME_GAP };
+        let earliest = if self.known { Time::ZERO } else { self.last_delivery + UNKNOWN_PEER_FRAME_GAP };
         self.inbox.front().map(|(due, _)| earliest.max(*due))
     }
 

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use chimera_types::{Hash, PartitionId};
 
 use crate::link::Record;
-use crate::{FRAME_BYTES_MAX, STRANGER_BYTES_MAX};
+use crate::{FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX};
 
 const MAGIC: &[u8; 8] = b"CHIMERA\x02";
 pub(crate) const PREAMBLE_BYTES: usize = 42;
@@ -119,8 +119,9 @@ impl Decoder {
                 return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
             }
             let (part, rest) = rest.split_at(rest.len().min(length - self.payload.len()));
-            // A claimed length alone earns no more memory than a stranger may have.
-            let room = if self.payload.len() + part.len() > STRANGER_BYTES_MAX { length } else { STRANGER_BYTES_MAX };
+            // A claimed length alone earns no more memory than an unknown peer may have.
+            let room =
+                if self.payload.len() + part.len() > UNKNOWN_PEER_BYTES_MAX { length } else { UNKNOWN_PEER_BYTES_MAX };
             self.payload.reserve_exact(room.min(length) - self.payload.len());
             self.payload.extend_from_slice(part);
             if self.payload.len() == length {

@@ -94,10 +94,10 @@ fn a_peer_that_dies_is_reported_and_its_successor_gets_datagrams_too() {
 }
 
 #[test]
-fn strangers_get_no_datagram_and_disturb_none() {
+fn unknown_peers_get_no_datagram_and_disturb_none() {
     let (_dir, _, mut a, mut b) = far_apart(20.0, 0.01);
     b.endpoint.forget(&a.identity);
-    deliver(&mut a, &mut b, "from a stranger");
+    deliver(&mut a, &mut b, "from an unknown peer");
     run_for([&mut a, &mut b], Duration::from_millis(500));
     assert!(a.endpoint.traffic().datagram_bytes_sent > 0 && b.endpoint.traffic().datagram_bytes_sent == 0);
 

@@ -36,11 +36,11 @@ fn a_process_that_only_dials_is_answered_and_may_use_a_host_name() {
 fn known_peers_state_their_versions_and_one_that_is_no_plain_text_is_refused() {
     let running = |number, version: &str| Host::with(Settings { version: version.into(), ..settings(number) }, true);
     let (mut a, mut b) = acquainted(Host::new(1), running(2, "7.1.0-rc.1"));
-    let (mut stranger, mut odd) = (running(3, "9.0.0"), running(4, "1\"} evil"));
-    stranger.know(&a);
+    let (mut unknown_peer, mut odd) = (running(3, "9.0.0"), running(4, "1\"} evil"));
+    unknown_peer.know(&a);
     odd.know(&a);
     deliver(&mut b, &mut a, "one");
-    deliver(&mut stranger, &mut a, "two");
+    deliver(&mut unknown_peer, &mut a, "two");
     odd.send(&a, "three");
     run_until([&mut a, &mut odd], |[a, odd]| odd.saw_down(a.identity));
     assert_eq!(a.endpoint.census().versions, [(b.identity, "7.1.0-rc.1".into())].into());

@@ -147,7 +147,7 @@ fn a_session_needs_the_private_key_and_the_right_partition() {
 fn oversized_frames_end_the_connection() {
     let mut host = Host::new(1);
     host.endpoint.know(secret(2).identity(), Vec::new());
-    for (key, length) in [(2, FRAME_BYTES_MAX + 1), (3, u32::MAX as usize), (4, STRANGER_BYTES_MAX + 1)] {
+    for (key, length) in [(2, FRAME_BYTES_MAX + 1), (3, u32::MAX as usize), (4, UNKNOWN_PEER_BYTES_MAX + 1)] {
         let mut raw = connect(&mut host, key);
         raw.write_all(&header(length)).unwrap();
         run_until([&mut host], |[host]| host.saw_down(secret(key).identity()) && is_closed(&raw.sock));
@@ -156,29 +156,31 @@ fn oversized_frames_end_the_connection() {
 }
 
 #[test]
-fn a_strangers_large_frame_arrives_only_once_it_is_known() {
-    let (mut stranger, mut host) = (Host::new(1), Host::new(2));
-    stranger.know(&host);
-    stranger.send(&host, "let me in");
-    stranger.send(&host, vec![1; STRANGER_BYTES_MAX + 1]);
-    run_until([&mut stranger, &mut host], |[_, host]| !host.events.is_empty());
-    run_for([&mut stranger, &mut host], Duration::from_millis(100));
+fn an_unknown_peers_large_frame_arrives_only_once_it_is_known() {
+    let (mut unknown_peer, mut host) = (Host::new(1), Host::new(2));
+    unknown_peer.know(&host);
+    unknown_peer.send(&host, "let me in");
+    unknown_peer.send(&host, vec![1; UNKNOWN_PEER_BYTES_MAX + 1]);
+    run_until([&mut unknown_peer, &mut host], |[_, host]| !host.events.is_empty());
+    run_for([&mut unknown_peer, &mut host], Duration::from_millis(100));
     assert_eq!(host.events.len(), 1);
-    host.endpoint.know(stranger.identity, Vec::new());
-    run_until([&mut stranger, &mut host], |[stranger, host]| host.frames_from(stranger.identity).len() == 2);
+    host.endpoint.know(unknown_peer.identity, Vec::new());
+    run_until([&mut unknown_peer, &mut host], |[unknown_peer, host]| {
+        host.frames_from(unknown_peer.identity).len() == 2
+    });
 }
 
 #[test]
 fn a_flood_gets_a_bounded_share_of_each_turn_and_is_pushed_back() {
     let mut host = Host::new(1);
-    let (member, stranger) = (secret(2).identity(), secret(3).identity());
+    let (member, unknown_peer) = (secret(2).identity(), secret(3).identity());
     host.endpoint.know(member, Vec::new());
     let mut floods = [connect(&mut host, 2), connect(&mut host, 3)];
     let (burst, start) = (frame(b"flood").repeat(2_000), Instant::now());
-    let (mut pushed_back, mut from_stranger) = ([false; 2], 0);
+    let (mut pushed_back, mut from_unknown_peer) = ([false; 2], 0);
     run_until([&mut host], |[host]| {
         assert!(host.frames_from(member).len() <= FRAMES_PER_TURN_MAX);
-        from_stranger += host.frames_from(stranger).len() as u32;
+        from_unknown_peer += host.frames_from(unknown_peer).len() as u32;
         host.events.clear();
         for (raw, pushed_back) in floods.iter_mut().zip(&mut pushed_back) {
             if !raw.conn.wants_write() {
@@ -188,7 +190,7 @@ fn a_flood_gets_a_bounded_share_of_each_turn_and_is_pushed_back() {
         }
         pushed_back == [true; 2]
     });
-    assert!(STRANGER_FRAME_GAP * from_stranger.saturating_sub(1) <= start.elapsed());
+    assert!(UNKNOWN_PEER_FRAME_GAP * from_unknown_peer.saturating_sub(1) <= start.elapsed());
     still_serves(&mut host);
 }
 
@@ -196,7 +198,7 @@ fn a_flood_gets_a_bounded_share_of_each_turn_and_is_pushed_back() {
 fn a_peer_that_never_reads_is_disconnected() {
     let mut host = Host::new(1);
     host.endpoint.know(secret(2).identity(), Vec::new());
-    for (key, limit) in [(2, SEND_QUEUE_BYTES_MAX), (3, STRANGER_BYTES_MAX)] {
+    for (key, limit) in [(2, SEND_QUEUE_BYTES_MAX), (3, UNKNOWN_PEER_BYTES_MAX)] {
         let (mut raw, deaf) = (connect(&mut host, key), secret(key).identity());
         raw.write_all(&frame(b"talk to me")).unwrap();
         run_until([&mut host], |[host]| !host.frames_from(deaf).is_empty());
@@ -213,12 +215,12 @@ fn a_peer_that_never_reads_is_disconnected() {
 }
 
 #[test]
-fn strangers_have_few_slots_and_cannot_push_out_a_known_peer() {
+fn unknown_peers_have_few_slots_and_cannot_push_out_a_known_peer() {
     let (mut member, mut host) = acquainted(Host::new(1), Host::new(2));
     deliver(&mut member, &mut host, "one");
-    let strangers: Vec<_> = (0..STRANGERS_MAX as u8 + 8).map(|key| connect(&mut host, 10 + key)).collect();
-    run_until([&mut host], |_| strangers[..8].iter().all(|raw| is_closed(&raw.sock)));
-    assert_eq!(host.endpoint.connection_count(), STRANGERS_MAX + 1);
+    let unknown_peers: Vec<_> = (0..UNKNOWN_PEERS_MAX as u8 + 8).map(|key| connect(&mut host, 10 + key)).collect();
+    run_until([&mut host], |_| unknown_peers[..8].iter().all(|raw| is_closed(&raw.sock)));
+    assert_eq!(host.endpoint.connection_count(), UNKNOWN_PEERS_MAX + 1);
     deliver(&mut member, &mut host, "two");
     assert!(!host.saw_down(member.identity));
     still_serves(&mut host);

@@ -18,7 +18,7 @@ use crate::archive::DiskArchive;
 use crate::shutdown::Shutdown;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(1_500);
-/// A validator drops the questions of a stranger that has had its share of time.
+/// A validator drops the questions of an unknown peer that has had its share of time.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// How many validators are asked for one page.
 const SOURCES_TRIED_MAX: usize = 6;

@@ -76,7 +76,7 @@ impl Peers {
         changed
     }
 
-    /// Makes a stranger known once the replica has accepted it as a follower, in place of any that it has let go.
+    /// Makes a peer known once the replica has accepted it as a follower, in place of any that it has let go.
     pub fn heard(&mut self, peer: Identity, replica: &Replica, endpoint: &mut Endpoint) {
         if endpoint.knows(&peer) || !replica.knows(&peer) {
             return;

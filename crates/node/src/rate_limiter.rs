@@ -28,11 +28,11 @@ const FETCHES_PER_TURN_MAX: usize = 9;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Payer {
     Validator(Identity),
-    /// A follower or a stranger.
+    /// A follower or an unknown peer.
     Peer(Identity),
-    /// New identities cost nothing, so the followers of one party also pay together, and so do all strangers.
+    /// New identities cost nothing, so the followers of one party also pay together, and so do all unknown peers.
     Party(Party),
-    Strangers,
+    UnknownPeers,
 }
 
 impl Payer {
@@ -136,9 +136,9 @@ fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer
     }
     let group = match (replica.account_of(&from), message) {
         (Some(party), _) => Some(Payer::Party(party)),
-        // Other strangers must not keep a new follower out.
+        // Other unknown peers must not keep a new follower out.
         (None, Message::Introduce { .. }) => None,
-        (None, _) => Some(Payer::Strangers),
+        (None, _) => Some(Payer::UnknownPeers),
     };
     [Some(Payer::Peer(from)), group]
 }

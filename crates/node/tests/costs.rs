@@ -14,7 +14,7 @@ use serde_json::json;
 
 /// Checking the cards below takes over a second.
 const COST_MAX: Duration = Duration::from_millis(100);
-const STRANGER: u8 = 9;
+const UNKNOWN_PEER: u8 = 9;
 const ACCOUNT: u8 = 100;
 
 static CARDS: LazyLock<Vec<Validator>> =
@@ -30,7 +30,7 @@ fn made_up(name: &str) -> Validator {
 fn false_handover(network: &Network, channels: Hash) -> Arc<Handover> {
     let (real, partner) = (network.ledger(0).set.clone(), SetId { ledger: 1, epoch: 0 });
     let mut signing =
-        vec![Validator { card: Card::new("own".into(), "r".into(), "a".into(), &secret(STRANGER)), weight: 1 }];
+        vec![Validator { card: Card::new("own".into(), "r".into(), "a".into(), &secret(UNKNOWN_PEER)), weight: 1 }];
     for validator in &real.validators {
         let mut negated = made_up(&format!("minus {}", validator.card.name));
         negated.card.vote_key = validator.card.vote_key;
@@ -53,7 +53,7 @@ fn false_handover(network: &Network, channels: Hash) -> Arc<Handover> {
     for validator in real.validators.iter().chain(&signing) {
         signers.insert(committee.index_of(&validator.card.identity).unwrap());
     }
-    let signature = Scheme::Bls.aggregate([&secret(STRANGER).share(Scheme::Bls, &digest)].into_iter()).unwrap();
+    let signature = Scheme::Bls.aggregate([&secret(UNKNOWN_PEER).share(Scheme::Bls, &digest)].into_iter()).unwrap();
     assert!(committee.signed(&signers, &digest, &signature));
     Arc::new(Handover { set, header, decision: Quorum { statement, signers, signature, enclosed: vec![enclosed] } })
 }
@@ -129,7 +129,7 @@ fn made_up_sets_cost_no_pairings_whoever_sends_them_and_in_whatever_message() {
     // With a real handover under that number, the false one passes for its rival.
     cluster.submit(GATEWAY, [removal]);
     cluster.wait(4, BOTH, |replica| replica.sets().latest(0).id.epoch == 1);
-    for from in [STRANGER, 3, 0] {
+    for from in [UNKNOWN_PEER, 3, 0] {
         check("handovers", cost(&cluster, (4, BOTH), from, Message::Handovers(vec![handover.clone(); 3])));
         let line = Message::Line { handover: handover.clone(), line: Hash::ZERO };
         check("a line", cost(&cluster, (4, BOTH), from, line));

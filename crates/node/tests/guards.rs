@@ -179,7 +179,7 @@ fn requests_beyond_the_limit_are_handed_back_and_the_rest_are_served() {
 }
 
 #[test]
-fn a_strangers_garbage_neither_stops_a_partition_nor_opens_one_to_clients() {
+fn an_unknown_peers_garbage_neither_stops_a_partition_nor_opens_one_to_clients() {
     let cluster = Cluster::running(&[0], &[1]);
     let transport = Transport::new(Settings::new(cluster.network.id(), secret(9))).unwrap();
     let target = cluster.card(0);

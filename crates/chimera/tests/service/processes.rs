@@ -65,11 +65,11 @@ fn idle_connections_take_neither_the_files_nor_the_room_for_health() {
         (socket, status.ends_with(b"200"))
     };
     let (mut client, _) = use_token(&site);
-    let _strangers: Vec<_> = (0..300).map(|_| site.connect("a").unwrap()).collect();
+    let _unknown_peers: Vec<_> = (0..300).map(|_| site.connect("a").unwrap()).collect();
     assert_eq!(site.get("a", "/healthz").unwrap().0, 200);
-    site.book("among-strangers");
+    site.book("among-unknown-peers");
     write!(client, "{}connection: close\r\n\r\n", site.head("GET", "/healthz")).unwrap();
-    assert!(std::io::read_to_string(client).unwrap().ends_with("ok\n"), "a client outlasts every stranger");
+    assert!(std::io::read_to_string(client).unwrap().ends_with("ok\n"), "a client outlasts every unknown peer");
 
     let clients: Vec<_> = (0..100).map(|_| use_token(&site)).collect();
     assert!(clients.iter().any(|(_, served)| !served));

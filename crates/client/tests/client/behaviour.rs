@@ -73,8 +73,8 @@ async fn a_lasting_error_is_not_retried() {
         let gateway = Gateway::start(|_| Some(error(ErrorCode::KeyReused))).await;
         let config = config(&[&gateway.url]);
         assert_eq!(send(&config, streamed, booking()).await, Ok(error(ErrorCode::KeyReused)));
-        let stranger = Config { token: "guess".into(), ..config };
-        assert_eq!(send(&stranger, streamed, booking()).await, Ok(error(ErrorCode::Unauthorized)));
+        let guesser = Config { token: "guess".into(), ..config };
+        assert_eq!(send(&guesser, streamed, booking()).await, Ok(error(ErrorCode::Unauthorized)));
         assert_eq!(gateway.received().len(), 1);
     }
 }

@@ -91,12 +91,12 @@ fn respond(outcome: Outcome) -> Response {
     (StatusCode::from_u16(outcome.http_status()).unwrap(), Json(outcome)).into_response()
 }
 
-fn is_stranger(headers: &HeaderMap) -> bool {
+fn lacks_token(headers: &HeaderMap) -> bool {
     headers["authorization"] != format!("Bearer {TOKEN}")
 }
 
 async fn one(State(gateway): State<Gateway>, headers: HeaderMap, json: Bytes) -> Response {
-    match if is_stranger(&headers) { Some(error(ErrorCode::Unauthorized)) } else { gateway.answer(&json) } {
+    match if lacks_token(&headers) { Some(error(ErrorCode::Unauthorized)) } else { gateway.answer(&json) } {
         Some(outcome) => respond(outcome),
         None => std::future::pending().await,
     }
@@ -104,7 +104,7 @@ async fn one(State(gateway): State<Gateway>, headers: HeaderMap, json: Bytes) ->
 
 /// Sends each proof once, and cuts its answers into pieces that ignore the ends of lines.
 async fn many(State(gateway): State<Gateway>, headers: HeaderMap, body: Body) -> Response {
-    if is_stranger(&headers) {
+    if lacks_token(&headers) {
         return respond(error(ErrorCode::Unauthorized));
     }
     gateway.streams.fetch_add(1, Relaxed);

@@ -12,7 +12,7 @@ use crate::disjoint;
 use crate::fakes::{ACCOUNT, Command, Tape};
 
 const EVERYONE: Range<usize> = 0..8;
-const STRANGER: usize = 20;
+const UNKNOWN_PEER: usize = 20;
 
 /// A cluster at rest, one of its validators that doesn't lead, and the block that could come next.
 struct Scene {
@@ -148,11 +148,11 @@ fn a_block_with_a_bloated_header_is_neither_kept_nor_relayed() {
 #[test]
 fn a_follower_needs_an_admitted_accounts_signature_on_its_own_identity() {
     let mut scene = Scene::new();
-    for (vouched, admitted) in [(STRANGER + 1, false), (STRANGER, true)] {
+    for (vouched, admitted) in [(UNKNOWN_PEER + 1, false), (UNKNOWN_PEER, true)] {
         let digest = Hash::of("chimera/1/follower", &(scene.sets.network().id(), secret(vouched).identity()));
         let signature = Scheme::Simulated.sign(&ACCOUNT, &digest);
-        scene.answers(STRANGER, Message::Introduce { account: ACCOUNT.identity(), signature });
-        let sent = scene.answers(STRANGER, Message::Fetch { above: 0, block: None });
+        scene.answers(UNKNOWN_PEER, Message::Introduce { account: ACCOUNT.identity(), signature });
+        let sent = scene.answers(UNKNOWN_PEER, Message::Fetch { above: 0, block: None });
         assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::Blocks { .. })), admitted);
     }
 }

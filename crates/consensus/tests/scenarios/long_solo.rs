@@ -32,7 +32,7 @@ fn a_chain_longer_than_its_partner_can_hold_unexecuted_is_merged() {
 }
 
 #[test]
-fn a_ledger_keeps_half_of_its_allowance_for_its_own_business() {
+fn a_ledger_keeps_half_of_its_quota_for_its_own_business() {
     let mut cluster = disjoint();
     cluster.restart_with(Timing { quota_bytes: 4 << 20, ..Timing::default() });
     cluster.cut.extend(4..8);
@@ -81,7 +81,7 @@ fn bundles_wait_while_a_ledger_signs_no_snapshot_and_the_log_is_long() {
 }
 
 #[test]
-fn catching_up_on_more_than_every_allowance_at_once_is_no_overdraft() {
+fn catching_up_on_more_than_every_quota_at_once_is_no_overdraft() {
     let mut cluster = disjoint();
     cluster.restart_with(Timing { quota_bytes: 1 << 18, ..Timing::default() });
     let laggard = (cluster.leader() + 1) % 8;

@@ -1,11 +1,11 @@
 //! A booking that lacks units of shared pools, or quota under a cap, fetches them from the ledger's other partitions.
 //!
-//! Such a booking becomes an [`Errand`], which travels between the partitions' services. It looks at what each has, has
+//! Such a booking becomes a [`PullTask`], which travels between the partitions' services. It looks at what each has, has
 //! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
 //! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
 
-mod errand;
 mod sender;
+mod task;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,25 +16,25 @@ use chimera_ops::wire::Body;
 use chimera_ops::{BatchSigner, Reason};
 use chimera_types::{LedgerId, Network, PartitionId};
 
-use self::errand::Progress;
-pub use self::errand::{Errand, Peers};
 use self::sender::Sender;
+use self::task::Progress;
+pub use self::task::{Peers, PullTask};
 use crate::batcher::Write;
 use crate::reply::Answer;
 use crate::shared::Shared;
 use crate::view::Context;
 
-/// How often errands that wait are looked at for their time's sake.
+/// How often tasks that wait are looked at for their time's sake.
 const REVIEW_INTERVAL_MS: u64 = 25;
 
-/// The errands that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
+/// The tasks that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
 #[derive(Default)]
 pub struct Pulls {
     senders: BTreeMap<LedgerId, Sender>,
-    #[expect(clippy::vec_box, reason = "errands travel in boxes")]
-    waiting: Vec<Box<Errand>>,
+    #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
+    waiting: Vec<Box<PullTask>>,
     next_review_ms: u64,
-    forwarded: Vec<(PartitionId, Box<Errand>)>,
+    forwarded: Vec<(PartitionId, Box<PullTask>)>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
     ready: Vec<Box<Write>>,
 }
@@ -63,27 +63,26 @@ impl Pulls {
 
     /// For a booking of this partition that would be refused for this reason.
     pub fn begin(&mut self, write: Box<Write>, reason: Reason, peers: Peers, context: &mut Context) {
-        self.enqueue(Errand::new(write, reason, peers, context), peers, context);
+        self.enqueue(PullTask::new(write, reason, peers, context), peers, context);
     }
 
-    pub fn enqueue(&mut self, mut errand: Box<Errand>, peers: Peers, context: &mut Context) {
-        errand.write.wait_ms += context.now_ms;
-        self.advance(errand, peers, context);
+    pub fn enqueue(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
+        task.write.wait_ms += context.now_ms;
+        self.advance(task, peers, context);
     }
 
-    fn advance(&mut self, mut errand: Box<Errand>, peers: Peers, context: &mut Context) {
-        let progress = errand.advance(&mut self.senders, peers, context);
+    fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
+        let progress = task.advance(&mut self.senders, peers, context);
         if !matches!(progress, Progress::Wait) {
-            errand.write.wait_ms = errand.write.wait_ms.saturating_sub(context.now_ms);
+            task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
         }
         match progress {
-            Progress::Wait => self.waiting.push(errand),
-            Progress::Forward(partition) => self.forwarded.push((partition, errand)),
-            Progress::Book => self.ready.push(errand.write),
+            Progress::Wait => self.waiting.push(task),
+            Progress::Forward(partition) => self.forwarded.push((partition, task)),
+            Progress::Book => self.ready.push(task.write),
             Progress::GiveUp => {
-                let answer = Answer::pending(context.network, errand.home, &errand.write.command.key);
-                errand
-                    .write
+                let answer = Answer::pending(context.network, task.home, &task.write.command.key);
+                task.write
                     .reply
                     .take()
                     .into_iter()
@@ -103,13 +102,13 @@ impl Pulls {
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
         if !self.waiting.is_empty() && context.now_ms >= self.next_review_ms {
             self.next_review_ms = context.now_ms + REVIEW_INTERVAL_MS;
-            for mut errand in std::mem::take(&mut self.waiting) {
-                let Errand { write, home, .. } = &mut *errand;
+            for mut task in std::mem::take(&mut self.waiting) {
+                let PullTask { write, home, .. } = &mut *task;
                 // The booking goes on, as one does that is in a batch.
                 if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= context.now_ms) {
                     context.answer(reply, Answer::pending(context.network, *home, &write.command.key));
                 }
-                self.advance(errand, peers, context);
+                self.advance(task, peers, context);
             }
         }
         self.senders.values_mut().for_each(|sender| sender.turn(context));
@@ -120,10 +119,10 @@ impl Pulls {
         self.ready.drain(..)
     }
 
-    /// Removes the errands that go on in one partition, if any do.
-    pub fn take_forwarded(&mut self) -> Option<(PartitionId, impl Iterator<Item = Box<Errand>>)> {
+    /// Removes the tasks that go on in one partition, if any do.
+    pub fn take_forwarded(&mut self) -> Option<(PartitionId, impl Iterator<Item = Box<PullTask>>)> {
         let &(partition, _) = self.forwarded.first()?;
-        Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, errand)| errand)))
+        Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, task)| task)))
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
@@ -133,7 +132,7 @@ impl Pulls {
 
     /// The writes that are still here once the partition has stopped, each with its own partition.
     pub fn into_writes(self, here: PartitionId) -> impl Iterator<Item = (PartitionId, Box<Write>)> {
-        let errands = self.waiting.into_iter().chain(self.forwarded.into_iter().map(|(_, errand)| errand));
-        errands.map(|errand| (errand.home, errand.write)).chain(self.ready.into_iter().map(move |write| (here, write)))
+        let tasks = self.waiting.into_iter().chain(self.forwarded.into_iter().map(|(_, task)| task));
+        tasks.map(|task| (task.home, task.write)).chain(self.ready.into_iter().map(move |write| (here, write)))
     }
 }

@@ -10,7 +10,7 @@ use chimera_types::{Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet
 use tokio::sync::oneshot;
 
 use crate::batcher::Write;
-use crate::pulls::Errand;
+use crate::pulls::PullTask;
 use crate::queries::{Query, Task};
 use crate::reply::{Answer, Reply};
 use crate::status::Absence;
@@ -19,7 +19,7 @@ use crate::workflows::Workflow;
 pub enum Job {
     Write(Box<Write>),
     Query(Query<Workflow>),
-    Errand(Box<Errand>),
+    PullTask(Box<PullTask>),
     /// A roll call asks every validator, to see who is reachable.
     Report {
         sender: oneshot::Sender<Report>,
@@ -62,7 +62,7 @@ impl Job {
     pub fn turn_away(self, network: &Network, error: OpError) -> Option<(Reply, Answer)> {
         match self {
             Job::Write(write) => write.fail(error),
-            Job::Errand(errand) => errand.write.fail(error),
+            Job::PullTask(task) => task.write.fail(error),
             Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
             Job::Report { .. } => None,
         }

@@ -111,7 +111,7 @@ impl Turn<'_> {
                 Job::Write(write) => {
                     pulls.screen(write, peers, context).into_iter().for_each(|write| batch(batchers, write, context))
                 }
-                Job::Errand(errand) => pulls.enqueue(errand, peers, context),
+                Job::PullTask(task) => pulls.enqueue(task, peers, context),
                 Job::Query(query) => queries.enqueue(query, context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
             }
@@ -155,7 +155,7 @@ impl Turn<'_> {
         pulls.turn(&peers(self.router, context.partition), context);
         pulls.take_ready().for_each(|write| batch(batchers, write, context));
         while let Some((partition, forwarded)) = pulls.take_forwarded() {
-            self.router.send(partition, &mut forwarded.map(Job::Errand).collect(), context.outbox);
+            self.router.send(partition, &mut forwarded.map(Job::PullTask).collect(), context.outbox);
         }
         let was = std::mem::replace(era, context.replica.app().era());
         for batcher in &mut *batchers {

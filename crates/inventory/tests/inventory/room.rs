@@ -65,7 +65,7 @@ fn a_ledger_that_orders_its_stock_anyway_stops_at_the_limit_on_every_replica() {
 }
 
 #[test]
-fn only_what_brings_units_home_and_nobody_can_repeat_is_vital() {
+fn only_what_brings_units_home_and_nobody_can_repeat_is_essential() {
     let mut world = World::stocked();
     let stock = send_stock(&mut world, 0);
     let chain = world.main();
@@ -77,7 +77,7 @@ fn only_what_brings_units_home_and_nobody_can_repeat_is_vital() {
 }
 
 #[test]
-fn an_operation_whose_key_may_have_been_pruned_is_not_vital() {
+fn an_operation_whose_key_may_have_been_pruned_is_not_essential() {
     let mut world = World::stocked();
     let home = |key| {
         json!({"op": "move", "key": key, "ledger": "hotel", "pools": ["room"], "count": 1,

@@ -21,7 +21,7 @@ impl Endpoint {
         }
     }
 
-    /// Strangers get no datagrams. Nor do peers on this machine: nothing is lost there, and the stream costs less.
+    /// Unknown peers get no datagrams. Nor do peers on this machine: nothing is lost there, and the stream costs less.
     pub(super) fn equip(&mut self, token: Token) -> io::Result<()> {
         let connection = self.connections.get_mut(&token).filter(|connection| connection.stage == Stage::Open);
         let Some(connection) = connection else { return Ok(()) };

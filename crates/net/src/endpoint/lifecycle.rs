@@ -14,7 +14,7 @@ use super::Endpoint;
 use crate::connection::{Connection, Stage};
 use crate::mailbox::Mail;
 use crate::poller::{self, Time, Watched};
-use crate::{Conditions, HANDSHAKES_MAX, STRANGERS_MAX};
+use crate::{Conditions, HANDSHAKES_MAX, UNKNOWN_PEERS_MAX};
 
 const CANDIDATES_MAX: usize = 8;
 /// Deadlines are checked no more often than this, since that visits every connection.
@@ -111,7 +111,7 @@ impl Endpoint {
             self.peer(identity).connections.push(token);
         }
         if !self.knows(&identity) {
-            self.limit_strangers(identity);
+            self.limit_unknown_peers(identity);
         }
         self.choose_sender(identity);
         self.place(token)
@@ -150,15 +150,15 @@ impl Endpoint {
         self.equip(token)
     }
 
-    /// Makes room for a new stranger. Those that have left but whose frames remain go first, then the oldest.
-    fn limit_strangers(&mut self, newcomer: Identity) {
+    /// Makes room for a new unknown peer. Those that have left but whose frames remain go first, then the oldest.
+    fn limit_unknown_peers(&mut self, newcomer: Identity) {
         self.peers.retain(|_, peer| !peer.is_spent());
         let costly = self.peers.iter().filter(|(id, peer)| **id != newcomer && !peer.known && peer.holds_memory());
-        let mut strangers: Vec<_> = costly.map(|(id, peer)| (peer.connections.first().copied(), *id)).collect();
-        strangers.sort_unstable();
-        for &(_, identity) in strangers.iter().rev().skip(STRANGERS_MAX - 1) {
+        let mut unknown_peers: Vec<_> = costly.map(|(id, peer)| (peer.connections.first().copied(), *id)).collect();
+        unknown_peers.sort_unstable();
+        for &(_, identity) in unknown_peers.iter().rev().skip(UNKNOWN_PEERS_MAX - 1) {
             self.peer(identity).drop_frames();
-            self.disconnect(identity, "there are too many strangers");
+            self.disconnect(identity, "there are too many unknown peers");
         }
     }
 

@@ -163,7 +163,7 @@ impl Endpoint {
         self.connections.len()
     }
 
-    /// Lifts the limits on strangers from a peer, and sets where to dial it: `host:port`, tried in order. A peer with
+    /// Lifts the limits on unknown peers from a peer, and sets where to dial it: `host:port`, tried in order. A peer with
     /// no address is reached only over a connection that it made.
     pub fn know(&mut self, identity: Identity, addresses: Vec<String>) {
         let peer = self.peer(identity);
@@ -184,7 +184,7 @@ impl Endpoint {
         connection.is_some_and(|connection| connection.has_unsent() || connection.link.is_backlogged())
     }
 
-    /// Makes a peer a stranger again.
+    /// Makes a peer unknown again.
     pub fn forget(&mut self, identity: &Identity) {
         if let Some(peer) = self.peers.get_mut(identity) {
             (peer.known, peer.addresses) = (false, Vec::new());

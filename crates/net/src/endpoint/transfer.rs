@@ -11,7 +11,7 @@ use crate::link::{Record, Violation};
 use crate::peer::Outbox;
 use crate::poller::{self, Time, Watched};
 use crate::wire::Greeting;
-use crate::{BYTES_PER_TURN_MAX, READ_BYTES, STRANGER_BYTES_MAX, STRANGER_GRACE};
+use crate::{BYTES_PER_TURN_MAX, READ_BYTES, UNKNOWN_PEER_BYTES_MAX, UNKNOWN_PEER_GRACE};
 
 impl Endpoint {
     pub(super) fn write(&mut self, token: Token) {
@@ -66,9 +66,9 @@ impl Endpoint {
             return connection.readable;
         };
         // A newcomer may send a large frame right behind the small one that will make it known.
-        let too_large = !peer.known && connection.expected().is_some_and(|length| length > STRANGER_BYTES_MAX);
+        let too_large = !peer.known && connection.expected().is_some_and(|length| length > UNKNOWN_PEER_BYTES_MAX);
         if connection.stage == Stage::Open {
-            connection.deadline = too_large.then(|| connection.deadline.unwrap_or(now + STRANGER_GRACE));
+            connection.deadline = too_large.then(|| connection.deadline.unwrap_or(now + UNKNOWN_PEER_GRACE));
             self.next_sweep = self.next_sweep.min(connection.deadline.unwrap_or(Time::MAX));
         }
         connection.readable && !too_large && peer.has_room()
@@ -114,9 +114,9 @@ impl Endpoint {
         };
         let outcome = self.records.drain(..).try_for_each(|(record, stamp)| {
             connection.link.on_record(record, &mut self.frames, now)?;
-            // Only frames count against a stranger's limits.
+            // Only frames count against an unknown peer's limits.
             if self.frames.is_empty() && !peer.known {
-                return Err(Violation("a stranger sent something else than a frame"));
+                return Err(Violation("an unknown peer sent something else than a frame"));
             }
             self.frames.drain(..).for_each(|frame| peer.hold(frame, stamp.min(now)));
             Ok(())

@@ -14,14 +14,14 @@ use crate::probes;
 use crate::session::Session;
 use crate::target::{Endpoint, Target};
 
-pub struct Guest {
+pub struct SecondAccount {
     pub session: Arc<Session>,
     _gateway: tokio::process::Child,
 }
 
-impl Guest {
+impl SecondAccount {
     pub async fn start(host: &Session, cluster: &Cluster, rng: &mut Rng) -> Result<Self> {
-        let account = format!("guest-{}", host.run_id);
+        let account = format!("second-{}", host.run_id);
         let dir = std::path::absolute(cluster.dir.join(&account))?;
         let key = Key::generate("account", &account, &dir).await?;
         for ledger in host.ledgers() {

@@ -11,8 +11,8 @@ use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
 use crate::feeds::Follower;
-use crate::guest::Guest;
 use crate::load::{self, AMPLE, SCARCE_POOLS, Story, ample_booking, booking_of, read_pool};
+use crate::second_account::SecondAccount;
 use crate::session::Session;
 use crate::summary::Summary;
 use crate::{audit, probes};
@@ -22,18 +22,18 @@ const ROAMING_POOLS: u32 = 8;
 const ROAMING_UNITS: &str = "0-1";
 /// A search that has more pages is left unfinished.
 const PAGES_MAX: usize = 8;
-/// For this many ordinary stories there is one errand, and for this many one story of the second account.
-const STORIES_PER_ERRAND: u32 = 4;
-const STORIES_PER_GUEST_STORY: u32 = 10;
+/// For this many ordinary stories there is one in the background, and for this many one story of the second account.
+const STORIES_PER_BACKGROUND_STORY: u32 = 4;
+const STORIES_PER_SECOND_ACCOUNT_STORY: u32 = 10;
 
-pub struct Errands {
+pub struct BackgroundClients {
     session: Arc<Session>,
-    guest: Option<Guest>,
+    second: Option<SecondAccount>,
     clients: Vec<JoinHandle<u64>>,
     followers: Vec<JoinHandle<Follower>>,
 }
 
-impl Errands {
+impl BackgroundClients {
     pub async fn start(
         session: &Arc<Session>,
         cluster: Option<&Cluster>,
@@ -48,31 +48,32 @@ impl Errands {
             probes::decree(session, op, &mut rng).await
         };
         try_join_all(session.ledgers().map(|ledger| stock(ledger, rng.fork()))).await?;
-        let guest = match cluster {
-            Some(cluster) => Some(Guest::start(session, cluster, &mut rng).await?),
+        let second = match cluster {
+            Some(cluster) => Some(SecondAccount::start(session, cluster, &mut rng).await?),
             None => None,
         };
-        let other = guest.as_ref().map(|guest| guest.session.clone());
+        let other = second.as_ref().map(|second| second.session.clone());
         let mut followers = Follower::of_account(session, &mut rng);
         followers.extend(Follower::of_ledgers(session, &mut rng));
         let mut clients = Vec::new();
         if let Some(other) = &other {
             followers.extend(Follower::of_account(other, &mut rng));
-            let (tell, rate) = (Story::tell_as_marketplace, rate.div_ceil(STORIES_PER_GUEST_STORY));
+            let (tell, rate) = (Story::tell_as_marketplace, rate.div_ceil(STORIES_PER_SECOND_ACCOUNT_STORY));
             clients.push(tokio::spawn(load::run(other.clone(), tell, rate, rng.fork(), stop.clone())));
         }
-        let (tell, rate) = (move |story: Story| story.run_errand(other.clone()), rate.div_ceil(STORIES_PER_ERRAND));
+        let (tell, rate) =
+            (move |story: Story| story.run_in_background(other.clone()), rate.div_ceil(STORIES_PER_BACKGROUND_STORY));
         clients.push(tokio::spawn(load::run(session.clone(), tell, rate, rng.fork(), stop.clone())));
         let followers = followers.into_iter().map(|follower| tokio::spawn(follower.follow(stop.clone()))).collect();
-        Ok(Self { session: session.clone(), guest, clients, followers })
+        Ok(Self { session: session.clone(), second, clients, followers })
     }
 
     /// Once the clients have been told to stop: audits both accounts, and reads each feed to its end.
     pub async fn audit(self, summary: &mut Summary, rng: &mut Rng) -> Result<()> {
         summary.skipped_stories += try_join_all(self.clients).await?.into_iter().sum::<u64>();
         let followers = try_join_all(self.followers).await?;
-        if let Some(guest) = &self.guest {
-            summary.failures.extend(audit::run_for_guest(&guest.session, rng).await);
+        if let Some(second) = &self.second {
+            summary.failures.extend(audit::run_for_second_account(&second.session, rng).await);
         }
         summary.failures.extend(audit::run(&self.session, rng).await);
         let unfinished = join_all(followers.into_iter().map(Follower::finish)).await.into_iter().find_map(Result::err);
@@ -86,7 +87,7 @@ fn roaming_pool(session: &Session, number: u32) -> String {
 }
 
 impl Story {
-    async fn run_errand(mut self, other: Option<Arc<Session>>) {
+    async fn run_in_background(mut self, other: Option<Arc<Session>>) {
         match (self.rng.u8(..100), other) {
             (0..30, _) => self.roam().await,
             (30..36, _) => self.retire().await,

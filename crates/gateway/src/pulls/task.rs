@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(6);
 /// For this much of that, a booking waits for a source that seems dark, since the fault may be its gateway's and be over.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(3);
 
-pub struct Errand {
+pub struct PullTask {
     pub write: Box<Write>,
     pub home: PartitionId,
     /// The next is last.
@@ -71,9 +71,9 @@ fn bundle_of(write: &mut Write) -> &mut Bundle {
     bundle
 }
 
-impl Errand {
+impl PullTask {
     /// For a booking in this partition that lacks units, or quota if that is the `reason`.
-    pub fn new(mut write: Box<Write>, reason: Reason, peers: Peers, context: &Context) -> Box<Errand> {
+    pub fn new(mut write: Box<Write>, reason: Reason, peers: Peers, context: &Context) -> Box<PullTask> {
         let lot = Hash::of("chimera/2/lot", &write.command.key);
         let seniority =
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
@@ -92,18 +92,18 @@ impl Errand {
         write.pulling.get_or_insert_with(begun);
         context.replica.app().lengthen(bundle_of(&mut write));
         let (steps, sources, sights, has_hope, met_busy_source) = Default::default();
-        let mut errand =
-            Box::new(Errand { write, home: context.partition, steps, sources, sights, has_hope, met_busy_source });
+        let mut task =
+            Box::new(PullTask { write, home: context.partition, steps, sources, sights, has_hope, met_busy_source });
         if reason == Reason::MaxPerAccount {
-            errand.seek_quota(peers, context)
+            task.seek_quota(peers, context)
         } else {
-            errand.seek_units(peers, context)
+            task.seek_units(peers, context)
         }
-        errand
+        task
     }
 
     fn pulling(&mut self) -> &mut Pulling {
-        self.write.pulling.as_mut().expect("an errand's write is pulling")
+        self.write.pulling.as_mut().expect("a task's write is pulling")
     }
 
     /// Once an attempt's steps are laid out: any source that has none is passed over.
