@@ -112,3 +112,35 @@ fn two_validators_with_one_key_are_named() {
     site.start("twin");
     ["d", "twin"].iter().for_each(|name| site.await_log(name, "another process is running with this node's key"));
 }
+
+#[test]
+fn a_partition_that_validators_have_yet_to_install_costs_no_ledger_its_quorum() {
+    let mut site = Site::up(&["a"]);
+    site.local("keygen operator ferry").ok();
+    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    let add = |site: &Site, name: &str, ledgers: &[&str], genesis: &str| {
+        for ledger in ledgers {
+            site.run(ledger, &format!("directory approve {name}.proposal.json --ledger {ledger}")).ok();
+        }
+        site.local(&format!("directory install {name}.proposal.json --genesis {genesis}")).ok();
+    };
+    add(&site, "ferry", &["hotel", "rail"], "genesis.json");
+
+    // From here on the gateway has a directory of its own, and acts for the ferry's operator too.
+    site.kill(GATEWAY);
+    std::fs::create_dir(site.path("own")).unwrap();
+    ["genesis.json", "directory.json"].iter().for_each(|file| site.write(&format!("own/{file}"), site.read(file)));
+    let config = site.read("gateway.gateway.toml").replace("genesis.json", "own/genesis.json");
+    let config = config.replace("[operator_keys]", "[operator_keys]\nferry = 'ferry.operator.key'");
+    site.write("gateway.gateway.toml", config);
+    site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    site.run("ferry", "partition add ferry+hotel").ok();
+    add(&site, "ferry+hotel", &["ferry", "hotel", "rail"], "own/genesis.json");
+
+    eventually("the status has the partition, and every quorum", || {
+        let status = site.run("hotel", "status").ok().out;
+        (status.contains("catching up with ferry+hotel") && !status.contains("no quorum")).then_some(())
+    });
+}

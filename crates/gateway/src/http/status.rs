@@ -90,7 +90,7 @@ struct Picture<'a> {
 impl<'a> Picture<'a> {
     fn new(network: &'a Network, reports: &'a Reports, is_cut_off: bool) -> Picture<'a> {
         let (latest, needed) = Default::default();
-        let reachable = if is_cut_off { Roll::new() } else { merge_rolls(reports) };
+        let reachable = if is_cut_off { Roll::new() } else { merge_rolls(network, reports) };
         let mut picture = Picture { network, reports, latest, reachable, needed };
         let serving: BTreeMap<_, _> = reports.values().flat_map(Report::serving).map(|set| (set.id, set)).collect();
         for set in serving.into_values() {
@@ -214,13 +214,20 @@ impl<'a> Picture<'a> {
 }
 
 /// A validator counts only if it can vote in every partition. Of several reasons, the most telling is kept.
-fn merge_rolls(reports: &Reports) -> Roll {
+fn merge_rolls(network: &Network, reports: &Reports) -> Roll {
     let mut merged = Roll::new();
-    for (&seat, &absence) in reports.values().flat_map(|report| &report.reachable) {
+    let started = reports.iter().filter(|&(&id, report)| !is_yet_to_start(network, id, report));
+    for (&seat, &absence) in started.flat_map(|(_, report)| &report.reachable) {
         let worst = merged.entry(seat).or_default();
         *worst = absence.max(*worst);
     }
     merged
+}
+
+/// An added shared partition waits for each company to install it. That says nothing about its ledgers' health.
+fn is_yet_to_start(network: &Network, id: PartitionId, report: &Report) -> bool {
+    let sides = &report.status.ledgers;
+    network.addition_of(id).is_some() && sides.len() > 1 && sides.iter().all(|side| side.decided == 0)
 }
 
 fn weight(set: &ValidatorSet) -> u64 {
