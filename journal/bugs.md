@@ -127,7 +127,9 @@ A leader sent a missed proposal again only once for each direct feed, and every 
 the voters asked in vain for good (seed 8489445). A proposal that is still asked for 2 s later is now sent once more, within the same budget.
 
 The room for outcomes was a multiple of the chunks kept in memory, so a replica that keeps none dropped them as each block settled. A gateway whose source sent no proposals
-fetched every block too late (seed 8486136). Only the simulator runs such replicas, and they now have the room of one chunk. The gateway still doesn't leave such a source.
+fetched every block too late (seed 8486136). Only the simulator runs such replicas, and they now have the room of one chunk.
+A gateway now also leaves a source that has sent under half of the decided blocks, twice in a row, and follows the nearest aggregator for 30 s. In the scenario test a bundle then
+waits 155 ms again, and not 437. My first count took proposals from anybody, and never fired, because the leader was sending the missed ones late.
 
 A replica asked for a lost block by height alone, which a peer answers only from below its root. The last copy lay with a validator that had lost the block's decision,
 and so held it unsettled, and that validator needed later blocks which the others couldn't serve past their holes (seeds 8468299 and 8498017). The question now names the block.

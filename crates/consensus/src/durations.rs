@@ -191,6 +191,8 @@ pub const READER_LEASE: Duration = ms(750);
 pub const EXTRACT_WAIT_MAX: Duration = ms(1_000);
 /// How long a follower takes no proposals from a validator that has sent a false or incomplete extract.
 pub const EXTRACT_DISTRUST: Duration = ms(30_000);
+/// How long it prefers others to a feeder that has sent it too few.
+pub const FEEDER_LEFT_FOR: Duration = ms(30_000);
 /// How often a read's round also asks those who have stopped answering.
 pub const RECALL_INTERVAL: Duration = ms(2_000);
 /// How long after its round trip an answer is overdue.

@@ -4,13 +4,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::Identity;
+use chimera_types::{Height, Identity, LedgerId};
 
 use crate::Message;
-use crate::durations::{DORMANT_PROBE_INTERVAL, RENEWAL_INTERVAL};
+use crate::durations::{DORMANT_PROBE_INTERVAL, FEEDER_LEFT_FOR, RENEWAL_INTERVAL};
 use crate::extracts::Extracts;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
+
+/// A feeder is judged over this many decided blocks at least, and should have sent half of them.
+const JUDGED_BLOCKS_MIN: Height = 4;
+/// One miss proves nothing: a follower that was cut off learns of many blocks at once.
+const MISSES_MAX: u8 = 2;
+
+/// What has come from the source of one ledger's proposals since it was last judged.
+struct Feed {
+    source: Identity,
+    decided: Height,
+    proposals: u64,
+    misses: u8,
+}
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {
@@ -18,6 +31,9 @@ pub(crate) struct Subscriptions {
     sources: BTreeMap<Identity, bool>,
     renewed_at: Duration,
     dormant: bool,
+    feeds: BTreeMap<LedgerId, Feed>,
+    /// Feeders that sent too few proposals, and until when others are preferred.
+    left: BTreeMap<Identity, Duration>,
 }
 
 impl Subscriptions {
@@ -26,15 +42,20 @@ impl Subscriptions {
         let is_due =
             now >= self.renewed_at + if dormant && self.dormant { DORMANT_PROBE_INTERVAL } else { RENEWAL_INTERVAL };
         if is_due {
-            *self = Subscriptions { sources: BTreeMap::new(), renewed_at: now, dormant };
+            (self.sources, self.renewed_at, self.dormant) = (BTreeMap::new(), now, dormant);
+            self.left.retain(|_, until| now < *until);
         }
         is_due
+    }
+
+    pub fn on_proposal(&mut self, from: &Identity) {
+        self.feeds.values_mut().filter(|feed| feed.source == *from).for_each(|feed| feed.proposals += 1);
     }
 
     /// Subscribes to any new sources.
     pub fn update(&mut self, facts: Facts, outbox: &mut Outbox, extracts: &Extracts, is_reading: bool) {
         let listens = facts.cx.mine().is_empty() || is_reading;
-        let sources = if listens { sources(facts, extracts) } else { BTreeMap::new() };
+        let sources = if listens { self.choose(facts, extracts) } else { BTreeMap::new() };
         for (&peer, &proposals) in &sources {
             if self.sources.get(&peer) != Some(&proposals) {
                 outbox.send([peer], Message::Follow { proposals, dormant: self.dormant });
@@ -42,22 +63,53 @@ impl Subscriptions {
         }
         self.sources = sources;
     }
-}
 
-fn sources(facts: Facts, extracts: &Extracts) -> BTreeMap<Identity, bool> {
-    let (Facts { cx, detector, overlay, .. }, mut sources) = (facts, BTreeMap::new());
-    for ballot in cx.ledgers().iter().map(|&ledger| facts.ballot(ledger)) {
-        let ([feeder, aggregator], placement) = (overlay.sources(cx, detector, &ballot), cx.members.placement(&ballot));
-        sources.entry(aggregator).or_default();
-        if !ballot.ledgers().any(|ledger| cx.mine().contains(&ledger)) {
-            let trusted = |peer: &Identity| !extracts.distrusts(peer, cx.now.monotonic) && !detector.is_down(cx, peer);
-            let spare = || [aggregator].into_iter().chain(placement.members()).find(trusted);
-            sources.insert(extracts.distrusts(&feeder, cx.now.monotonic).then(spare).flatten().unwrap_or(feeder), true);
+    fn choose(&mut self, facts: Facts, extracts: &Extracts) -> BTreeMap<Identity, bool> {
+        let (Facts { cx, detector, overlay, .. }, mut sources) = (facts, BTreeMap::new());
+        self.judge_feeds(facts);
+        let mut feeds = std::mem::take(&mut self.feeds);
+        for (ledger, ballot) in cx.ledgers().iter().map(|&ledger| (ledger, facts.ballot(ledger))) {
+            let ([feeder, aggregator], placement) =
+                (overlay.sources(cx, detector, &ballot), cx.members.placement(&ballot));
+            sources.entry(aggregator).or_default();
+            if ballot.ledgers().any(|ledger| cx.mine().contains(&ledger)) {
+                continue;
+            }
+            let has_failed =
+                |peer: &Identity| extracts.distrusts(peer, cx.now.monotonic) || self.left.contains_key(peer);
+            let is_spare = |peer: &Identity| !has_failed(peer) && !detector.is_down(cx, peer);
+            // Aggregators have each block at once, and another member may be a standby that gets it late.
+            let aggregators = [aggregator].into_iter().chain(overlay.route(ledger).aggregators.iter().copied());
+            let nearest = || aggregators.filter(is_spare).min_by_key(|peer| cx.round_trip_to(peer));
+            let spare = || nearest().or_else(|| placement.members().find(is_spare));
+            let source = has_failed(&feeder).then(spare).flatten().unwrap_or(feeder);
+            sources.insert(source, true);
+            let fresh = Feed { source, decided: known_decision(facts, ledger), proposals: 0, misses: 0 };
+            self.feeds.insert(ledger, feeds.remove(&ledger).filter(|feed| feed.source == source).unwrap_or(fresh));
             // The leader after next is in another region, in case this one's is lost.
             let leader = |step| placement.leader(ballot.term.saturating_add(step), ballot.round);
             (0..=2).for_each(|step| _ = sources.entry(leader(step)).or_default());
         }
+        sources.remove(&cx.me);
+        sources
     }
-    sources.remove(&cx.me);
-    sources
+
+    /// A feeder may vote and answer probes, and still send nothing. Each block then comes late, once it has been missed.
+    fn judge_feeds(&mut self, facts: Facts) {
+        for (&ledger, feed) in &mut self.feeds {
+            let blocks = known_decision(facts, ledger).saturating_sub(feed.decided);
+            if blocks >= JUDGED_BLOCKS_MIN {
+                feed.misses = if 2 * feed.proposals < blocks { feed.misses.saturating_add(1) } else { 0 };
+                (feed.decided, feed.proposals) = (feed.decided + blocks, 0);
+                self.left.extend(
+                    (feed.misses >= MISSES_MAX).then_some((feed.source, facts.cx.now.monotonic + FEEDER_LEFT_FOR)),
+                );
+            }
+        }
+    }
+}
+
+/// The height of the ledger's highest decision, whether or not its block is here.
+fn known_decision(facts: Facts, ledger: LedgerId) -> Height {
+    facts.chain.decision(ledger).map_or(0, |decision| decision.statement.height)
 }

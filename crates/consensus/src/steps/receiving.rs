@@ -44,6 +44,7 @@ impl<D: Disk> Receiving<'_, D> {
                 return None;
             }
         }
+        self.subscriptions.on_proposal(&from);
         let offer = offer_of(&proposal);
         let whole = traffic!(self).check(from, &proposal, &offer)?;
         if traffic!(self).relay(&proposal) || !self.offers.is_stale(&offer) {

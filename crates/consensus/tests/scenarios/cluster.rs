@@ -40,6 +40,10 @@ pub struct Cluster {
     pub withholding: BTreeSet<usize>,
     /// These are sent everything but proposals.
     pub starved: BTreeSet<usize>,
+    /// Who last sent the gateway a proposal.
+    pub gateways_source: Option<usize>,
+    /// This one sends proposals to validators only.
+    pub starving_gateway: Option<usize>,
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
     pub tape: Tape,
@@ -118,6 +122,8 @@ impl Cluster {
             fetches: 0,
             withholding: BTreeSet::new(),
             starved: BTreeSet::new(),
+            gateways_source: None,
+            starving_gateway: None,
             shy_of_snapshots: BTreeSet::new(),
             tape: Tape::default(),
             timing: Timing::default(),
@@ -253,10 +259,12 @@ impl Cluster {
                 Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}
                 Output::Send { message: Message::Vote(vote, _), .. }
                     if vote.statement.kind == Kind::Snapshot && self.shy_of_snapshots.contains(&index) => {}
-                Output::Send { to, message, .. } => {
+                Output::Send { mut to, message, .. } => {
                     self.fetches += usize::from(index != GATEWAY && matches!(message, Message::Fetch { .. }));
                     if let Message::Proposal(proposal) = &message {
                         let gateway = self.secrets[GATEWAY].identity();
+                        to.retain(|&peer| peer != gateway || self.starving_gateway != Some(index));
+                        self.gateways_source = to.contains(&gateway).then_some(index).or(self.gateways_source);
                         *self.proposals_sent.entry(index).or_default() +=
                             to.iter().filter(|&&peer| peer != gateway).count();
                         self.aggregators.clone_from(&proposal.route.aggregators);

@@ -37,6 +37,16 @@ fn relays_that_vote_and_pass_nothing_on_are_bypassed() {
 }
 
 #[test]
+fn a_gateway_leaves_a_source_that_sends_it_no_proposals() {
+    let mut cluster = busy_cluster();
+    let usual = cluster.load(500, |_, _| {});
+    cluster.starving_gateway = cluster.gateways_source;
+    cluster.load(2_000, |_, _| {});
+    let wait = cluster.load(500, |_, _| {});
+    assert!(wait < usual + 50, "{wait} ms, for {usual}");
+}
+
+#[test]
 fn an_aggregator_feeds_the_one_beyond_it_until_it_fails_to() {
     // Clients make r0 the best place for a leader, and r1 lies on its way to r2.
     let places = [("clients", 0u32), ("r0", 60), ("r1", 100), ("r2", 140)];
