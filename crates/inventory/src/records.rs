@@ -237,10 +237,24 @@ pub struct RecordsMark {
     swaps: u64,
 }
 
+/// The pruning of a full chunk, with the version of it that is not in use.
+struct Swap {
+    number: usize,
+    other: Chunk,
+    /// Where the two may differ, in order.
+    slots: Vec<usize>,
+}
+
+impl Swap {
+    fn ordinal(&self, slot: usize) -> Ordinal {
+        self.number as u64 * CHUNK_ITEMS + slot as u64
+    }
+}
+
 pub struct RecordsStash {
     /// Oldest first.
     pub appended: Vec<Vec<u8>>,
-    swaps: Vec<(usize, Chunk)>,
+    swaps: Vec<Swap>,
     /// When each chunk that those filled became full.
     filled_ms: Vec<u64>,
 }
@@ -249,7 +263,7 @@ pub struct Records {
     chunks: Chunks,
     index: Index,
     /// Chunks as they were before recent blocks pruned them.
-    swaps: Vec<(usize, Chunk)>,
+    swaps: Vec<Swap>,
     swaps_forgotten: u64,
     work: AtomicU64,
 }
@@ -350,7 +364,7 @@ impl Records {
         let end = range.end.min(self.len()).min(number.saturating_add(1).saturating_mul(CHUNK_ITEMS));
         // Much of a chunk that is on the disk is read at once.
         let is_much = end.saturating_sub(range.start) >= CHUNK_ITEMS / 4;
-        let full = (is_much && number < self.full_chunks().len() as u64).then(|| self.load_chunk(number as usize));
+        let full = (is_much && number < self.full_chunks().len() as u64).then(|| self.chunks.load(number as usize));
         for ordinal in range.start..end {
             let slot = (ordinal % CHUNK_ITEMS) as usize;
             let record = full.as_ref().map_or_else(|| self.chunks.get(ordinal), |chunk| chunk.get(slot).into());
@@ -454,10 +468,7 @@ impl Records {
         for pruned in old.chunk_by(|one, other| one.0 / CHUNK_ITEMS == other.0 / CHUNK_ITEMS) {
             let number =
                 Some((pruned[0].0 / CHUNK_ITEMS) as usize).filter(|&number| number < self.chunks.full().len())?;
-            let chunk = self.chunks.load(number);
-            let mut kept: Vec<_> = (0..CHUNK_ITEMS as usize).map(|slot| !chunk.get(slot).is_empty()).collect();
-            pruned.iter().for_each(|(ordinal, _)| kept[(ordinal % CHUNK_ITEMS) as usize] = false);
-            self.replace_chunk(number, chunk.retaining(&kept));
+            self.prune(number, pruned.iter().map(|(ordinal, _)| *ordinal));
         }
         // Nearly every key is a cache miss in the index, so those of several records overlap.
         let (mut probes, mut answer) = (Vec::with_capacity(KEYS_PREFETCHED), Answer::default());
@@ -481,19 +492,21 @@ impl Records {
         Some(())
     }
 
+    fn swaps_since(&self, mark: RecordsMark) -> &[Swap] {
+        &self.swaps[(mark.swaps - self.swaps_forgotten) as usize..]
+    }
+
     /// The chunks that were pruned since `mark`, by number and as they were before.
     pub fn chunks_replaced_since(&self, mark: RecordsMark) -> impl Iterator<Item = (u64, &Chunk)> {
-        self.swaps[(mark.swaps - self.swaps_forgotten) as usize..].iter().map(|(number, old)| (*number as u64, old))
+        self.swaps_since(mark).iter().map(|swap| (swap.number as u64, &swap.other))
     }
 
     /// The records that those have lost, with their accounts.
     pub fn pruned_since(&self, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
-        let lost = self.chunks_replaced_since(mark).flat_map(|(number, old)| {
-            let new = self.chunks.load(number as usize);
-            let slots = (0..old.count()).filter(move |&slot| new.get(slot).is_empty());
-            slots.filter_map(move |slot| {
-                Some((number * CHUNK_ITEMS + slot as u64, head_of(old.get(slot))?.name.account))
-            })
+        let lost = self.swaps_since(mark).iter().flat_map(|swap| {
+            swap.slots
+                .iter()
+                .filter_map(|&slot| Some((swap.ordinal(slot), head_of(swap.other.get(slot))?.name.account)))
         });
         lost.collect()
     }
@@ -514,7 +527,7 @@ impl Records {
 
     pub fn rewind(&mut self, to: RecordsMark) -> RecordsStash {
         let mut swaps = self.swaps.split_off((to.swaps - self.swaps_forgotten) as usize);
-        swaps.iter_mut().rev().for_each(|(number, chunk)| self.swap_chunk(*number, chunk));
+        swaps.iter_mut().rev().for_each(|swap| self.swap(self.chunks.load(swap.number), swap));
         let filled_ms = self.full_chunks()[(to.end / CHUNK_ITEMS) as usize..].iter().map(|full| full.time_ms).collect();
         let mut appended = Vec::new();
         while self.len() > to.end {
@@ -532,7 +545,10 @@ impl Records {
             self.chunks.push(time_ms, |bytes| bytes.extend(record));
             self.reindex(self.len() - 1);
         }
-        stash.swaps.into_iter().for_each(|(number, chunk)| self.replace_chunk(number, chunk));
+        for mut swap in stash.swaps {
+            self.swap(self.chunks.load(swap.number), &mut swap);
+            self.swaps.push(swap);
+        }
     }
 
     /// They will never be rewound beyond `root`.
@@ -557,30 +573,27 @@ impl Records {
         self.chunks.full()
     }
 
-    pub fn load_chunk(&self, number: usize) -> Chunk {
-        self.chunks.load(number)
-    }
-
-    pub fn replace_chunk(&mut self, number: usize, mut chunk: Chunk) {
-        self.swap_chunk(number, &mut chunk);
-        self.swaps.push((number, chunk));
-    }
-
-    /// Exchanges a full chunk for one with more or fewer of its records. Doing it again undoes it.
-    fn swap_chunk(&mut self, number: usize, other: &mut Chunk) {
+    /// Takes some records out of one full chunk.
+    pub fn prune(&mut self, number: usize, ordinals: impl Iterator<Item = Ordinal>) {
+        let mut slots: Vec<_> = ordinals.map(|ordinal| (ordinal % CHUNK_ITEMS) as usize).collect();
+        slots.sort_unstable();
+        slots.dedup();
         let own = self.chunks.load(number);
-        for (slot, ordinal) in (0..CHUNK_ITEMS as usize).zip(number as u64 * CHUNK_ITEMS..) {
-            let (old, new) = (own.get(slot), other.get(slot));
-            if old.is_empty() == new.is_empty() {
-                continue;
-            }
-            match (head_of(old), head_of(new)) {
-                (Some(head), None) => self.index.remove(self.probe_of(&head), ordinal),
-                (None, Some(head)) => self.index.insert(self.probe_of(&head), ordinal),
+        let mut swap = Swap { number, other: own.without(&slots), slots };
+        self.swap(own, &mut swap);
+        self.swaps.push(swap);
+    }
+
+    /// Exchanges a full chunk for the swap's. Doing it again undoes it.
+    fn swap(&mut self, own: Chunk, swap: &mut Swap) {
+        for &slot in &swap.slots {
+            match (head_of(own.get(slot)), head_of(swap.other.get(slot))) {
+                (Some(head), None) => self.index.remove(self.probe_of(&head), swap.ordinal(slot)),
+                (None, Some(head)) => self.index.insert(self.probe_of(&head), swap.ordinal(slot)),
                 _ => {}
             }
         }
-        self.chunks.replace(number, std::mem::replace(other, own));
+        self.chunks.replace(swap.number, std::mem::replace(&mut swap.other, own));
     }
 
     pub fn chill(&mut self, stored: &BTreeSet<Hash>) {

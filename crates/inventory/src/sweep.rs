@@ -233,15 +233,11 @@ impl Sweep {
     }
 
     /// Returns whether any record went.
-    fn prune(&mut self, records: &mut Records, old: &Old, gone: &[Ordinal], so_far: &mut Pruned) -> bool {
+    fn prune(&mut self, records: &mut Records, gone: &[Ordinal], so_far: &mut Pruned) -> bool {
         let Some(&last) = gone.last() else { return false };
         self.pruned += gone.len() as u64;
         so_far.reach(records, last);
-        let number = (old.ordinals.start / CHUNK_ITEMS) as usize;
-        let chunk = records.load_chunk(number);
-        let mut kept: Vec<_> = (0..chunk.count()).map(|slot| !chunk.get(slot).is_empty()).collect();
-        gone.iter().for_each(|ordinal| kept[(ordinal % CHUNK_ITEMS) as usize] = false);
-        records.replace_chunk(number, chunk.retaining(&kept));
+        records.prune((last / CHUNK_ITEMS) as usize, gone.iter().copied());
         true
     }
 }
@@ -266,7 +262,7 @@ impl Side {
             goes
         };
         let gone: Vec<_> = old.ordinals.clone().filter(goes).collect();
-        summary.sweep.prune(&mut self.keys, &old, &gone, &mut summary.v2.pruned)
+        summary.sweep.prune(&mut self.keys, &gone, &mut summary.v2.pruned)
     }
 }
 
@@ -291,7 +287,7 @@ impl Market<'_> {
         }
         let Book { summary, records, .. } = &mut *self.book;
         summary.v2.pass = pass;
-        summary.sweep.prune(records, &old, &gone, &mut summary.v2.pruned)
+        summary.sweep.prune(records, &gone, &mut summary.v2.pruned)
     }
 
     /// `gone` has the earlier records of this step that go.

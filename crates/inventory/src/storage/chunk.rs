@@ -12,9 +12,12 @@ pub const GROUP_ITEMS: usize = 16;
 /// Where the table of groups starts in the whole blob.
 pub(super) const GROUPS_AT: usize = PREFIX_BYTES + size_of::<u64>() + WORD_BYTES;
 pub(super) const WORD_BYTES: usize = size_of::<u32>();
-/// What a chunk with all its items takes besides those.
-pub(super) const FULL_CHUNK_OVERHEAD_BYTES: usize =
-    GROUPS_AT + WORD_BYTES * (CHUNK_ITEMS as usize + 2 * CHUNK_ITEMS as usize / GROUP_ITEMS + 1);
+pub(super) const FULL_CHUNK_OVERHEAD_BYTES: usize = overhead_bytes(CHUNK_ITEMS as usize);
+
+/// What a chunk takes besides its items.
+const fn overhead_bytes(count: usize) -> usize {
+    GROUPS_AT + WORD_BYTES * (count + 2 * count.div_ceil(GROUP_ITEMS) + 1)
+}
 
 #[derive(Clone)]
 pub struct Chunk(pub(super) Blob);
@@ -45,6 +48,10 @@ fn write_table(bytes: &mut Vec<u8>, entries: usize, mut write: impl FnMut(&mut V
     }
 }
 
+fn write_group<'a>(bytes: &mut Vec<u8>, slots: Range<usize>, item: impl Fn(usize) -> &'a [u8]) {
+    write_table(bytes, slots.len(), |bytes, at| bytes.extend(item(slots.start + at)));
+}
+
 impl From<Blob> for Chunk {
     fn from(blob: Blob) -> Chunk {
         Chunk(blob)
@@ -53,14 +60,16 @@ impl From<Blob> for Chunk {
 
 impl Chunk {
     pub(super) fn new<'a>(time_ms: u64, count: usize, item: impl Fn(usize) -> &'a [u8]) -> Chunk {
-        let (groups, items) = (count.div_ceil(GROUP_ITEMS), (0..count).map(|slot| item(slot).len()));
-        let size = GROUPS_AT + WORD_BYTES * (count + 2 * groups + 1) + items.sum::<usize>();
-        Chunk(Blob::build(size, |bytes| {
+        let item_bytes = (0..count).map(|slot| item(slot).len()).sum();
+        Chunk::build(time_ms, count, item_bytes, |bytes, slots| write_group(bytes, slots, &item))
+    }
+
+    fn build(time_ms: u64, count: usize, item_bytes: usize, write: impl Fn(&mut Vec<u8>, Range<usize>)) -> Chunk {
+        Chunk(Blob::build(overhead_bytes(count) - PREFIX_BYTES + item_bytes, |bytes| {
             bytes.extend(time_ms.to_le_bytes());
             bytes.extend((count as u32).to_le_bytes());
-            write_table(bytes, groups, |bytes, group| {
-                let first = group * GROUP_ITEMS;
-                write_table(bytes, GROUP_ITEMS.min(count - first), |bytes, at| bytes.extend(item(first + at)));
+            write_table(bytes, count.div_ceil(GROUP_ITEMS), |bytes, group| {
+                write(bytes, group * GROUP_ITEMS..count.min((group + 1) * GROUP_ITEMS));
             });
         }))
     }
@@ -89,9 +98,35 @@ impl Chunk {
         if slot < self.count() { item_in(self.group(slot / GROUP_ITEMS), slot) } else { &[] }
     }
 
-    /// A copy in which only the items at `kept` slots are left.
-    pub fn retaining(&self, kept: &[bool]) -> Chunk {
-        let count = kept.iter().rposition(|&keep| keep).map_or(0, |last| last + 1);
-        Chunk::new(self.time_ms(), count, |slot| if kept[slot] { self.get(slot) } else { &[] })
+    /// A copy that lacks the items at these slots, which are in order, and ends with the last item that it has.
+    pub fn without(&self, gone: &[usize]) -> Chunk {
+        let item = |slot| if gone.binary_search(&slot).is_ok() { &[] } else { self.get(slot) };
+        let count = (0..self.count()).rfind(|&slot| !item(slot).is_empty()).map_or(0, |last| last + 1);
+        let lost = overhead_bytes(self.count()) + gone.iter().map(|&slot| self.get(slot).len()).sum::<usize>();
+        Chunk::build(self.time_ms(), count, self.0.whole().len().saturating_sub(lost), |bytes, slots| {
+            let next_gone = gone.get(gone.partition_point(|&slot| slot < slots.start));
+            if slots.len() == GROUP_ITEMS && next_gone.is_none_or(|slot| !slots.contains(slot)) {
+                bytes.extend_from_slice(self.group(slots.start / GROUP_ITEMS));
+            } else {
+                write_group(bytes, slots, item);
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn taking_items_out_gives_the_bytes_of_a_chunk_that_never_had_them() {
+        let mut items: Vec<_> = (0..100).map(|slot| vec![slot as u8; slot % 7]).collect();
+        let mut chunk = Chunk::new(5, items.len(), |slot| &items[slot]);
+        for gone in [0..0, 15..17, 99..120, 40..64, 65..97, 97..98, 64..65, 0..100] {
+            chunk = chunk.without(&Vec::from_iter(gone.clone()));
+            items.iter_mut().take(gone.end).skip(gone.start).for_each(Vec::clear);
+            while items.pop_if(|item| item.is_empty()).is_some() {}
+            assert!(chunk.0.whole() == Chunk::new(5, items.len(), |slot| &items[slot]).0.whole(), "{gone:?}");
+        }
     }
 }

@@ -63,13 +63,11 @@ impl Names {
     pub fn remove(&mut self, pages: &[u32]) {
         for pages in pages.chunk_by(|one, other| one / CHUNK_PAGES == other / CHUNK_PAGES) {
             let number = (pages[0] / CHUNK_PAGES) as usize;
-            let (chunk, goes) = (self.items.load(number), |slot| {
-                pages.iter().any(|page| (page % CHUNK_PAGES) as usize == slot / PAGE_ITEMS)
-            });
-            let kept: Vec<_> = (0..chunk.count()).map(|slot| !goes(slot) && !chunk.get(slot).is_empty()).collect();
-            self.item_bytes -=
-                (0..chunk.count()).filter(|&slot| !kept[slot]).map(|slot| chunk.get(slot).len()).sum::<usize>();
-            self.items.replace(number, chunk.retaining(&kept));
+            let slots = |page| (0..PAGE_ITEMS).map(move |at| (page % CHUNK_PAGES) as usize * PAGE_ITEMS + at);
+            let (chunk, mut gone): (_, Vec<_>) = (self.items.load(number), pages.iter().flat_map(slots).collect());
+            gone.sort_unstable();
+            self.item_bytes -= gone.iter().map(|&slot| chunk.get(slot).len()).sum::<usize>();
+            self.items.replace(number, chunk.without(&gone));
         }
     }
 
