@@ -147,6 +147,7 @@ impl History {
     pub fn forget(&mut self, up_to: Height) {
         if up_to > std::mem::replace(&mut self.forgotten, up_to) {
             self.blocks.retain(|_, kept| kept.source.height > up_to);
+            self.recent.forget(|block| !self.blocks.contains_key(block));
             let first = self.first_ordinal();
             self.unpruned.retain(|&number, _| (number + 1) * CHUNK_ITEMS > first);
         }

@@ -44,6 +44,13 @@ impl Recent {
         self.feeds_until_ms.fetch_max(time_ms.max(self.newest_ms).saturating_add(FEEDS_FOR_MS), Relaxed);
     }
 
+    /// Drops the oldest blocks for as long as they are gone. An empty one takes none of the budget.
+    pub fn forget(&mut self, is_gone: impl Fn(&Hash) -> bool) {
+        while let Some(oldest) = self.blocks.pop_front_if(|oldest| is_gone(&oldest.block)) {
+            self.bytes -= oldest.bytes;
+        }
+    }
+
     /// The oldest block, if it need not be kept.
     pub fn pop_excess(&mut self, budget: usize) -> Option<Retired> {
         let is_spare = self.bytes > budget / SPARE_SHARE && self.newest_ms >= self.feeds_until_ms.load(Relaxed);
@@ -76,6 +83,15 @@ mod tests {
         recent.on_extract(0);
         assert_eq!(run(&mut recent, 200, 100), 160);
         assert_eq!(run(&mut recent, 200, 100), 16);
+    }
+
+    #[test]
+    fn empty_blocks_go_once_they_are_forgotten() {
+        let mut recent = Recent::default();
+        run(&mut recent, 200, 0);
+        recent.push(Retired { block: Hash::of("kept", &1), time_ms: 0, bytes: 7 });
+        recent.forget(|block| *block == Hash::ZERO);
+        assert_eq!((recent.blocks.len(), recent.bytes), (1, 7));
     }
 
     #[test]
