@@ -45,6 +45,9 @@ pub struct BookSummary {
     pub v2: BookV2,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
+    /// The time of the last block that had entries. It only tells a leader when to make an empty one.
+    #[borsh(skip)]
+    pub busy_ms: u64,
     /// The height of the last merge that took effect.
     pub era: Height,
     pub time_ms: u64,

@@ -100,6 +100,9 @@ impl Inventory {
             if follows_merge {
                 market.end_lapsed_holds();
             }
+            if pace == Pace::Busy {
+                market.book.summary.busy_ms = draft.time_ms;
+            }
             pruned = if market.prune(pace) { pace.records() } else { 0 };
             market.recount(pace);
             market.expire();

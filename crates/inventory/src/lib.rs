@@ -299,13 +299,11 @@ impl Application for Inventory {
         if self.mirror.is_some() {
             return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
         }
-        let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
-        let recount = book.summary.v2.recount.due_ms(retired_ms);
         // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade).then_some(0);
         let passing = (self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        [self.pruning_due_ms(), now, passing, book.first_deadline_ms(), recount].into_iter().flatten().min()
+        [self.pruning_due_ms(), now, passing, book.first_deadline_ms()].into_iter().flatten().min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {

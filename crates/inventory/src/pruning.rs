@@ -20,6 +20,9 @@ pub const PRUNED_POOL: u32 = u32::MAX - 1;
 const LOOKS_PER_PAGE: u32 = 256;
 /// A look in one node of the tombstones may read the disk.
 const TOMBSTONE_WORK: u64 = 50;
+/// For this long after a block with entries, the passes wait for another such block. One of their own would take a long
+/// step, and hold up the bookings behind it.
+const QUIET_MS: u64 = 1_000;
 /// The blocks that follow the last pruning: how long after the one before each comes, and whether it has a snapshot.
 /// A shared partition writes a snapshot only once a later block has settled it, which one that follows at once may not.
 const AFTERMATH: [(u64, bool); 4] = [(500, true), (1_000, false), (60_000, true), (1_000, false)];
@@ -158,6 +161,7 @@ impl Side {
 }
 
 impl Inventory {
+    /// When the passes need a block of their own.
     pub(crate) fn pruning_due_ms(&self) -> Option<u64> {
         let Book { summary, records, .. } = &self.book.state;
         let own = |Track { state: side, .. }: &Track<Side>| {
@@ -165,7 +169,10 @@ impl Inventory {
             [keys, side.clearing_due_ms(summary.v2.pass.findings())]
         };
         let bookings = summary.sweep.due_ms(records, self.sides.iter().any(|side| side.state.has_retired()));
-        self.sides.iter().flat_map(own).chain([bookings, summary.v2.owed.due_ms()]).flatten().min()
+        let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
+        let step = self.sides.iter().flat_map(own).chain([bookings, summary.v2.recount.due_ms(retired_ms)]).flatten();
+        let step = step.map(|due_ms| due_ms.max(summary.busy_ms.saturating_add(QUIET_MS)));
+        step.chain(summary.v2.owed.due_ms()).min()
     }
 
     /// Notes what a joint block has appended, and says whether a snapshot is owed.

@@ -143,7 +143,7 @@ pub trait Application {
     /// A merge becomes the root only together with a later block.
     fn prune(&mut self, root: &Hash);
 
-    /// The earliest block time at which a joint block with no entries would change the state.
+    /// The block time at which a joint block is wanted even if it has no entries, since it would change the state.
     fn due_ms(&self) -> Option<u64>;
 
     /// The number of the rules for a block on these parents, which may be newer than this program. They are the newest of

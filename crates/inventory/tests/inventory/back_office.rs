@@ -127,10 +127,11 @@ fn a_long_recount_and_cancels_on_either_side_of_it_agree() {
     chain.commit(imports);
     chain.commit(vec![chain.batch(&[amend("cancel", "first", "0"), amend("cancel", "last", "19999")])]);
     assert_eq!(rooms_counted(&mut world), 20_000 - 1_024 - 1);
+    assert_eq!(world.main().app.due_ms(), Some(world.main().time_ms + 1_000), "a booking's block may come first");
     world.main().time_ms += 50;
     world.main().commit(vec![]);
     assert_eq!(rooms_counted(&mut world), 20_000 - 8_192 - 1);
-    crate::retention::wait(world.main(), 0);
+    crate::retention::wait(world.main(), 1_000);
     assert_eq!((rooms_counted(&mut world), world.main().app.read_account(RAIL, ACCOUNT).unwrap().units), (0, 19_998));
 }
 
