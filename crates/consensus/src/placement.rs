@@ -39,6 +39,8 @@ pub(crate) struct Placement {
     pub regions: Vec<Region>,
     /// The rank of each seat's region.
     ranks: Vec<usize>,
+    /// For each seat, the first seat on the same host.
+    hosts: Vec<usize>,
     pub on_one_host: bool,
     pub standbys: Standbys,
     /// This replica's keys with each member, made when it first votes.
@@ -111,7 +113,9 @@ impl Placement {
         let standbys = Standbys::new(network, &committee, &regions);
         let rank_of = |member: &Member| regions.iter().take_while(|region| region.name != member.card.region).count();
         let ranks = committee.members().iter().map(rank_of).collect();
-        Placement { on_one_host, standbys, committee, regions, ranks, mac_keys: OnceLock::new() }
+        let (mut firsts, seated) = (BTreeMap::new(), committee.members().iter().enumerate());
+        let hosts = seated.map(|(seat, member)| *firsts.entry(host_of(&member.card)).or_insert(seat)).collect();
+        Placement { on_one_host, standbys, committee, regions, ranks, hosts, mac_keys: OnceLock::new() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Identity> + '_ {
@@ -163,6 +167,10 @@ impl Placement {
         seats.sort_by_key(|&(round_trip, seat)| (round_trip > radius, Reverse(weight(seat))));
         seats.truncate(enough(&seats, quorum + quorum / SPARE_PART).map_or(seats.len(), |last| last + 1));
         Some((radius, seats.into_iter().map(|(_, seat)| seat).collect()))
+    }
+
+    pub fn share_a_host(&self, seat: usize, other: usize) -> bool {
+        self.hosts[seat] == self.hosts[other]
     }
 
     /// The rank of a member's region.

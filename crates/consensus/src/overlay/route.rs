@@ -81,10 +81,10 @@ impl Route {
         let root = self.aggregators[place];
         // Another aggregator brings other relays. Those who vote get the block first, and the absent relay to nobody.
         let seated = region.members.iter().zip(&region.seats).cycle().skip_while(|(member, _)| **member != root);
-        let mut others: Vec<_> =
-            seated.take(region.members.len()).filter(|(member, _)| !self.aggregators.contains(member)).collect();
-        others.sort_by_cached_key(|&(member, &seat)| (self.absent.contains(seat), placement.is_standby(member)));
-        let present = 1 + others.iter().filter(|&&(_, &seat)| !self.absent.contains(seat)).count();
+        let is_served = |(member, _): &(&Identity, _)| **member == root || !self.aggregators.contains(member);
+        let mut seated: Vec<_> = seated.take(region.members.len()).filter(is_served).collect();
+        seated[1..].sort_by_cached_key(|&(member, &seat)| (self.absent.contains(seat), placement.is_standby(member)));
+        let present = 1 + seated[1..].iter().filter(|&&(_, &seat)| !self.absent.contains(seat)).count();
         let wide = (region.members.len() / MEMBERS_PER_TRUNK).clamp(FANOUT, TRUNKS_MAX);
         // The leader has the other aggregators to feed as well.
         let trunks = if place == 0 && self.aggregators.len() > FANOUT {
@@ -94,16 +94,44 @@ impl Route {
         } else {
             FANOUT
         };
-        let members = [root].into_iter().chain(others.into_iter().map(|(member, _)| *member)).collect();
-        Some(RelayTree { members, trunks, present })
+        let (members, seats): (Vec<Identity>, Vec<usize>) = seated.into_iter().unzip();
+        let parents =
+            parents(members.len(), trunks, |a, b| a.max(b) < present && placement.share_a_host(seats[a], seats[b]));
+        Some(RelayTree { members, parents, present })
     }
 }
 
-/// One region's members as a binary heap, with the aggregator at place 0.
+/// The parent of a place above 0, in a heap whose root has `trunks` children.
+fn parent_in_heap(place: usize, trunks: usize) -> usize {
+    (place + FANOUT - 1).saturating_sub(trunks) / FANOUT
+}
+
+/// Who feeds each of a region's places. A block crosses the network once for each host, since packets cost far more than
+/// copies within a machine. So the hosts' first members form one heap, and each is the root of its host's own.
+fn parents(places: usize, trunks: usize, share_a_host: impl Fn(usize, usize) -> bool) -> Vec<usize> {
+    let mut hosts: Vec<Vec<usize>> = Vec::new();
+    for place in 0..places {
+        match hosts.iter_mut().find(|host| share_a_host(host[0], place)) {
+            Some(host) => host.push(place),
+            None => hosts.push(vec![place]),
+        }
+    }
+    let mut parents = vec![0; places];
+    for (rank, host) in hosts.iter().enumerate() {
+        parents[host[0]] = hosts[parent_in_heap(rank, trunks)][0];
+        let feeds_hosts = (1..hosts.len()).any(|other| parent_in_heap(other, trunks) == rank);
+        for (nth, &place) in host.iter().enumerate().skip(1) {
+            parents[place] = host[parent_in_heap(nth, if feeds_hosts { 1 } else { FANOUT + 1 })];
+        }
+    }
+    parents
+}
+
+/// One region's members, with the aggregator at place 0.
 pub(crate) struct RelayTree {
     members: Vec<Identity>,
-    /// How many of them the aggregator feeds.
-    trunks: usize,
+    /// The place that feeds each, which is a lower one.
+    parents: Vec<usize>,
     /// The place at which the absent begin.
     present: usize,
 }
@@ -115,12 +143,11 @@ impl RelayTree {
 
     /// Whether the aggregator sends a replica its blocks itself.
     pub fn is_trunk(&self, replica: &Identity) -> bool {
-        self.place_of(replica).is_some_and(|place| place <= self.trunks)
+        self.place_of(replica).is_some_and(|place| self.parents[place] == 0)
     }
 
-    fn children(&self, place: usize) -> std::ops::Range<usize> {
-        let end = 1 + self.trunks + place * FANOUT;
-        (if place == 0 { 1 } else { end - FANOUT })..end.min(self.members.len())
+    fn children(&self, place: usize) -> impl Iterator<Item = usize> {
+        (place + 1..self.members.len()).filter(move |&child| self.parents[child] == place)
     }
 
     /// The children of a place, and those of any child that is down. That child gets its copy too, in case it is back.
@@ -131,7 +158,29 @@ impl RelayTree {
 
     /// The member from which a follower takes its blocks: one that relays to no voter.
     pub fn leaf_for(&self, follower: &Identity) -> Option<Identity> {
-        let leaves: Vec<_> = (1..self.present).filter(|&place| self.children(place).start >= self.present).collect();
+        let leaves: Vec<_> = (1..self.present).filter(|place| !self.parents[..self.present].contains(place)).collect();
         leaves.get(usize::from(follower.0[0]) % leaves.len().max(1)).map(|&place| self.members[place])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parents;
+
+    #[test]
+    fn members_with_hosts_of_their_own_form_one_heap() {
+        assert_eq!(parents(8, 1, |_, _| false), [0, 0, 1, 1, 2, 2, 3, 3]);
+        assert_eq!(parents(8, 4, |_, _| false), [0, 0, 0, 0, 0, 1, 1, 2]);
+    }
+
+    #[test]
+    fn a_block_enters_each_host_once_and_nobody_sends_more_than_one_further_copy() {
+        for (places, hosts, trunks) in [(17, 5, 4), (21, 5, 2), (21, 5, 1), (40, 2, 4), (9, 1, 2)] {
+            let parents = parents(places, trunks, |a, b| a % hosts == b % hosts);
+            assert!((1..places).all(|place| parents[place] < place));
+            assert_eq!((1..places).filter(|place| place % hosts != parents[*place] % hosts).count(), hosts - 1);
+            let fed_by = |place| parents[1..].iter().filter(|&&parent| parent == place).count();
+            assert!(fed_by(0) <= trunks + 1 && (1..places).all(|place| fed_by(place) <= 3));
+        }
     }
 }
