@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_net::link::{HEADER_BYTES, Link, PACKET_BYTES, Packets, Record, TAG_BYTES, Time, Violation, number_of};
+use chimera_net::link::{
+    HEADER_BYTES, JUMBO_PACKET_BYTES, Link, Packets, Record, TAG_BYTES, Time, Violation, number_of,
+};
 
 use crate::tape::Tape;
 
@@ -30,7 +32,7 @@ impl End {
             let mut packets = Packets::default();
             self.link.take_frames(&mut self.received)?;
             self.link.transmit(|| self.outbox.pop_front(), &mut packets, now);
-            assert!(packets.lengths.iter().all(|&length| length <= PACKET_BYTES));
+            assert!(packets.lengths.iter().all(|&length| length <= JUMBO_PACKET_BYTES));
             other.packets.extend(packets.iter_mut().map(|packet| packet[..packet.len() - TAG_BYTES].to_vec()));
             other.records.extend(std::iter::from_fn(|| self.link.next_record(|| self.outbox.pop_front())));
             if self.link.deadline().is_none_or(|due| due > now) {
@@ -62,6 +64,7 @@ pub fn datagrams(input: &[u8]) {
 fn play(tape: &mut Tape, ends: &mut [End; 2], forged: &mut bool) -> Result<(), Violation> {
     let mut now = Duration::from_secs(1);
     ends.iter_mut().for_each(|end| end.link.set_socket(Some(BUFFER_BYTES)));
+    ends[0].link.try_jumbo();
     while !tape.is_over() {
         let side = usize::from(tape.flag());
         let [end, other] = ends.get_disjoint_mut([side, 1 - side]).unwrap();

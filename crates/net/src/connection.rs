@@ -124,6 +124,11 @@ impl Connection {
         self.session.export_keying_material([0; 32], b"EXPORTER-chimera-datagrams", None).map_err(io::Error::other)
     }
 
+    /// What a packet of the stream can hold, by the devices at both ends.
+    pub fn segment_bytes(&self) -> usize {
+        socket2::SockRef::from(&self.socket).tcp_mss().map_or(0, |bytes| bytes as usize)
+    }
+
     /// Whether closing it would lose nothing.
     pub fn is_quiet(&self) -> bool {
         self.stage != Stage::Handshaking && !self.has_unsent() && self.expected().is_none() && self.link.is_idle()

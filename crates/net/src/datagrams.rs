@@ -19,7 +19,7 @@ use crate::{HELD_BYTES_MAX, Lane};
 
 /// The kernel may join the packets of one burst, up to this much.
 const JOINED_BYTES_MAX: usize = 64 << 10;
-const PACKETS_PER_SEND_MAX: usize = 46;
+const BYTES_PER_SEND_MAX: usize = 46 * PACKET_BYTES;
 const READS_AT_ONCE: usize = 8;
 const READS_PER_TURN_MAX: usize = 32;
 /// The pause after the socket's send buffer was full.
@@ -168,9 +168,10 @@ impl Datagrams {
         packets.iter_mut().for_each(|packet| self.sealing.seal(packet));
         // A queue may drop one send whole, parity and all, which only a short path can afford.
         let together = !link.is_far() || socket.peer.ip().is_loopback();
-        let most = if together { socket.state.max_gso_segments().min(PACKETS_PER_SEND_MAX) } else { 1 };
+        let most = if together { socket.state.max_gso_segments() } else { 1 };
+        let per_send = |length: usize| most.min(BYTES_PER_SEND_MAX / length.max(PACKET_BYTES));
         let mut rest = &packets.bytes[..];
-        for run in packets.lengths.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(most)) {
+        for run in packets.lengths.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(per_send(run[0]))) {
             let bytes;
             (bytes, rest) = rest.split_at(run.len() * run[0]);
             if !unsent.is_empty() || !socket.send(bytes, run[0]) {

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_net::link::{HEADER_BYTES, Link, PACKET_BYTES, Packets, Record, TAG_BYTES, Time, number_of};
+use chimera_net::link::{
+    HEADER_BYTES, JUMBO_PACKET_BYTES, Link, PACKET_BYTES, Packets, Record, TAG_BYTES, Time, number_of,
+};
 
 const TICK: Duration = Duration::from_micros(250);
 /// The load begins once the links have found their datagrams' way.
@@ -31,6 +33,8 @@ struct Path {
     blocked: (Range<Time>, usize),
     /// When the stream stalls too.
     outage: Range<Time>,
+    /// The devices at both ends take jumbo packets.
+    jumbo: bool,
 }
 
 enum Arrival {
@@ -53,6 +57,7 @@ struct Outcome {
     late: Vec<Vec<Duration>>,
     frame_bytes: usize,
     datagram_bytes: usize,
+    packets: usize,
     overflowed_bytes: usize,
     stream_bytes: usize,
     on_datagrams: bool,
@@ -84,6 +89,9 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
     let (total, mut offered, mut now) = ((seconds * ms(1_000)).div_duration_f64(gap) as usize, 0, Time::ZERO);
     for [sender, receiver] in &mut pairs {
         [&mut *sender, receiver].into_iter().for_each(|end| end.link.set_socket(Some(4 << 20)));
+        if path.jumbo {
+            sender.link.try_jumbo();
+        }
         sender.outbox.push_back("hello".into());
     }
     while outcome.late.iter().any(|late| late.len() < total) {
@@ -122,7 +130,8 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
             packets.clear();
             end.link.transmit(|| end.outbox.pop_front(), &mut packets, now);
             for packet in packets.iter_mut() {
-                assert!(packet.len() <= PACKET_BYTES);
+                assert!(packet.len() <= if path.jumbo { JUMBO_PACKET_BYTES } else { PACKET_BYTES });
+                outcome.packets += 1;
                 outcome.datagram_bytes += packet.len();
                 let mut leaves = now;
                 if let Some((rate, queue)) = path.cap.filter(|_| side == 0) {
@@ -212,9 +221,21 @@ fn reordering_and_duplicates_are_not_taken_for_congestion() {
 
 #[test]
 fn frames_of_every_size_survive_a_terrible_path() {
-    let sizes = [0, 1, 1_326, 1_327, 2_653, 58_344, 58_345, 0, 200_000, 7];
-    let outcome = run(&Path { late: 0.2, twice: 0.2, longer: 1.0, ..far(0.25) }, 1, &sizes, ms(200), 20);
-    assert!(outcome.on_datagrams);
+    let sizes = [0, 1, 1_324, 1_325, 2_649, 16_704, 16_705, 58_256, 58_257, 0, 200_000, 7];
+    for jumbo in [false, true] {
+        let outcome = run(&Path { late: 0.2, twice: 0.2, longer: 1.0, jumbo, ..far(0.25) }, 1, &sizes, ms(200), 20);
+        assert!(outcome.on_datagrams);
+    }
+}
+
+#[test]
+fn jumbo_packets_are_used_only_while_the_path_carries_them() {
+    let run =
+        |blocked| run(&Path { jumbo: true, blocked: (blocked, PACKET_BYTES), ..far(0.0) }, 1, &[50_000], ms(20), 10);
+    let [always, never, at_first] = [ms(0)..ms(0), ms(0)..ms(60_000), ms(5_000)..ms(60_000)].map(run);
+    assert!(4 * always.packets < never.packets, "{} and {}", always.packets, never.packets);
+    assert_eq!([&always, &never].map(|outcome| (outcome.late_ms(1.0), outcome.stream_bytes)), [(0, 0); 2]);
+    assert!(at_first.on_datagrams && at_first.late_ms(1.0) < 2_000, "{}", at_first.late_ms(1.0));
 }
 
 #[test]

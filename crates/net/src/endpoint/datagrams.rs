@@ -10,6 +10,7 @@ use mio::Token;
 use super::Endpoint;
 use crate::connection::Stage;
 use crate::datagrams::Datagrams;
+use crate::link::JUMBO_PACKET_BYTES;
 use crate::poller::{self, Time, Watched};
 
 impl Endpoint {
@@ -41,6 +42,10 @@ impl Endpoint {
                 if let Err(error) = connect(own).or_else(|_| connect((own.ip(), 0).into())) {
                     tracing::debug!(%error, "cannot open a UDP socket");
                 }
+            }
+            // A localnet's loss is meant for ordinary packets.
+            if !is_local && connection.segment_bytes() >= JUMBO_PACKET_BYTES {
+                connection.link.try_jumbo();
             }
             connection.datagrams = Some(datagrams);
             self.to_write.insert(token);

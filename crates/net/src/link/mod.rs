@@ -22,7 +22,7 @@ use bytes::Bytes;
 use self::arrivals::{Arrivals, GAPS_MAX};
 use self::congestion::Congestion;
 use self::packet::{Ack, Chunk};
-pub use self::packet::{HEADER_BYTES, PACKET_BYTES, Packets, TAG_BYTES, number_of};
+pub use self::packet::{HEADER_BYTES, JUMBO_PACKET_BYTES, PACKET_BYTES, Packets, TAG_BYTES, number_of};
 use self::receiver::Receiver;
 use self::route::{Route, Step};
 use self::sender::{Cargo, Flight, Sender};
@@ -95,9 +95,16 @@ pub struct Link {
     last_sent: Time,
     /// What this side's socket can hold. Without one, nothing is sent in datagrams.
     buffer_bytes: Option<u32>,
+    owes_jumbo_probe: bool,
 }
 
 impl Link {
+    /// Both ends' devices take jumbo packets, so the path is tried with one. If it is lost, or the link ever falls back on
+    /// the stream, packets stay small.
+    pub fn try_jumbo(&mut self) {
+        self.owes_jumbo_probe = true;
+    }
+
     /// The owner has a socket now, or no longer.
     pub fn set_socket(&mut self, buffer_bytes: Option<u32>) {
         self.buffer_bytes = buffer_bytes;
@@ -189,7 +196,7 @@ impl Link {
                 Chunk::Ack(ack) if is_newest => self.on_ack(&ack, arrived)?,
                 Chunk::Ack(_) => {}
                 Chunk::Shard(shard) => {
-                    let data = chunks.split_off(..shards::shard_bytes(shard.part_bytes.into())).ok_or(MALFORMED)?;
+                    let data = chunks.split_off(..shard.bytes()).ok_or(MALFORMED)?;
                     self.arrivals.owe_ack(data.len(), self.ack_period(), arrived);
                     self.receiver.on_shard(shard, data)?;
                 }
@@ -269,6 +276,12 @@ impl Link {
                 out.pad(out.room());
             });
         }
+        if self.uses_datagrams() && std::mem::take(&mut self.owes_jumbo_probe) {
+            self.send(out, now, |_, _, out| {
+                out.put(&Chunk::Ping);
+                out.pad(out.room() + JUMBO_PACKET_BYTES - PACKET_BYTES);
+            });
+        }
         if is_due(self.tail_probe_at()) {
             if self.sender.probe() {
                 self.send(out, now, |link, cargo, out| link.sender.put_ready(cargo, out, now));
@@ -335,9 +348,10 @@ impl Link {
             let mut rest = frame?;
             // Parts of equal length need the fewest spares.
             let part = rest.split_to(rest.len().div_ceil(rest.len().div_ceil(PART_BYTES_MAX).max(1)));
-            let spares = self.congestion.redundancy.spares(shards::originals(part.len()), self.is_far());
+            let spares = |originals| self.congestion.redundancy.spares(originals, self.is_far());
+            let cut = Cut::new(part, !rest.is_empty(), self.sender.carries_jumbo(), spares);
             self.uncut = (!rest.is_empty()).then_some(rest);
-            self.sender.push(Cut::new(part, self.uncut.is_some(), spares), now);
+            self.sender.push(cut, now);
         }
         self.sender.next_ready().map(|cut| (cut.originals == 1, cut.chunk_bytes()))
     }

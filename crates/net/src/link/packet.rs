@@ -10,11 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// With its IP and UDP headers this fits an MTU of 1,420, which common tunnels have.
 pub const PACKET_BYTES: usize = 1_372;
+/// For the shards of long parts, on a path that has shown that it carries these. They fit an MTU of 8,500, which clouds
+/// offer between their regions.
+pub const JUMBO_PACKET_BYTES: usize = 8_400;
 pub const HEADER_BYTES: usize = 16;
 pub const TAG_BYTES: usize = 16;
 /// What a packet has for its chunks.
 pub(super) const ROOM: usize = PACKET_BYTES - HEADER_BYTES - TAG_BYTES;
-pub(super) const SHARD_CHUNK_BYTES: usize = 14;
+pub(super) const SHARD_CHUNK_BYTES: usize = 15;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum Chunk {
@@ -30,6 +33,7 @@ pub(super) enum Chunk {
 pub(super) struct Shard {
     pub part: u64,
     pub more: bool,
+    pub jumbo: bool,
     pub part_bytes: u16,
     pub spares: u8,
     pub index: u8,

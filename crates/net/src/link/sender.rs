@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::packet::{Ack, Packets};
+use super::packet::{Ack, JUMBO_PACKET_BYTES, Packets};
 use super::shards::{Cut, Mask};
 use super::{SPAN_BYTES_MAX, SPAN_PARTS_MAX, Time};
 
@@ -42,6 +42,8 @@ pub(super) struct Sender {
     parts: VecDeque<Outgoing>,
     first: u64,
     span_bytes: usize,
+    /// A jumbo packet has arrived.
+    carries_jumbo: bool,
     /// Parts with shards to send now, and those whose next copy waits, since when. Entries may be stale.
     ready: VecDeque<u64>,
     copies: VecDeque<(Time, u64)>,
@@ -68,6 +70,10 @@ impl Sender {
 
     pub fn stalled_since(&self) -> Option<Time> {
         (!self.is_idle()).then_some(self.progress_at)
+    }
+
+    pub fn carries_jumbo(&self) -> bool {
+        self.carries_jumbo
     }
 
     /// Takes a number for a part that goes on the stream.
@@ -190,6 +196,7 @@ impl Sender {
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.number < ack.next_packet) {
             let arrived = flight.number >= ack.floor && !ack.gaps.iter().any(|gap| gap.contains(&flight.number));
             self.in_flight -= flight.bytes;
+            self.carries_jumbo |= arrived && flight.bytes == JUMBO_PACKET_BYTES;
             if arrived && flight.bytes >= needed {
                 self.progress_at = now;
             }

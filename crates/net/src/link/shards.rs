@@ -6,23 +6,35 @@ use std::sync::Once;
 
 use bytes::Bytes;
 
-use super::packet::{Chunk, Packets, ROOM, SHARD_CHUNK_BYTES, Shard};
+use super::packet::{Chunk, JUMBO_PACKET_BYTES, PACKET_BYTES, Packets, ROOM, SHARD_CHUNK_BYTES, Shard};
 
 const SHARD_BYTES_MAX: usize = (ROOM - SHARD_CHUNK_BYTES) & !1;
+const JUMBO_SHARD_BYTES_MAX: usize = SHARD_BYTES_MAX + JUMBO_PACKET_BYTES - PACKET_BYTES;
 const ORIGINALS_MAX: usize = 44;
 pub(super) const PART_BYTES_MAX: usize = ORIGINALS_MAX * SHARD_BYTES_MAX;
 /// A bit for each of a part's shards: the originals, and then the spares.
 pub(super) type Mask = u128;
 
-pub(super) fn originals(part_bytes: usize) -> usize {
-    part_bytes.div_ceil(SHARD_BYTES_MAX).max(1)
+/// A part of one shard shares its packet with others, so only an ordinary packet's worth is left whole.
+pub(super) fn originals(part_bytes: usize, jumbo: bool) -> usize {
+    match part_bytes {
+        ..=SHARD_BYTES_MAX => 1,
+        _ => part_bytes.div_ceil(if jumbo { JUMBO_SHARD_BYTES_MAX } else { SHARD_BYTES_MAX }).max(2),
+    }
 }
 
 /// Shards are equally long, so that the kernel can take them in one call. The code needs an even length.
-pub(super) fn shard_bytes(part_bytes: usize) -> usize {
-    match originals(part_bytes) {
-        1 => part_bytes,
-        count => part_bytes.div_ceil(count).next_multiple_of(2),
+fn shard_bytes(part_bytes: usize, originals: usize) -> usize {
+    if originals == 1 { part_bytes } else { part_bytes.div_ceil(originals).next_multiple_of(2) }
+}
+
+impl Shard {
+    fn originals(&self) -> usize {
+        originals(self.part_bytes.into(), self.jumbo)
+    }
+
+    pub fn bytes(&self) -> usize {
+        shard_bytes(self.part_bytes.into(), self.originals())
     }
 }
 
@@ -39,14 +51,16 @@ pub fn build_tables() {
 pub(super) struct Cut {
     pub bytes: Bytes,
     pub more: bool,
+    jumbo: bool,
     pub originals: usize,
     spares: usize,
     parity: Vec<Vec<u8>>,
 }
 
 impl Cut {
-    pub fn new(bytes: Bytes, more: bool, spares: usize) -> Cut {
-        let (originals, size) = (originals(bytes.len()), shard_bytes(bytes.len()));
+    pub fn new(bytes: Bytes, more: bool, jumbo: bool, spares_for: impl FnOnce(usize) -> usize) -> Cut {
+        let originals = originals(bytes.len(), jumbo);
+        let (size, spares) = (shard_bytes(bytes.len(), originals), spares_for(originals));
         let mut parity = Vec::new();
         if originals > 1 && spares > 0 {
             let (whole, rest) = bytes.split_at((originals - 1) * size);
@@ -55,7 +69,7 @@ impl Cut {
             let shards = whole.chunks(size).chain([&last[..]]);
             parity = reed_solomon_simd::encode(originals, spares, shards).expect("a valid shape");
         }
-        Cut { bytes, more, originals, spares, parity }
+        Cut { bytes, more, jumbo, originals, spares, parity }
     }
 
     pub fn all(&self) -> Mask {
@@ -63,13 +77,13 @@ impl Cut {
     }
 
     pub fn chunk_bytes(&self) -> usize {
-        SHARD_CHUNK_BYTES + shard_bytes(self.bytes.len())
+        SHARD_CHUNK_BYTES + shard_bytes(self.bytes.len(), self.originals)
     }
 
     pub fn put(&self, part: u64, index: u8, out: &mut Packets) {
-        let (length, size) = (self.bytes.len(), shard_bytes(self.bytes.len()));
-        let (more, part_bytes, spares) = (self.more, length as u16, self.spares as u8);
-        out.put(&Chunk::Shard(Shard { part, more, part_bytes, spares, index }));
+        let (length, size) = (self.bytes.len(), shard_bytes(self.bytes.len(), self.originals));
+        let (more, jumbo, part_bytes, spares) = (self.more, self.jumbo, length as u16, self.spares as u8);
+        out.put(&Chunk::Shard(Shard { part, more, jumbo, part_bytes, spares, index }));
         let shard = match usize::from(index) {
             _ if self.originals == 1 => &self.bytes[..],
             index if index < self.originals => &self.bytes[index * size..length.min((index + 1) * size)],
@@ -90,8 +104,7 @@ pub(super) struct Assembly {
 
 impl Assembly {
     pub fn new(first: Shard) -> Assembly {
-        let length = first.part_bytes.into();
-        Assembly { first, bytes: vec![0; originals(length) * shard_bytes(length)], held: 0, parity: Vec::new() }
+        Assembly { first, bytes: vec![0; first.originals() * first.bytes()], held: 0, parity: Vec::new() }
     }
 
     pub fn part_bytes(&self) -> usize {
@@ -100,8 +113,8 @@ impl Assembly {
 
     /// Returns `None` if the shard contradicts the others.
     pub fn add(&mut self, shard: Shard, data: &[u8]) -> Option<()> {
-        let (count, index) = (originals(self.part_bytes()), usize::from(shard.index));
-        let shape = |shard: Shard| (shard.more, shard.part_bytes, shard.spares);
+        let (count, index) = (self.first.originals(), usize::from(shard.index));
+        let shape = |shard: Shard| (shard.more, shard.jumbo, shard.part_bytes, shard.spares);
         let bit = (1 as Mask).checked_shl(shard.index.into()).filter(|_| shape(shard) == shape(self.first))?;
         if self.held & bit == 0 && !self.suffices() {
             self.held |= bit;
@@ -115,7 +128,7 @@ impl Assembly {
     }
 
     pub fn suffices(&self) -> bool {
-        self.held.count_ones() as usize >= originals(self.part_bytes())
+        self.held.count_ones() as usize >= self.first.originals()
     }
 
     pub fn needs_parity(&self) -> bool {
@@ -124,7 +137,7 @@ impl Assembly {
 
     /// The part, and whether its frame has more. Returns `None` if the spares don't fit the part's shape.
     pub fn finish(mut self) -> Option<(Bytes, bool)> {
-        let (count, size) = (originals(self.part_bytes()), shard_bytes(self.part_bytes()));
+        let (count, size) = (self.first.originals(), self.first.bytes());
         if self.needs_parity() {
             let held = self.bytes.chunks(size).enumerate().filter(|(index, _)| self.held >> index & 1 == 1);
             let parity = std::mem::take(&mut self.parity);
