@@ -1,4 +1,6 @@
 //! Sums of votes that have been checked. The chain and the voter take no others, and only this file can make one.
+//!
+//! So the polka of rule 3, the partial polka of rule 6 and the decision of rule 10 are all real.
 
 use chimera_types::{Committee, LedgerId, Mac, MacKeys, Quorum, Sets, Statement};
 

@@ -1,4 +1,4 @@
-//! The rank that a restarted validator sits out.
+//! Rule 4: the rank that a restarted validator sits out.
 //!
 //! Every vote is synced before it leaves; `journal/unsynced-votes.md` says why a 1b must be too. A restarted validator
 //! still casts no 1b in the last rank in its log, so a log that lacks its last 1b votes can't make it sign two chains.

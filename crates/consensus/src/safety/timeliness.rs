@@ -1,4 +1,4 @@
-//! What lets a validator believe a block's time, and with it the end of holds.
+//! Rules 5 and 6: what lets a validator believe a block's time, and with it the end of holds.
 //!
 //! A vote decides a block's ancestors too, so each of them must be timely, or have been when this validator voted for
 //! it, or lie under a polka. That alone could deadlock: a polka with one bad signature locks validators on a block that

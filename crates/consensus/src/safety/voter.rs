@@ -57,7 +57,7 @@ impl Voter {
         self.acceptor.check_one_b(vote, mine, chain)?;
         let credible = vote.ballot.ledgers().try_for_each(|ledger| self.check_credible(cx, chain, app, ledger, node));
         credible.or_else(|doubt| require(candidate.is_followed(), doubt))?;
-        require(self.acceptor.one_b(vote, mine, chain), VoteRefusal::WrongSets)?;
+        require(self.advance(|acceptor| acceptor.one_b(vote, mine, chain)), VoteRefusal::WrongSets)?;
         self.endorse(chain);
         Ok(Cast(vote.clone()))
     }
@@ -69,15 +69,29 @@ impl Voter {
         let is_alive = |&ledger: &LedgerId| chain.extends(ledger, &polka.block, &chain.decided(ledger).1);
         // Rule 1. Such a block is decided already.
         let is_checked = chain.tree().get(&polka.block).is_some_and(|node| !node.unchecked);
-        (is_checked && mine.iter().all(is_alive) && self.acceptor.two_a(&statement, mine)).then(|| {
-            self.endorse(chain);
-            Cast(statement)
-        })
+        (is_checked && mine.iter().all(is_alive) && self.advance(|acceptor| acceptor.two_a(&statement, mine))).then(
+            || {
+                self.endorse(chain);
+                Cast(statement)
+            },
+        )
     }
 
     /// See [`Acceptor::end_epoch`].
     pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending) -> bool {
         self.acceptor.end_epoch(ledger, ending)
+    }
+
+    /// Every change to the record goes through here, except the end of an epoch, which an operator may abandon.
+    fn advance<T>(&mut self, change: impl FnOnce(&mut Acceptor) -> T) -> T {
+        let before = self.acceptor.clone();
+        let result = change(&mut self.acceptor);
+        for (ledger, _) in before.marks() {
+            let (old, new) = (before.votes(ledger), self.votes(ledger));
+            assert!(new.voted >= old.voted, "rule 1: the highest 1b never goes back");
+            assert!(new.lock >= old.lock, "rule 2: a lock never goes back");
+        }
+        result
     }
 
     fn endorse(&mut self, chain: &Chain) {
@@ -193,7 +207,7 @@ impl Voter {
 
     /// Takes back a forgotten vote that a peer has shown.
     pub fn recall(&mut self, ledger: LedgerId, vote: &Statement) {
-        self.acceptor.recall(ledger, vote);
+        self.advance(|acceptor| acceptor.recall(ledger, vote));
     }
 
     /// Takes a vote from the log, once the log's blocks have been executed.
@@ -205,7 +219,7 @@ impl Voter {
     pub fn on_rejoined(&mut self, chain: &Chain, ledger: LedgerId) {
         // Otherwise a peer could show a vote from before as proof of another rollback.
         if let Some(decision) = chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
-            self.acceptor.advance_to(ledger, decision);
+            self.advance(|acceptor| acceptor.advance_to(ledger, decision));
         }
         self.durability.on_rejoined(ledger);
     }
