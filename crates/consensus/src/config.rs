@@ -105,3 +105,16 @@ impl Default for Timing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{JOINT, NETWORK};
+
+    #[test]
+    fn a_slower_pace_of_blocks_lengthens_the_timeout_and_a_faster_one_does_not_shorten_it() {
+        let timeout = |interval_ms| Timing::of(&NETWORK, JOINT, Some(Duration::from_millis(interval_ms))).timeout;
+        assert_eq!(timeout(1), Timing::default().timeout);
+        assert_eq!(timeout(1_000), Duration::from_secs(6));
+    }
+}

@@ -48,3 +48,22 @@ pub(crate) fn up_to(message: &Message, last: Height) -> Option<Message> {
     }
     Some(message)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use chimera_types::Hash;
+
+    use crate::testing::{A, context, handover_to, one_b, peer, quorum, set};
+
+    #[test]
+    fn a_validator_that_left_is_told_of_blocks_up_to_its_handover_and_an_unknown_peer_of_none() {
+        let mut cx = context(1);
+        assert!(cx.members.adopt(&handover_to(set(A, 1, 1..5))));
+        let [left, unknown] = [0, 9].map(|index| last_height_of(&peer(index), cx.sets()));
+        let polka = |height| Message::Quorum(quorum(one_b(height, Hash::ZERO), 0..8));
+        assert_eq!(up_to(&polka(1), left), Some(polka(1)));
+        assert_eq!([up_to(&polka(2), left), up_to(&polka(1), unknown)], [None, None]);
+        assert_eq!(up_to(&Message::Piece("state".into()), left), None);
+    }
+}

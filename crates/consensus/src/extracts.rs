@@ -132,3 +132,29 @@ impl Extracts {
         self.distrusted.get(validator).is_some_and(|&until| now < until)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use chimera_types::Signature;
+
+    use crate::Route;
+    use crate::testing::{Forest, Modules, Withholder, joint_ballot, peer};
+
+    #[test]
+    fn a_proposal_is_never_passed_on_whole_and_waits_for_its_execution_only_so_long() {
+        let ((mut modules, []), mut elsewhere) = (Modules::with_blocks(0), Forest::new());
+        let block = elsewhere.joint(elsewhere.root(), 1);
+        let (ballot, block, route) = (joint_ballot(0), elsewhere.node(block).block.clone(), Route::default());
+        let proposal =
+            Proposal { ballot, block, route, more: false, signature: Signature([0; 64]), quorums: Vec::new() };
+        let (mut extracts, mut views) = (Extracts::default(), Withholder(Hash::ZERO));
+        let mut sources = modules.storage.sources(&mut views, modules.chain.tree());
+        let (audience, message) = ((vec![peer(12)], vec![peer(9)]), Message::Proposal(proposal.into()));
+        assert_eq!(extracts.convert(&mut sources, &audience, &message, Duration::ZERO), None);
+        for (now, waits) in [(EXTRACT_WAIT_MAX / 2, true), (EXTRACT_WAIT_MAX, false)] {
+            assert_eq!(extracts.take_executed(&sources, now), []);
+            assert_eq!(extracts.has_waiting(), waits);
+        }
+    }
+}

@@ -284,25 +284,16 @@ impl Membership {
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Card, Kind, Secret, Statement, Validator};
+    use chimera_types::{Card, Secret, Validator};
 
     use super::*;
-    use crate::testing::{A, B, Forest, context, joint_ballot, quorum, set};
+    use crate::testing::{A, B, context, handover_to, quorum, set};
 
     fn crowd(ledger: LedgerId) -> Arc<ValidatorSet> {
         let card =
             |n: u64| Card::new(n.to_string(), "r".into(), "a".into(), &Secret::from_seed(Hash::of("crowd", &n).0));
         let validators = (0..250).map(|number| Validator { card: card(number), weight: 1 }).collect();
         Arc::new(ValidatorSet { validators, ..ValidatorSet::clone(&set(ledger, 1, 0..1)) })
-    }
-
-    fn handover_to(set: Arc<ValidatorSet>) -> Arc<Handover> {
-        let mut forest = Forest::new();
-        let block = forest.joint(forest.root(), 0);
-        let mut header = forest.node(block).block.header.clone();
-        header.results.handovers.push(set.hash());
-        let statement = Statement { kind: Kind::TwoA, ballot: joint_ballot(0), height: 1, block: header.hash() };
-        Arc::new(Handover { set, header, decision: quorum(statement, 0..8) })
     }
 
     /// How many messages it takes until something is affordable.

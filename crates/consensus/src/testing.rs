@@ -124,6 +124,16 @@ pub fn verified(statement: Statement, voters: impl IntoIterator<Item = u8>) -> V
     Verified::check(&Sets::new(NETWORK.clone(), JOINT), &quorum(statement, voters)).unwrap()
 }
 
+/// A decided handover at height 1.
+pub fn handover_to(set: Arc<ValidatorSet>) -> Arc<Handover> {
+    let mut forest = Forest::new();
+    let block = forest.joint(forest.root(), 0);
+    let mut header = forest.node(block).block.header.clone();
+    header.results.handovers.push(set.hash());
+    let statement = Statement { kind: Kind::TwoA, ballot: joint_ballot(0), height: 1, block: header.hash() };
+    Arc::new(Handover { set, header, decision: quorum(statement, 0..8) })
+}
+
 pub fn party(number: u8) -> Party {
     Party::Account(Hash([number; 32]))
 }

@@ -90,3 +90,37 @@ fn collectors(cx: &Context, ledger: LedgerId, (term, round): (u32, u32)) -> impl
     let rounds = (0..COLLECTING_ROUNDS).map(move |step| round.max(1).saturating_add(step));
     rounds.map(move |round| cx.members.leader(&cx.members.ballot_at(ledger, (term, round))))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use chimera_types::{Kind, Statement};
+
+    use crate::testing::{A, B, Forest, context, one_b, peer, quorum};
+
+    fn tick(verdicts: &mut Verdicts, cx: &Context, decision: Option<&Quorum>) -> Vec<(Identity, Message)> {
+        let known = [(A, 1, None), (B, 0, decision)];
+        let known = known.iter().map(|&(ledger, decided, decision)| Known { ledger, view: (0, 0), decided, decision });
+        let mut outbox = Outbox::default();
+        verdicts.on_tick(cx, &mut outbox, known, std::iter::empty());
+        outbox.take_messages()
+    }
+
+    #[test]
+    fn a_missing_decision_is_asked_for_after_a_moment_and_passed_on_once_it_is_here() {
+        let (mut verdicts, mut cx, mut forest) = (Verdicts::default(), context(9), Forest::new());
+        let block = forest.joint(forest.root(), 0);
+        verdicts.on_decided(forest.node(block).draft());
+        verdicts.on_question(&cx, peer(10), B, 0);
+        assert_eq!(tick(&mut verdicts, &cx, None), []);
+
+        cx.now.monotonic += VERDICT_QUESTION_DELAY;
+        let asked = tick(&mut verdicts, &cx, None);
+        assert_eq!(asked.len(), 2 * COLLECTING_ROUNDS as usize);
+        assert!(asked.iter().all(|(_, message)| *message == Message::AskVerdict { ledger: B, above: 0 }));
+
+        let decision = quorum(Statement { kind: Kind::TwoA, ..one_b(1, block) }, 4..8);
+        assert_eq!(tick(&mut verdicts, &cx, Some(&decision)), [(peer(10), Message::Quorum(decision))]);
+        assert_eq!(verdicts.deadline(), None);
+    }
+}

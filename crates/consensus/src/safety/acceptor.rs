@@ -1,4 +1,4 @@
-//! The voting rules. Every promise of agreement rests on this file, and on its state being durable before a vote is sent.
+//! Rules 1 to 3. Every promise of agreement rests on this file, and on its state being durable before a vote is sent.
 
 use std::collections::BTreeMap;
 
@@ -81,7 +81,7 @@ impl Acceptor {
         })
     }
 
-    /// Casts a 1b if the rules allow it for all of `mine`: the ballot's ledgers that this validator belongs to.
+    /// Casts a 1b if rules 1 and 2 allow it for all of `mine`: the ballot's ledgers that this validator belongs to.
     pub fn one_b(&mut self, statement: &Statement, mine: &[LedgerId], chains: &impl Chains) -> bool {
         self.cast(
             statement,
@@ -91,7 +91,7 @@ impl Acceptor {
         )
     }
 
-    /// Casts a 2a, on a polka of every ledger of the ballot, if the rules allow it for all of `mine`. It locks them all.
+    /// Casts a 2a, on a polka of every ledger of the ballot, if rule 3 allows it for all of `mine`. It locks them all.
     pub fn two_a(&mut self, statement: &Statement, mine: &[LedgerId]) -> bool {
         // A 1b in a higher ballot may have been for a block that doesn't extend this one.
         let allowed = |_, votes: &Votes, mark: Mark| votes.voted.is_none_or(|voted| voted.rank <= mark.rank);
@@ -176,13 +176,60 @@ impl Votes {
             voted.rank < new.rank || voted == new || (voted.height < new.height && respects(&voted))
         });
         let fresh = self.lock.is_none_or(|lock| respects(&lock) || buries(&lock));
+        // Rule 2.
         require(extends(&decided), VoteRefusal::ForksFromDecided)?;
+        // Rule 1.
         require(not_below, VoteRefusal::LowerRank)?;
         require(one_chain, VoteRefusal::SecondChain)?;
+        // Rule 2.
         require(fresh, VoteRefusal::Locked)
     }
 }
 
 pub(crate) fn require(rule_holds: bool, otherwise: VoteRefusal) -> Result<(), VoteRefusal> {
     if rule_holds { Ok(()) } else { Err(otherwise) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::safety::chain::Chain;
+    use crate::testing::{A, Forest, joint_ballot, verified};
+
+    /// Two blocks at height 1, and a child of the first.
+    fn fork() -> (Chain, impl Fn(Kind, u32, usize) -> Statement) {
+        let mut forest = Forest::new();
+        let [left, right] = [1, 2].map(|time_ms| forest.joint(forest.root(), time_ms));
+        let blocks = [(1, left), (1, right), (2, forest.joint(left, 3))];
+        let vote = move |kind, term, index: usize| {
+            let (height, block) = blocks[index];
+            Statement { kind, ballot: joint_ballot(term), height, block }
+        };
+        (Chain::new(forest.tree), vote)
+    }
+
+    const LEFT: usize = 0;
+    const RIGHT: usize = 1;
+    const LEFTS_CHILD: usize = 2;
+
+    #[test]
+    fn a_1b_follows_one_chain_in_its_rank_and_bars_both_votes_in_lower_ones() {
+        let ((chain, vote), mut acceptor) = (fork(), Acceptor::default());
+        assert!(acceptor.one_b(&vote(Kind::OneB, 1, LEFT), &[A], &chain));
+        let check = |term, block| acceptor.check_one_b(&vote(Kind::OneB, term, block), &[A], &chain);
+        assert_eq!([check(1, LEFT), check(1, LEFTS_CHILD), check(2, RIGHT)], [Ok(()); 3]);
+        assert_eq!(check(1, RIGHT), Err(VoteRefusal::SecondChain));
+        assert_eq!(check(0, LEFTS_CHILD), Err(VoteRefusal::LowerRank));
+        assert_eq!([0, 1].map(|term| acceptor.two_a(&vote(Kind::TwoA, term, LEFT), &[A])), [false, true]);
+    }
+
+    #[test]
+    fn a_lock_holds_until_a_polka_of_a_higher_rank_buries_it() {
+        let ((mut chain, vote), mut acceptor) = (fork(), Acceptor::default());
+        assert!(acceptor.two_a(&vote(Kind::TwoA, 1, LEFT), &[A]));
+        for (polka_term, verdict) in [(1, Err(VoteRefusal::Locked)), (2, Ok(()))] {
+            chain.raise(&verified(vote(Kind::OneB, polka_term, RIGHT), 0..8));
+            assert_eq!(acceptor.check_one_b(&vote(Kind::OneB, 3, RIGHT), &[A], &chain), verdict);
+        }
+    }
 }

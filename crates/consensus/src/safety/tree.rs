@@ -269,3 +269,33 @@ impl Tree {
         (!quorums.is_empty()).then(|| Proof { header: node.block.header.clone(), descendants, quorums })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{A, B, Forest};
+
+    #[test]
+    fn a_merge_extends_each_solo_block_on_its_own_chain_only_and_ignores_their_times() {
+        let mut forest = Forest::new();
+        let shared = forest.joint(forest.root(), 10);
+        let solos = [A, B].map(|ledger| forest.solo(ledger, shared, 500));
+        let merge = forest.merge(solos, 20);
+        assert_eq!([A, B].map(|ledger| forest.tree.extends(ledger, &merge, &solos[0])), [true, false]);
+        let draft = forest.node(merge).draft();
+        assert_eq!(forest.tree.check_shape(draft, &[]), Ok(()));
+        for wrong in [Draft { time_ms: 9, ..draft.clone() }, Draft { height: 4, ..draft.clone() }] {
+            assert!(forest.tree.check_shape(&wrong, &[]).is_err());
+        }
+        assert!(forest.tree.check_shape(draft, &[Entry::SnapshotRequest]).is_err(), "a merge is empty");
+    }
+
+    #[test]
+    fn a_new_root_takes_out_every_block_with_an_ancestor_beside_it() {
+        let mut forest = Forest::new();
+        let [kept, rival] = [1, 2].map(|time_ms| forest.joint(forest.root(), time_ms));
+        let (child, merge) = (forest.joint(kept, 3), forest.merge([kept, rival], 3));
+        assert_eq!(forest.tree.reroot(kept).len(), 3);
+        assert_eq!([kept, child, rival, merge].map(|block| forest.tree.contains(&block)), [true, true, false, false]);
+    }
+}

@@ -95,6 +95,8 @@ pub(crate) mod rejoining;
 pub(crate) mod replaying;
 pub(crate) mod storing;
 pub(crate) mod submitting;
+#[cfg(test)]
+mod tests;
 pub(crate) mod traffic;
 pub(crate) mod views;
 pub(crate) mod voting;

@@ -126,3 +126,21 @@ impl Trace {
         members[(self.turn / 2 + me) % members.len()].card.identity
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{A, Forest, context, handover_to, set};
+
+    #[test]
+    fn a_retired_set_is_trusted_only_on_blocks_that_lead_to_its_handover() {
+        let (mut ancestry, mut cx, forest) = (Ancestry::default(), context(1), Forest::new());
+        let (handover, elsewhere) = (handover_to(set(A, 1, 1..5)), Hash([7; 32]));
+        let (old, new) = (handover.set.id.previous(), handover.set.id);
+        assert!(ancestry.trusts(&cx, &forest.tree, old, &elsewhere));
+        assert!(cx.members.adopt(&handover));
+        let mut trusts = |set, block| ancestry.trusts(&cx, &forest.tree, set, &block);
+        assert!(trusts(old, handover.header.hash()) && trusts(old, forest.root()) && trusts(new, elsewhere));
+        assert!(!trusts(old, elsewhere));
+    }
+}

@@ -71,3 +71,17 @@ pub(super) fn recent_speaker(cx: &Context, detector: &FailureDetector, turn: u64
     let [draw, blind, ..] = Hash::of("chimera/1/speaker", &(cx.me, turn)).0;
     speakers.get(usize::from(draw) % speakers.len().max(1)).copied().filter(|_| !blind.is_multiple_of(BLIND_ONE_IN))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{context, peer};
+
+    #[test]
+    fn every_other_validator_is_asked_unless_it_was_passed_over_or_is_absent() {
+        let (mut sources, cx, detector) = (Sources::default(), context(0), FailureDetector::default());
+        sources.pass_over(peer(1));
+        let asked: BTreeSet<_> = (0..64).map(|_| sources.next(&cx, &detector, |other| *other == peer(7))).collect();
+        assert_eq!(asked, (2..7).map(peer).collect());
+    }
+}

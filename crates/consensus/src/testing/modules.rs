@@ -5,11 +5,13 @@ use chimera_types::{Disk, Hash};
 
 use super::{A, B, Forest, Stub, context};
 use crate::acceptor::Acceptor;
+use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
 use crate::executor::Executor;
 use crate::extracts::Extracts;
 use crate::followers::Followers;
+use crate::gossip::{Gossip, Subscriptions};
 use crate::mempool::Mempool;
 use crate::offers::Offers;
 use crate::outbox::Outbox;
@@ -17,12 +19,16 @@ use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
 use crate::peers::FailureDetector;
 use crate::penalties::Penalties;
+use crate::proposer::Proposer;
 use crate::quota::Quota;
+use crate::reader::Reader;
 use crate::rejoin::Rejoin;
 use crate::safety::chain::Chain;
 use crate::safety::voter::Voter;
+use crate::schedule::Schedule;
 use crate::storage::{Storage, Surroundings};
-use crate::sync::{Ancestry, Fetcher};
+use crate::sync::{Ancestry, Fetcher, ParkedFetches};
+use crate::verdicts::Verdicts;
 use crate::wal::Survey;
 use crate::{Record, Standing};
 
@@ -30,6 +36,7 @@ pub(crate) struct Modules {
     pub cx: Context,
     pub outbox: Outbox,
     pub app: Box<Stub>,
+    pub aggregator: Aggregator,
     pub ancestry: Ancestry,
     pub chain: Chain,
     pub credentials: Credentials,
@@ -38,14 +45,21 @@ pub(crate) struct Modules {
     pub extracts: Extracts,
     pub fetcher: Fetcher,
     pub followers: Followers,
+    pub gossip: Gossip,
     pub mempool: Mempool,
     pub offers: Offers,
     pub overlay: Overlay,
     pub pacemaker: Pacemaker,
+    pub parked: ParkedFetches,
     pub penalties: Penalties,
+    pub proposer: Proposer,
     pub quota: Quota,
+    pub reader: Reader,
     pub rejoin: Rejoin,
+    pub schedule: Schedule,
     pub storage: Storage<MemoryDisk>,
+    pub subscriptions: Subscriptions,
+    pub verdicts: Verdicts,
     pub voter: Voter,
 }
 
@@ -63,6 +77,7 @@ impl Modules {
         let modules = Modules {
             outbox: Outbox::default(),
             app: Box::default(),
+            aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),
             detector: FailureDetector::default(),
@@ -71,14 +86,21 @@ impl Modules {
             extracts: Extracts::default(),
             fetcher: Fetcher::default(),
             followers: Followers::default(),
+            gossip: Gossip::default(),
             mempool: Mempool::default(),
             offers: Offers::new(&cx),
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
+            parked: ParkedFetches::default(),
             penalties: Penalties::default(),
+            proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.quota_bytes, 2),
+            reader: Reader::new(&cx.config.nonce),
             rejoin: Rejoin::new(Hash::ZERO, [A, B].map(|ledger| (ledger, Standing::Ready)).into()),
+            schedule: Schedule::new(cx.now.monotonic),
             storage,
+            subscriptions: Subscriptions::default(),
+            verdicts: Verdicts::default(),
             voter: Voter::from_log(Acceptor::default(), cx.ledgers()),
             cx,
         };
