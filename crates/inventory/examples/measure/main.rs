@@ -5,6 +5,7 @@
 //! With `--leader` each batch is admitted first. With `--warm` or `--brief` it stops after the bookings on warm or on cold caches.
 //! With `--holds` 40% of the bookings are holds, as in the workload `rush`.
 //! With `--gateways` two follow: that of the account which books, and one that has no part in the bookings.
+//! The hash of the last block shows whether two builds have the same outcomes.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
 
 mod replica;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use chimera_inventory::View;
 use chimera_ops::{Author, BatchSigner, Operation, Stock};
-use chimera_types::{Application, Entry, LedgerId, Sets};
+use chimera_types::{Application, Entry, Header, LedgerId, Sets};
 
 use crate::replica::{Gateway, JOINT, LEDGERS, Replica, cpu_time, network, secret};
 use crate::traffic::{Traffic, pool_name};
@@ -131,6 +132,7 @@ fn main() {
             println!("  gateway: {bytes} bytes, {making:.2} µs to make and {applying:.2} µs to apply");
         }
     }
+    println!("last block: {:?}", joint.tip.as_ref().map(Header::hash));
     if has_flag("--warm") {
         return;
     }

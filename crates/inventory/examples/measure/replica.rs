@@ -93,7 +93,7 @@ pub struct Replica {
     pub elapsed: Duration,
     pub longest: Duration,
     pub gateways: Vec<Gateway>,
-    tip: Option<Header>,
+    pub tip: Option<Header>,
     undecided: VecDeque<Hash>,
     frozen: Option<(Header, Box<dyn Frozen>)>,
     snapshot: Option<(Header, Vec<Hash>)>,
