@@ -14,7 +14,7 @@ pub struct Live {
     pub name: Name,
     /// 0 once it needs no confirmation.
     pub hold_until: Var,
-    pub answer: Answer,
+    pub answer: Box<Answer>,
     /// The last held replacement that it was a part of, which may have ended since.
     pub link: Option<Link>,
     /// How many held replacements it has had.

@@ -294,7 +294,7 @@ pub(crate) fn repeated(records: &Records, found: &Found, operation: &Hash) -> Op
     let (ordinal, head) = found.first.as_ref()?;
     let first = records.answer(*ordinal)?;
     if first.operation == abridged(operation) {
-        return Some((head.height, first));
+        return Some((head.height, *first));
     }
     Some((
         head.height,

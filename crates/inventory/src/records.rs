@@ -163,8 +163,9 @@ impl Answer {
         }
     }
 
-    pub fn read(bytes: &[u8]) -> borsh::io::Result<Answer> {
-        let mut answer = Answer::default();
+    /// It is boxed, since it has nearly a kilobyte and callers pass it on several times.
+    pub fn read(bytes: &[u8]) -> borsh::io::Result<Box<Answer>> {
+        let mut answer = Box::<Answer>::default();
         answer.read_over(bytes).map(|()| answer)
     }
 
@@ -201,7 +202,7 @@ impl Found {
     }
 
     /// The booking that the name belongs to, less the legs that it has released, and its state.
-    pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Answer, BookingState)> {
+    pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Box<Answer>, BookingState)> {
         let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
         let (mut answer, released) = (records.answer(*ordinal)?, self.released_legs(*ordinal));
         if released != 0 {
@@ -315,7 +316,7 @@ impl Records {
         head_of(&self.chunks.get(ordinal))
     }
 
-    pub fn answer(&self, ordinal: Ordinal) -> Option<Answer> {
+    pub fn answer(&self, ordinal: Ordinal) -> Option<Box<Answer>> {
         let record = self.chunks.get(ordinal);
         self.work.store(self.work() + self.read_work(ordinal, || record.len()), Relaxed);
         let mut rest = Some(&*record).filter(|record| !record.is_empty())?;

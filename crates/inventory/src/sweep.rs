@@ -275,7 +275,7 @@ impl Market<'_> {
         for ordinal in old.ordinals.clone() {
             let Some(head) = self.book.records.head(ordinal) else { continue };
             let answer = self.book.records.answer(ordinal);
-            if self.stays(&old, &head, answer.as_ref(), &gone) {
+            if self.stays(&old, &head, answer.as_deref(), &gone) {
                 answer.iter().for_each(|answer| pass.keep(answer, |ledger| self.pools(ledger), turn.now));
                 continue;
             }

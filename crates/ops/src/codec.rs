@@ -222,7 +222,12 @@ impl<T: BorshDeserialize, const INLINE: usize> List<T, INLINE> {
     /// Decodes in place, since a list with many inline items is dear to move.
     #[inline(always)]
     pub fn read_over(&mut self, reader: &mut impl Read) -> Result<()> {
-        let count: usize = Var::read(reader)?;
+        self.read_items_over(Var::read(reader)?, reader)
+    }
+
+    /// The same, once their count has been read.
+    #[inline(always)]
+    pub(crate) fn read_items_over(&mut self, count: usize, reader: &mut impl Read) -> Result<()> {
         if count > LIST_ITEMS_MAX {
             return Err(malformed("a list is too long"));
         }

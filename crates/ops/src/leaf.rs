@@ -1,5 +1,6 @@
 //! What a block's Merkle tree says about one operation.
 
+use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, LedgerId};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,21 @@ use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Units};
 const FORMATS: [u8; 2] = [1, 2];
 
 /// Units that an operation took from pool `P`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Held<P> {
     pub leg: u8,
     pub ledger: LedgerId,
     pub pool: P,
     pub units: Units,
+}
+
+impl<P: BorshDeserialize> BorshDeserialize for Held<P> {
+    /// Inlined, so that it is decoded straight into its list.
+    #[inline(always)]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Held<P>> {
+        let (leg, ledger) = (u8::deserialize_reader(reader)?, u8::deserialize_reader(reader)?);
+        Ok(Held { leg, ledger, pool: P::deserialize_reader(reader)?, units: Units::deserialize_reader(reader)? })
+    }
 }
 
 /// An operator's operation has reached partition `to` once that has received `count` transfers from this one.

@@ -245,10 +245,18 @@ impl BorshSerialize for Units {
 }
 
 impl BorshDeserialize for Units {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Units> {
-        let runs = List::<Run, 6>::deserialize_reader(reader)?.0;
-        let apart = runs.is_sorted_by(|a, b| u32::from(a.last) + 1 < u32::from(b.first));
-        if apart { Ok(Units(runs)) } else { Err(malformed("runs of units are out of order")) }
+        #[inline(never)]
+        fn read_any(count: usize, reader: &mut impl Read) -> io::Result<Units> {
+            let mut runs = List::<Run, 6>::default();
+            runs.read_items_over(count, reader)?;
+            let apart = runs.is_sorted_by(|a, b| u32::from(a.last) + 1 < u32::from(b.first));
+            if apart { Ok(Units(runs.0)) } else { Err(malformed("runs of units are out of order")) }
+        }
+        match Var::read(reader)? {
+            1 => Run::deserialize_reader(reader).map(Units::from),
+            count => read_any(count, reader),
+        }
     }
 }

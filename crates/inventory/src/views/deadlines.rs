@@ -7,9 +7,10 @@ use std::sync::Arc;
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{Var, push_pair};
-use chimera_ops::{BookingState, Held, Units};
+use chimera_ops::{BookingState, Held, Run, Units};
 use chimera_types::LedgerId;
 
+use super::radix;
 use super::shares::{self, Sparse};
 use crate::book::Book;
 use crate::live::{Live, only_in};
@@ -56,11 +57,23 @@ fn keep_last(changes: &mut Vec<(Unit, Step)>) {
     changes.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
 }
 
-impl Changes {
+/// Changes in the order in which they were made: a ledger, a pool, some of its units and their deadline.
+#[derive(Default)]
+struct Unsorted(Vec<(LedgerId, u32, Run, Step)>);
+
+impl Unsorted {
+    #[inline]
     fn set(&mut self, holds: &[Held<Var>], deadline_ms: u64) {
         let step = deadline_ms.div_ceil(STEP_MS);
         for held in holds {
-            held.units.iter().for_each(|unit| self.0.push((unit_of(held.ledger, held.pool.0 as u32, unit), step)));
+            held.units.runs().iter().for_each(|&run| self.0.push((held.ledger, held.pool.0 as u32, run, step)));
+        }
+    }
+
+    /// Adds the deadline of a hold whose key has no later record. `answer` is only a buffer.
+    fn add_untouched(&mut self, mut record: &[u8], answer: &mut Answer) {
+        if let (Ok(head), Ok(())) = (Head::deserialize(&mut record), answer.read_over(record)) {
+            self.set(&answer.holds, head.hold_until.0);
         }
     }
 
@@ -74,6 +87,29 @@ impl Changes {
         }
     }
 
+    fn sort(mut self) -> Changes {
+        let (ledgers, pools) = self.0.iter().fold((0, 0), |all, change| (all.0 | change.0, all.1 | change.1));
+        let pool_bits = u32::BITS - pools.leading_zeros();
+        let bits = pool_bits + LedgerId::BITS - ledgers.leading_zeros();
+        let key = |&(ledger, pool, ..): &(LedgerId, u32, Run, Step)| u64::from(ledger) << pool_bits | u64::from(pool);
+        radix::sort(&mut self.0, &mut Vec::new(), bits, key);
+        let mut changes = Vec::with_capacity(self.0.iter().map(|(_, _, run, _)| run.size()).sum());
+        for of_pool in self.0.chunk_by(|one, other| key(one) == key(other)) {
+            let start = changes.len();
+            for &(ledger, pool, run, step) in of_pool {
+                let first = unit_of(ledger, pool, run.first);
+                changes.extend((first..first + run.size() as u64).map(|unit| (unit, step)));
+            }
+            if of_pool.len() > 1 {
+                changes[start..].sort_by_key(|&(unit, _)| unit);
+            }
+        }
+        keep_last(&mut changes);
+        Changes(changes)
+    }
+}
+
+impl Changes {
     /// Returns what works out the deadlines of all open holds. The partition waits only until their records are copied,
     /// and for those few holds whose keys have further records.
     pub fn of_all(book: &Book) -> impl FnOnce() -> Changes + Send + use<> {
@@ -91,42 +127,38 @@ impl Changes {
                 }
             }
             for &(hold, _) in probes.iter().filter(|(_, probe)| records.may_have_several(*probe)) {
-                Changes::add(others.entry(hold).or_default(), records, hold);
+                Unsorted::add(others.entry(hold).or_default(), records, hold);
             }
         }
         move || {
-            let mut all = Changes::default();
-            for (hold, mut record) in shares::records(&copies) {
-                if let Some(Changes(own)) = others.remove(&hold) {
-                    all.0.extend(own);
-                } else if let (Ok(head), Ok(answer)) = (Head::deserialize(&mut record), Answer::read(record)) {
-                    all.set(&answer.holds, head.hold_until.0);
+            let (mut all, mut answer) = (Unsorted::default(), Answer::default());
+            for (hold, record) in shares::records(&copies) {
+                match others.remove(&hold) {
+                    Some(Unsorted(own)) => all.0.extend(own),
+                    None => all.add_untouched(record, &mut answer),
                 }
             }
-            keep_last(&mut all.0);
-            all
+            all.sort()
         }
     }
 
     /// What the newest records have changed.
     pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
-        let (mut changes, mut touched) = (Changes::default(), Vec::new());
-        for (ordinal, head) in appended.filter_map(|ordinal| Some((ordinal, records.head(ordinal)?))) {
+        let (mut changes, mut begun, mut touched) = (Unsorted::default(), Vec::new(), Vec::new());
+        records.for_each_raw(appended.clone(), |ordinal, record| {
+            let Some(head) = head_of(record) else { return };
             let hold = match head.role {
-                Role::Link(Link { original, replacement }) => {
-                    touched.extend([original.0, replacement.0]);
-                    continue;
-                }
+                Role::Link(Link { original, replacement }) => return touched.extend([original.0, replacement.0]),
                 Role::Legs(hold, _) => {
                     touched.push(hold.0);
                     hold.0
                 }
-                _ if head.hold_until.0 == 0 => continue,
-                Role::Status(_, hold) => hold.0,
-                _ => {
-                    touched.push(ordinal);
-                    continue;
+                _ if head.hold_until.0 == 0 => return,
+                Role::Status(_, hold) => {
+                    touched.extend(appended.contains(&hold.0).then_some(hold.0));
+                    hold.0
                 }
+                _ => return begun.push(ordinal),
             };
             // The legs that it had until this record. Those that it released earlier may be another's by now.
             let before = records.find(&head.name, ordinal);
@@ -134,12 +166,20 @@ impl Changes {
                 changes.set(&answer.holds, 0);
             }
             touched.extend(before.links.iter().filter_map(|(_, link)| link.other(hold)));
-        }
+        });
         touched.sort_unstable();
         touched.dedup();
-        touched.into_iter().for_each(|hold| changes.add(records, hold));
-        keep_last(&mut changes.0);
-        changes
+        // In the order of the ordinals. Most holds have just begun, and need not be looked up.
+        let (mut touched, mut answer) = (&touched[..], Answer::default());
+        for hold in begun {
+            let earlier = touched.split_off(..touched.partition_point(|&other| other <= hold)).unwrap_or_default();
+            earlier.iter().for_each(|&hold| changes.add(records, hold));
+            if earlier.last() != Some(&hold) {
+                changes.add_untouched(&records.raw(hold), &mut answer);
+            }
+        }
+        touched.iter().for_each(|&hold| changes.add(records, hold));
+        changes.sort()
     }
 
     pub fn len(&self) -> usize {

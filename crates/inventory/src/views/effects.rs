@@ -8,13 +8,11 @@ use chimera_ops::Run;
 use chimera_ops::codec::{Var, Word, append};
 
 use super::history::BUFFER_BYTES_MAX;
+use super::radix;
 use crate::pools::{Change, Effect};
 
 /// The changes that bear on reads, in the order of their numbers.
 const CHANGES: [Change; 6] = [Change::Take, Change::Free, Change::Arrive, Change::Leave, Change::Retire, Change::Lapse];
-/// Fewer effects are sorted sooner by comparing them.
-const RADIX_SORTED_MIN: usize = 48;
-const DIGIT_BITS_MAX: u32 = 9;
 
 /// A pool, the number of a change, and its run.
 type Numbered = (u32, u8, Run);
@@ -35,7 +33,7 @@ impl Packer {
                 self.effects.push((pool, number as u8, run));
             }
         });
-        self.sort(u32::BITS - pools.leading_zeros());
+        radix::sort(&mut self.effects, &mut self.spare, u32::BITS - pools.leading_zeros(), |&(pool, ..)| pool.into());
         let (mut bytes, mut last_pool, mut rest) = (Vec::with_capacity(6 * self.effects.len()), 0, &self.effects[..]);
         while let Some(&(pool, change, mut run)) = rest.split_off_first() {
             while let Some(&(next_pool, next_change, next)) = rest.first()
@@ -54,28 +52,6 @@ impl Packer {
         }
         bytes
     }
-
-    /// By pool, whose numbers have this many bits. Each pool's effects stay in their order.
-    fn sort(&mut self, bits: u32) {
-        if self.effects.len() < RADIX_SORTED_MIN {
-            return self.effects.sort_by_key(|&(pool, ..)| pool);
-        }
-        let width = bits.div_ceil(bits.div_ceil(DIGIT_BITS_MAX));
-        self.spare.resize(self.effects.len(), self.effects[0]);
-        for shift in (0..bits).step_by(width as usize) {
-            let digit = |pool: u32| (pool >> shift & ((1 << width) - 1)) as usize % (1 << DIGIT_BITS_MAX);
-            let mut next = [0u32; 1 << DIGIT_BITS_MAX];
-            self.effects.iter().for_each(|&(pool, ..)| next[digit(pool)] += 1);
-            next[..1 << width].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-            let spare = &mut self.spare[..];
-            for &effect in &self.effects {
-                let at = &mut next[digit(effect.0)];
-                spare[*at as usize] = effect;
-                *at += 1;
-            }
-            std::mem::swap(&mut self.effects, &mut self.spare);
-        }
-    }
 }
 
 pub fn unpack(mut bytes: &[u8]) -> Option<Vec<(u32, Change, Run)>> {
@@ -86,23 +62,4 @@ pub fn unpack(mut bytes: &[u8]) -> Option<Vec<(u32, Change, Run)>> {
         effects.push((pool, *CHANGES.get(code as usize % 8)?, run));
     }
     Some(effects)
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn effects_are_sorted_by_pool_alone(numbers in prop::collection::vec(any::<u32>(), 0..200), bits in 1..=32u32) {
-            let effect = |(&number, at): (&u32, u16)| (number >> (32 - bits), 0, Run { first: at, last: at });
-            let mut expected: Vec<_> = numbers.iter().zip(0..).map(effect).collect();
-            let mut packer = Packer { effects: expected.clone(), spare: Vec::new() };
-            packer.sort(bits);
-            expected.sort_by_key(|&(pool, ..)| pool);
-            prop_assert_eq!(packer.effects, expected);
-        }
-    }
 }

@@ -12,6 +12,7 @@ mod extract;
 mod history;
 mod legs;
 mod mirror;
+mod radix;
 mod recent;
 mod restore;
 mod shares;
