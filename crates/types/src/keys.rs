@@ -1,5 +1,7 @@
 //! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
 
+use std::sync::LazyLock;
+
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
@@ -186,13 +188,34 @@ impl Scheme {
         match self {
             Scheme::Bls => {
                 let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
-                bls::Signature::uncompress(&signature.0)
-                    .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS)
+                let key = bls::AggregatePublicKey::aggregate(&points, false).map(|sum| sum.to_public_key());
+                let signature = bls::Signature::sig_validate(&signature.0, true);
+                key.ok().zip(signature.ok()).is_some_and(|(key, signature)| pairs_up(&key, digest, &signature))
             }
             #[cfg(feature = "testing")]
             Scheme::Simulated => simulated::verify(keys, digest, signature),
         }
     }
+}
+
+/// Whether e(H(digest), key) · e(signature, -generator) is one. The library's own check runs a Miller loop for each
+/// factor, where one loop shares its squarings between both.
+fn pairs_up(key: &bls::PublicKey, digest: &Hash, signature: &bls::Signature) -> bool {
+    static NEGATED_GENERATOR: LazyLock<bls::PublicKey> = LazyLock::new(|| {
+        const SIGN_BIT: u8 = 0x20;
+        let one: [u8; 32] = std::array::from_fn(|at| u8::from(at == 31));
+        let mut bytes = bls::SecretKey::from_bytes(&one).expect("one is a scalar").sk_to_pk().compress();
+        bytes[0] ^= SIGN_BIT;
+        bls::PublicKey::uncompress(&bytes).expect("a point's negation is a point")
+    });
+    let mut product = blst::Pairing::new(true, VOTE_TAG);
+    // This fails if the key is the point at infinity.
+    if product.aggregate(<&blst::blst_p2_affine>::from(key), false, &(), false, &digest.0, &[]) != BLST_SUCCESS {
+        return false;
+    }
+    product.raw_aggregate((&*NEGATED_GENERATOR).into(), signature.into());
+    product.commit();
+    product.finalverify(None)
 }
 
 impl DecodedKey {
@@ -202,5 +225,38 @@ impl DecodedKey {
             #[cfg(feature = "testing")]
             DecodedKey::Simulated(_) => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_miller_loop_judges_every_sum_as_the_library_does() {
+        let secrets = [1, 2, 3].map(|seed| Secret::from_seed([seed; 32]));
+        let mut keys = secrets.each_ref().map(Secret::vote_key).to_vec();
+        // With the first, this one adds up to the point at infinity.
+        keys.push(VoteKey(std::array::from_fn(|at| keys[0].0[at] ^ if at == 0 { 0x20 } else { 0 })));
+        let keys: Vec<_> = keys.iter().map(|key| Scheme::Bls.decode(key).unwrap()).collect();
+        let digest = Hash([7; 32]);
+        let sum = |signers: &[Secret], digest| {
+            let shares: Vec<_> = signers.iter().map(|secret| secret.share(Scheme::Bls, digest)).collect();
+            Scheme::Bls.aggregate(shares.iter()).unwrap()
+        };
+        let mut sums = vec![sum(&secrets[..1], &digest), sum(&secrets, &digest), sum(&secrets, &Hash::ZERO)];
+        // The point at infinity, a point of order three, and others that are outside the group or the curve.
+        let point = |flags: u8, x: u8| Aggregate([&[flags][..], &[0; 46], &[x]].concat().try_into().unwrap());
+        sums.extend([point(0xc0, 0)].into_iter().chain((0..6).map(|x| point(0x80, x))));
+        let mut passed = 0;
+        for (signers, sum) in (0..16).flat_map(|signers| sums.iter().map(move |sum| (signers, sum))) {
+            let keys: Vec<_> = (0..4).filter(|at| signers >> at & 1 == 1).map(|at| &keys[at]).collect();
+            let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
+            let expected = bls::Signature::uncompress(&sum.0)
+                .is_ok_and(|sum| sum.fast_aggregate_verify(true, &digest.0, VOTE_TAG, &points) == BLST_SUCCESS);
+            assert_eq!(Scheme::Bls.verify(&keys, &digest, sum), expected);
+            passed += usize::from(expected);
+        }
+        assert_eq!(passed, 2);
     }
 }
