@@ -5,7 +5,7 @@ use rayon::prelude::*;
 
 use crate::expiry::{CLOCK_SLACK_MS, Glimpse};
 use crate::history::{History, Read, View};
-use crate::json::{Booking, Kind, Outcome, Status};
+use crate::json::{Booking, Hold, Kind, Outcome, Status};
 use crate::keys::{Place, Write};
 use crate::name::Name;
 use crate::order::Sighting;
@@ -315,7 +315,15 @@ impl<'a> Stories<'a> {
     }
 
     fn read(&mut self, read: &'a Read) {
-        let View::Booking { key, booking } = &read.view else { return };
+        let View::Booking { key, booking, ledger } = &read.view else { return };
+        // A ledger hears no more of a booking once its own legs are cancelled.
+        let made = self.story(read.chain.partition, key).write.map(|number| &self.writes[number]);
+        if ledger.is_some()
+            && booking.holds.is_empty()
+            && made.is_none_or(|write| write.losses.is_some() || write.committed().is_none())
+        {
+            return self.report.cannot_judge("an operator's reads of bookings in which it may have no leg");
+        }
         let claim = match booking.state.as_str() {
             "booked" | "held" => Claim::Live,
             "cancelled" | "expired" | "replaced" | "revoked" => Claim::Ended,
@@ -334,10 +342,10 @@ impl<'a> Stories<'a> {
         }
         self.hear(read.chain.partition, key, claim, by);
         let story = self.story(read.chain.partition, key);
-        let (write, changed_by) = (story.write, story.changed_by);
+        let (write, changed_by) = (story.write, story.changed_by.filter(|_| !read.is_overlap));
         self.fates.sightings.extend(changed_by.map(|write| Sighting { write, line: by.line, done_ms: by.done_ms }));
         if let Some(write) = write.map(|number| &self.writes[number]).filter(|_| claim == Claim::Live) {
-            check_holds(read, booking, write, self.report);
+            check_holds(read, booking, *ledger, write, self.report);
         }
     }
 
@@ -468,14 +476,16 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
     })
 }
 
-fn check_holds(read: &Read, booking: &Booking, write: &Write, report: &mut Report) {
+fn check_holds(read: &Read, booking: &Booking, ledger: Option<Name>, write: &Write, report: &mut Report) {
     let Some(outcome) = write.committed() else { return };
-    let is_same = write.held(&booking.holds, [Place::end_of(read.height); 2], |_| true);
+    let is_shown = |hold: &Hold| ledger.is_none_or(|own| own == hold.ledger);
+    let is_same = write.held(&booking.holds, [Place::end_of(read.height); 2], is_shown)
+        && write.op.has_terms(booking.terms.map(Name::as_str));
     let keeps_its_deadline = booking.expires_ms.is_none_or(|expires_ms| Some(expires_ms) == outcome.expires_ms);
     report.require(Promise::ExactExpiry, keeps_its_deadline, read.line, || {
         format!("booking {:?} is read with another expires_ms than line {} gave it", write.op.key, write.line)
     });
     report.require(Promise::WholeBundles, is_same, read.line, || {
-        format!("booking {:?} is read with other holds than line {} gave it", write.op.key, write.line)
+        format!("booking {:?} is read with other holds or terms than line {} gave it", write.op.key, write.line)
     });
 }

@@ -3,36 +3,16 @@
 use foldhash::HashMap;
 
 use crate::bookings::Fates;
-use crate::json::{Hold, Kind, Request, Rules, Units};
-use crate::keys::Write;
+use crate::json::{Hold, Kind, Request, Rules, Units, Wanted};
+use crate::keys::{Legs, Write};
 use crate::name::Name;
 use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
+use crate::rulebook::{Rulebook, by_pool, in_force};
 use crate::stock::{Origins, Pool};
-
-/// The operations of these kinds that may have taken effect, by ledger and pool, in their base chain's order.
-fn by_pool<'a, 'h>(writes: &'a [Write<'h>], kinds: &[Kind]) -> HashMap<(Name, Name), Vec<&'a Write<'h>>> {
-    let mut orders = HashMap::<_, Vec<&Write>>::default();
-    for write in writes.iter().filter(|write| kinds.contains(&write.op.op) && write.may_count()) {
-        write.op.pools.iter().for_each(|pool| orders.entry((write.op.ledger, *pool)).or_default().push(write));
-    }
-    orders.values_mut().for_each(|orders| orders.sort_by_key(|order| order.place));
-    orders
-}
 
 fn covers(order: &Request, unit: u16) -> bool {
     order.units.as_ref().is_none_or(|Units(units)| units.contains(unit.into()))
-}
-
-/// Whether one of `orders` that passes `test` may have been the last in force at `write`. `None` stands for there being none.
-fn may<'a>(
-    orders: impl Iterator<Item = &'a &'a Write<'a>>,
-    write: &Write,
-    test: impl Fn(Option<&Request>) -> bool,
-) -> bool {
-    let orders: Vec<_> = orders.filter(|order| order.sent_ms <= write.known_ms).collect();
-    let certain = orders.iter().rposition(|order| order.done_ms < write.sent_ms);
-    (certain.is_none() && test(None)) || orders[certain.unwrap_or(0)..].iter().any(|order| test(Some(order.op)))
 }
 
 /// Notes on each booking the revocations that concern it.
@@ -69,58 +49,99 @@ pub fn mark_revoked(writes: &mut [Write]) {
 }
 
 /// No booking takes a closed unit or breaks a rule, and none is refused for a rule that nobody made.
-pub fn check(writes: &[Write], origins: &Origins, report: &mut Report) {
-    let (closures, rules) = (by_pool(writes, &[Kind::Close, Kind::Reopen]), by_pool(writes, &[Kind::SetRules]));
-    let may_rule = |pool, write, test: &dyn Fn(Option<&Rules>) -> bool| {
-        may(rules.get(&pool).into_iter().flatten(), write, |order| test(order.and_then(|order| order.rules.as_deref())))
-    };
+pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
+    let closures = by_pool(writes, &[Kind::Close, Kind::Reopen]);
     for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
         let Some(outcome) = write.outcome else { continue };
+        let is_past =
+            |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
         for hold in outcome.holds.iter().filter(|_| !closures.is_empty() || !rules.is_empty()) {
             let (pool, pools) =
                 ((hold.ledger, hold.pool), outcome.holds.iter().filter(|other| other.leg == hold.leg).count());
             let is_open = |unit: &u16| {
-                let orders = closures.get(&pool).into_iter().flatten().filter(|order| covers(order.op, *unit));
-                may(orders, write, |order| order.is_none_or(|order| order.op == Kind::Reopen))
+                let orders = closures.get(&pool).into_iter().flatten().copied().filter(|order| covers(order.op, *unit));
+                in_force(orders, write.span()).any(|order| order.is_none_or(|order| order.op == Kind::Reopen))
             };
             let allows = |rules: &Rules| {
                 rules.min_pools.is_none_or(|least| pools >= least)
                     && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
+                    && is_past(rules.sell_until_ms) != Some(true)
             };
             // A replacement may keep a unit that was closed while its original had it.
             let is_allowed = (write.op.replaces.is_some() || hold.units.iter().all(is_open))
-                && may_rule(pool, write, &|rules| rules.is_none_or(allows));
+                && rules.between(pool, write.span()).any(allows);
             report.require(Promise::OperatorControl, is_allowed, write.line, || {
                 format!("{:?} takes a closed unit of {}, or breaks its rules", write.op.key, hold.pool)
             });
         }
-        let has_rule: fn(&Rules) -> bool = match outcome.reason() {
-            "min_pools" => |rules| rules.min_pools.is_some(),
-            "max_hold_ms" => |rules| rules.max_hold_ms.is_some(),
-            "sell_until_ms" => |rules| rules.sell_until_ms.is_some(),
-            "max_per_account" => |rules| rules.max_per_account.is_some(),
+        let bars: &dyn Fn(&Wanted, &Rules) -> bool = match outcome.reason() {
+            "min_pools" => &|option, rules| rules.min_pools > Some(option.pools.len()),
+            "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
+            "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
+            "max_per_account" => &|_, rules| rules.max_per_account.is_some(),
             _ => continue,
         };
-        let leg = outcome.leg.and_then(|leg| write.op.legs.get(leg));
-        let mut pools =
-            leg.iter().flat_map(|leg| leg.options.iter().flat_map(|one| &one.pools).map(|pool| (leg.ledger, *pool)));
-        let is_just =
-            pools.any(|pool| may_rule(pool, write, &|rules| rules.map_or(origins.began_with_rules(pool), has_rule)));
+        let is_just = outcome.leg.and_then(|leg| write.op.legs.get(leg)).is_some_and(|leg| {
+            let mut pools = leg.options.iter().flat_map(|option| option.pools.iter().map(move |pool| (option, *pool)));
+            pools.any(|(option, pool)| rules.between((leg.ledger, pool), write.span()).any(|rules| bars(option, rules)))
+        });
         report.require(Promise::OperatorControl, is_just, write.line, || {
             format!("{:?} is refused for {}, but no pool of that leg has such a rule", write.op.key, outcome.reason())
+        });
+    }
+    if !rules.is_empty() {
+        check_deadlines(writes, rules, report);
+    }
+}
+
+/// A booking that is no hold gives up a leg only before the deadline that it was made under, and is held to no other.
+fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
+    let made = writes.iter().filter(|write| write.op.op == Kind::Book && write.committed().is_some());
+    let bookings: HashMap<_, _> = made.map(|write| ((write.chain, &*write.op.key), write)).collect();
+    for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
+        let booking = write.op.booking.as_deref().or(write.op.replaces.as_deref());
+        let booking =
+            booking.and_then(|key| bookings.get(&(write.chain, key))).filter(|_| write.op.op != Kind::Confirm);
+        let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
+        let Some(now_ms) = outcome.time_ms else { continue };
+        let is_partial = write.op.op == Kind::Cancel && !write.op.legs.is_empty();
+        let (named, lost) = (Legs::named_by(write.op), booking.losses.as_ref());
+        let holds = booking.outcome.iter().flat_map(|outcome| &outcome.holds);
+        let mut deadlines = holds.filter(|hold| !is_partial || named.has(hold)).map(|hold| {
+            let is_past = |rules: &Rules| rules.cancel_until_ms.is_some_and(|until_ms| until_ms <= now_ms);
+            rules.between((hold.ledger, hold.pool), booking.span()).map(is_past).collect::<Vec<_>>()
+        });
+        let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
+        let is_right = match outcome.reason() {
+            "cancel_until_ms" => deadlines.any(|possible| possible.contains(&true)),
+            _ if releases && booking.op.hold_ms.is_none() && lost.is_none() => {
+                deadlines.all(|possible| possible.contains(&false))
+            }
+            _ => continue,
+        };
+        report.require(Promise::OperatorControl, is_right, write.line, || {
+            format!(
+                "the answer to {:?} doesn't fit the deadline that {:?} was made under",
+                write.op.key, booking.op.key
+            )
         });
     }
 }
 
 /// What no one partition's replay can tell of pools with rules: that a booked unit was stocked somewhere, and that no
 /// booking took an account beyond a cap.
-pub fn check_across_partitions(writes: &[Write], fates: &Fates, origins: &Origins, report: &mut Report) {
-    let rules = by_pool(writes, &[Kind::SetRules]);
+pub fn check_across_partitions(
+    writes: &[Write],
+    fates: &Fates,
+    origins: &Origins,
+    rules: &Rulebook,
+    report: &mut Report,
+) {
     let mut holds = HashMap::<Pool, Vec<(usize, &Hold)>>::default();
     for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book) {
         for hold in write.committed().into_iter().flat_map(|outcome| &outcome.holds) {
             let pool = (hold.ledger, hold.pool);
-            if rules.contains_key(&pool) || origins.began_with_rules(pool) {
+            if rules.covers(pool) {
                 holds.entry(pool).or_default().push((number, hold));
             }
         }
@@ -129,9 +150,8 @@ pub fn check_across_partitions(writes: &[Write], fates: &Fates, origins: &Origin
     holds.sort_unstable_by_key(|(pool, _)| *pool);
     for (pool, mut holds) in holds {
         holds.sort_by(|a, b| writes[a.0].known_ms.total_cmp(&writes[b.0].known_ms));
-        let (stocked, orders) = (origins.all_units(pool), rules.get(&pool).map_or(&[][..], Vec::as_slice));
-        let has_cap =
-            orders.iter().any(|order| order.op.rules.as_ref().is_some_and(|rules| rules.max_per_account.is_some()));
+        let stocked = origins.all_units(pool);
+        let has_cap = rules.ever(pool).any(|rules| rules.max_per_account.is_some());
         // By account and unit, until when it is certainly held.
         let mut held = HashMap::<Option<Name>, HashMap<u16, f64>>::default();
         for (write, number, hold) in holds.into_iter().map(|(number, hold)| (&writes[number], number, hold)) {
@@ -152,7 +172,7 @@ pub fn check_across_partitions(writes: &[Write], fates: &Fates, origins: &Origin
             let allows = |rules: &Rules| rules.max_per_account.is_none_or(|most| own.len() <= most);
             let is_within = write.op.replaces.is_some()
                 || until_ms <= write.known_ms
-                || may(orders.iter(), write, |order| order.and_then(|order| order.rules.as_deref()).is_none_or(allows));
+                || rules.between(pool, write.span()).any(allows);
             report.require(Promise::OperatorControl, is_within, write.line, || {
                 format!(
                     "with {:?} its account holds {} units of {}, beyond its cap",

@@ -27,7 +27,7 @@ pub fn mark_overdue(history: &History, writes: &mut [Write]) {
     // No reader shows a hold as held once a ledger may have released it.
     let mut held_at_ms = HashMap::<(Name, &str), f64>::default();
     for read in &history.reads {
-        if let View::Booking { key, booking } = &read.view
+        if let View::Booking { key, booking, .. } = &read.view
             && booking.state.as_str() == "held"
         {
             let at_ms = held_at_ms.entry((read.chain.partition, key)).or_insert(read.sent_ms);
@@ -83,7 +83,7 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
         hold.into_iter().chain(original).any(|write| write.overdue_ms <= at_ms)
     };
     let of_reads = history.reads.iter().filter_map(|read| {
-        let View::Booking { key, booking } = &read.view else { return None };
+        let View::Booking { key, booking, .. } = &read.view else { return None };
         let (partition, height, line, done_ms) = (read.chain.partition, read.height, read.line, read.done_ms);
         let has_expired = booking.state.as_str() == "expired" && !is_overdue(partition, &**key, done_ms);
         (has_expired || booking.state.as_str() == "held").then_some(Glimpse {

@@ -6,7 +6,8 @@ use anyhow::{Result, anyhow};
 use rayon::prelude::*;
 
 use crate::json::{
-    Booking, Chain, Change, Hold, Kind, Line, Listing, Lot, Movement, Outcome, Request, Row, Status, Unit,
+    Booking, Chain, Change, Hold, Kind, Line, Listed, Listing, Lot, Movement, Outcome, Request, Row, Standing, Status,
+    Unit,
 };
 use crate::name::{Name, Token};
 use crate::report::{Promise, Report};
@@ -55,6 +56,8 @@ pub struct Read {
     pub sent_ms: f64,
     pub done_ms: f64,
     pub is_latest: bool,
+    /// It counts a block that other readers may not yet.
+    pub is_overlap: bool,
     pub after: Box<[Token]>,
     pub height: u64,
     pub token: Option<Token>,
@@ -62,8 +65,22 @@ pub struct Read {
 }
 
 pub enum View {
-    Pool { pool: Name, free: Listing, booked: Listing, pending: Listing },
-    Booking { key: Box<str>, booking: Box<Booking> },
+    Pool {
+        pool: Name,
+        free: Listing,
+        booked: Listing,
+        pending: Listing,
+    },
+    /// An operator is shown only its own `ledger`'s legs.
+    Booking {
+        key: Box<str>,
+        booking: Box<Booking>,
+        ledger: Option<Name>,
+    },
+    Account {
+        ledger: Name,
+        standing: Box<Standing>,
+    },
     Search(Box<SearchPage>),
     Feed(Box<FeedPage>),
 }
@@ -74,6 +91,8 @@ pub struct SearchPage {
     pub cursor: Option<Name>,
     pub limit: usize,
     pub rows: Box<[Row]>,
+    /// With `same_units`: how many are free in all of the listed pools.
+    pub in_all: Option<u64>,
     pub next: Option<Name>,
 }
 
@@ -92,6 +111,7 @@ pub struct FeedPage {
 enum Entry {
     Attempt(Attempt),
     Read(Read),
+    Reads(Vec<Read>),
     Unsound(&'static str),
     Unjudged(&'static str),
     Nothing,
@@ -121,6 +141,7 @@ impl History {
         match entry {
             Entry::Attempt(attempt) => self.attempts.push(attempt),
             Entry::Read(read) => self.reads.push(read),
+            Entry::Reads(reads) => self.reads.extend(reads),
             Entry::Unsound(why) => self.remarks.require(Promise::SoundAnswers, false, line, || why.into()),
             Entry::Unjudged(why) => self.remarks.cannot_judge(why),
             Entry::Nothing => {}
@@ -144,7 +165,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
     qualify_keys(&mut line);
     let entry = match line.op.op {
         Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
-        Kind::ReadBooking if line.op.account.is_some() => Entry::Unjudged("an operator's reads of bookings"),
+        Kind::ListBookings => Entry::Reads(listed(number, line)),
         kind if kind.is_read() => read(number, line).map_or(Entry::Nothing, Entry::Read),
         _ => Entry::Attempt(attempt(number, line, flaw.is_none())),
     };
@@ -155,9 +176,13 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
 fn qualify_keys(Line { op, outcome, account, .. }: &mut Line) {
     let Some(own) = account.filter(|_| op.chain().ledger.is_none()) else { return };
     let qualify = |account: Name, key: &mut Box<str>| *key = format!("{account}:{key}").into();
+    let own = op.account.filter(|_| op.op == Kind::ReadBooking).unwrap_or(own);
     [&mut op.key].into_iter().chain(&mut op.booking).chain(&mut op.replaces).for_each(|key| qualify(own, key));
+    for listed in outcome.iter_mut().flat_map(|outcome| outcome.bookings.iter_mut().flatten()) {
+        qualify(listed.account, &mut listed.booking);
+    }
     for change in outcome.iter_mut().flat_map(|outcome| outcome.changes.iter_mut().flatten()) {
-        qualify(change.account, &mut change.booking);
+        [&mut change.booking].into_iter().chain(&mut change.replaced_by).for_each(|key| qualify(change.account, key));
     }
 }
 
@@ -177,6 +202,8 @@ fn flaw(Line { op, outcome, sent_ms, done_ms, .. }: &Line) -> Option<&'static st
     let outcome = outcome.as_ref()?;
     let has_view = match op.op {
         Kind::ReadBooking => outcome.booking.is_some(),
+        Kind::ListBookings => outcome.bookings.is_some(),
+        Kind::ReadAccount => outcome.account.is_some(),
         Kind::Search => outcome.pools.is_some(),
         Kind::Feed => outcome.changes.is_some() && outcome.next.is_some(),
         _ => outcome.free.is_some() && outcome.booked.is_some(),
@@ -205,7 +232,7 @@ fn flaw(Line { op, outcome, sent_ms, done_ms, .. }: &Line) -> Option<&'static st
     })
 }
 
-fn booking_flaw(Booking { state, holds, expires_ms }: &Booking) -> Option<&'static str> {
+fn booking_flaw(Booking { state, holds, expires_ms, .. }: &Booking) -> Option<&'static str> {
     match state.as_str() {
         "held" | "pending" => None,
         _ if expires_ms.is_some() => Some("a booking that is no hold has expires_ms"),
@@ -246,15 +273,43 @@ fn attempt(line: usize, Line { mut op, sent_ms, done_ms, outcome, account, signe
     Attempt { line, chain: op.chain(), op: Box::new(op), sent_ms, done_ms, reply, account, signer }
 }
 
+/// Each item of a list is an operator's read of that booking. Only a partition's first page is a `latest` one.
+fn listed(line: usize, Line { op, sent_ms, done_ms, outcome, .. }: Line) -> Vec<Read> {
+    let Some(Outcome { bookings: Some(bookings), height: Some(height), assurance, .. }) = outcome else {
+        return Vec::new();
+    };
+    let read = |Listed { booking: key, partition, details, .. }| Read {
+        line,
+        chain: Chain::joint(partition),
+        sent_ms,
+        done_ms: done_ms.unwrap_or(f64::INFINITY),
+        is_latest: false,
+        is_overlap: assurance.is_some(),
+        after: Box::default(),
+        height,
+        token: None,
+        view: View::Booking { key, booking: details.into(), ledger: Some(op.ledger) },
+    };
+    bookings.into_iter().map(read).collect()
+}
+
 fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) -> Option<Read> {
     let outcome = outcome.filter(|outcome| outcome.status == Status::Ok)?;
-    let chain = op.chain();
+    let (chain, is_overlap) = (op.chain(), outcome.is_overlap());
     let (cursor, limit, next) = (op.cursor, op.limit.unwrap_or(PAGE_DEFAULT) as usize, outcome.next);
     let view = match op.op {
-        Kind::ReadBooking => View::Booking { key: op.booking?, booking: outcome.booking? },
+        Kind::ReadBooking => {
+            let ledger = op.account.map(|_| op.ledger);
+            // In a history of one account, a key that an operator doesn't find may have been asked for under another.
+            let is_telling = |booking: &Booking| account.is_some() || booking.state.as_str() != "unknown";
+            let booking = outcome.booking.filter(|booking| ledger.is_none() || is_telling(booking))?;
+            View::Booking { key: op.booking?, booking, ledger }
+        }
+        Kind::ReadAccount => View::Account { ledger: op.ledger, standing: outcome.account? },
         Kind::Search => {
             let (prefix, listed, rows) = (op.prefix, op.pools, outcome.pools?);
-            View::Search(Box::new(SearchPage { prefix, listed, cursor, limit, rows, next }))
+            let in_all = outcome.free.map(|free| free.count());
+            View::Search(Box::new(SearchPage { prefix, listed, cursor, limit, rows, in_all, next }))
         }
         Kind::Feed => {
             let ledger = Some(op.ledger).filter(|ledger| !ledger.as_str().is_empty());
@@ -270,6 +325,7 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
     // A read that accepts overlap may have asked only one ledger, and may show what another reader doesn't yet.
     let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest")
         && op.assurance.is_none_or(|assurance| assurance.as_str() == "full");
-    let (height, token) = (outcome.height?, outcome.token);
-    Some(Read { line, chain, sent_ms, done_ms: done_ms?, is_latest, after: op.after, height, token, view })
+    // Its token names only the committed block.
+    let (height, token) = (outcome.height?, outcome.token.filter(|_| !is_overlap));
+    Some(Read { line, chain, sent_ms, done_ms: done_ms?, is_latest, is_overlap, after: op.after, height, token, view })
 }

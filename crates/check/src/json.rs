@@ -44,6 +44,8 @@ pub enum Kind {
     Revoke,
     ReadPool,
     ReadBooking,
+    ListBookings,
+    ReadAccount,
     Search,
     Feed,
     #[serde(other)]
@@ -52,7 +54,10 @@ pub enum Kind {
 
 impl Kind {
     pub fn is_read(self) -> bool {
-        matches!(self, Self::ReadPool | Self::ReadBooking | Self::Search | Self::Feed)
+        matches!(
+            self,
+            Self::ReadPool | Self::ReadBooking | Self::ListBookings | Self::ReadAccount | Self::Search | Self::Feed
+        )
     }
 }
 
@@ -116,6 +121,17 @@ pub struct Rules {
     pub cancel_until_ms: Option<u64>,
 }
 
+impl Rules {
+    pub const NONE: Rules = Rules {
+        shared: false,
+        max_per_account: None,
+        min_pools: None,
+        max_hold_ms: None,
+        sell_until_ms: None,
+        cancel_until_ms: None,
+    };
+}
+
 impl Request {
     /// What a repeated key must repeat.
     pub fn body(&self) -> impl PartialEq {
@@ -124,6 +140,11 @@ impl Request {
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
         let standing = (self.account, &self.identities, self.max_units, self.suspended, &self.rules);
         (self.op, self.partition, marketplace, operator, standing, [self.same_units, self.all_or_none, self.create])
+    }
+
+    /// Whether an answer shows the `terms` that this booking has.
+    pub fn has_terms(&self, shown: Option<&str>) -> bool {
+        self.terms.as_deref().map(str::to_lowercase).as_deref() == shown
     }
 
     /// The booking that this one stands beside until it is confirmed, if it is a held replacement.
@@ -147,7 +168,8 @@ impl Request {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
         match self.op {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
-            Kind::Cancel | Kind::Confirm | Kind::ReadBooking | Kind::Feed => Chain::joint(self.partition),
+            Kind::Cancel | Kind::Confirm | Kind::Feed => Chain::joint(self.partition),
+            Kind::ReadBooking | Kind::ListBookings | Kind::ReadAccount => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
             Kind::Revoke if self.booking.is_some() => own(self.partition),
             _ => own(self.ledger),
@@ -270,7 +292,13 @@ pub struct Outcome {
     pub pending: Option<Listing>,
     pub closed: Option<Listing>,
     pub booking: Option<Box<Booking>>,
+    pub bookings: Option<Box<[Listed]>>,
+    pub account: Option<Box<Standing>>,
     pub expires_ms: Option<u64>,
+    pub time_ms: Option<u64>,
+    pub terms: Option<Name>,
+    #[serde(default)]
+    pub passed_over: Box<[Name]>,
     pub pools: Option<Box<[Row]>>,
     pub changes: Option<Box<[Change]>>,
     #[serde(default)]
@@ -316,6 +344,25 @@ pub struct Booking {
     #[serde(default)]
     pub holds: Box<[Hold]>,
     pub expires_ms: Option<u64>,
+    pub terms: Option<Name>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Listed {
+    pub account: Name,
+    pub booking: Box<str>,
+    pub partition: Name,
+    #[serde(flatten)]
+    pub details: Booking,
+}
+
+/// What one ledger allows an account, and how many of its units the account has in one partition.
+#[derive(Debug, Deserialize)]
+pub struct Standing {
+    pub name: Name,
+    pub suspended: bool,
+    pub max_units: Option<u32>,
+    pub units: u64,
 }
 
 /// One pool of a search.
@@ -342,6 +389,8 @@ pub struct Change {
     /// What a cancel of some legs gave up. The state is then unchanged.
     pub released: Option<Box<[Hold]>>,
     pub terms: Option<Box<str>>,
+    pub time_ms: Option<u64>,
+    pub replaced_by: Option<Box<str>>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -379,7 +428,7 @@ impl Hold {
 pub struct Units(pub RoaringBitmap);
 
 /// A read's units of one kind, or only their number.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Listing {
     Count(u64),
     Units(RoaringBitmap),

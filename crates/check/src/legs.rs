@@ -27,7 +27,8 @@ pub fn check_holds(writes: &[Write]) -> Report {
 }
 
 fn is_whole(op: &Request, outcome: &Outcome) -> bool {
-    outcome.holds.iter().all(|hold| op.legs.get(hold.leg).is_some_and(|leg| leg.ledger == hold.ledger))
+    op.has_terms(outcome.terms.map(Name::as_str))
+        && outcome.holds.iter().all(|hold| op.legs.get(hold.leg).is_some_and(|leg| leg.ledger == hold.ledger))
         && op.legs.iter().enumerate().all(|(number, leg)| chosen_option(leg, number, &outcome.holds).is_some())
 }
 

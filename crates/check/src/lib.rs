@@ -21,6 +21,8 @@ mod partial;
 mod placement;
 mod refusals;
 mod report;
+mod rulebook;
+mod sharing;
 mod shelf;
 mod side;
 mod standing;
@@ -39,15 +41,18 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     control::mark_revoked(&mut writes);
     expiry::mark_overdue(history, &mut writes);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
-    control::check(&writes, &origins, &mut report);
+    let rules = rulebook::Rulebook::new(&writes, &origins);
+    control::check(&writes, &rules, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);
     glimpses.extend(&expiries);
     expiry::check(&writes, &glimpses, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
     refusals::check(&writes, &mut report);
-    control::check_across_partitions(&writes, &fates, &origins, &mut report);
+    control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);
+    report.absorb(sharing::check(history, &writes, &fates, &origins, &rules));
     standing::check(&writes, &fates, &mut report);
+    standing::check_reads(history, &writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(
         || side::replay_all(history, &writes, &fates, &origins),
         || rayon::join(|| legs::check_holds(&writes), || placement::held_in_one_partition(&writes, &fates)),

@@ -1,12 +1,16 @@
 //! Suspensions, caps and keys. Each change is in force in every partition from some time between request and answer.
 
+use std::cell::LazyCell;
+
 use foldhash::{HashMap, HashSet};
 
-use crate::bookings::Fates;
+use crate::bookings::{Fate, Fates};
+use crate::history::{History, View};
 use crate::json::{Kind, Outcome, Request, Status};
-use crate::keys::Write;
+use crate::keys::{Place, Write};
 use crate::name::Name;
 use crate::report::{Promise, Report};
+use crate::rulebook::in_force;
 
 /// The changes that may have taken effect, in their base chain's order, by kind, ledger and account.
 struct Settings<'a>(HashMap<(Kind, Name, Option<Name>), Vec<&'a Write<'a>>>);
@@ -37,10 +41,11 @@ impl<'a> Settings<'a> {
         write: &Write,
         test: impl Fn(Option<&Request>) -> bool,
     ) -> bool {
-        let changes = self.0.get(&(kind, ledger, account)).map_or(&[][..], Vec::as_slice);
-        let certain = changes.iter().rposition(|change| change.done_ms < write.sent_ms);
-        let mut possible = changes[certain.unwrap_or(0)..].iter().filter(|change| change.sent_ms <= write.known_ms);
-        (certain.is_none() && test(None)) || possible.any(|change| test(Some(change.op)))
+        self.between((kind, ledger, account), write.span()).any(test)
+    }
+
+    fn between(&self, of: (Kind, Name, Option<Name>), span: [f64; 2]) -> impl Iterator<Item = Option<&Request>> {
+        in_force(self.0.get(&of).into_iter().flatten().copied(), span)
     }
 }
 
@@ -49,10 +54,7 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
     for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
         write.outcome.inspect(|outcome| check_refusal(&settings, write, outcome, report));
     }
-    // Units of a retired pool stop counting against a cap.
-    let retirements = writes.iter().filter(|write| write.op.op == Kind::Retire);
-    let retired: HashSet<_> =
-        retirements.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))).collect();
+    let retired = retired_pools(writes);
     let mut own: Vec<_> = writes.iter().zip(&fates.of).filter(|(write, _)| write.account.is_some()).collect();
     own.sort_by_key(|(write, _)| write.place);
     // The units of bookings that never end, by account, partition and ledger.
@@ -81,6 +83,43 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
                 *kept += units;
             }
         }
+    }
+}
+
+/// Their units stop counting against a cap.
+fn retired_pools(writes: &[Write]) -> HashSet<(Name, Name)> {
+    let retirements = writes.iter().filter(|write| write.op.op == Kind::Retire);
+    retirements.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))).collect()
+}
+
+/// A read of an account shows settings that may be in force, and at least the units that it certainly holds.
+pub fn check_reads(history: &History, writes: &[Write], fates: &Fates, report: &mut Report) {
+    let known = LazyCell::new(|| (Settings::new(writes), retired_pools(writes)));
+    for read in &history.reads {
+        let View::Account { ledger, standing } = &read.view else { continue };
+        let ((settings, retired), place) = (&*known, Place::end_of(read.height));
+        let span = [if read.is_latest { read.sent_ms } else { f64::NEG_INFINITY }, read.done_ms];
+        let may_be = |kind, shown: &dyn Fn(&Request) -> bool| {
+            settings.between((kind, *ledger, Some(standing.name)), span).any(|op| op.is_none_or(shown))
+        };
+        // A replacement that is only held may share its original's units.
+        let stands = |(write, fate): &(&Write, &Fate)| {
+            (write.chain, write.account) == (read.chain, Some(standing.name))
+                && write.place < place
+                && fate.ended.is_none_or(|(end, _)| place < end)
+                && !fate.may_have_ended(place, read.done_ms)
+                && (write.losses.is_none() && fate.original.is_none())
+        };
+        let bookings = writes.iter().zip(&fates.of).filter(stands).filter_map(|(write, _)| write.committed());
+        let holds = bookings.flat_map(|outcome| &outcome.holds);
+        let counted = holds.filter(|hold| hold.ledger == *ledger && !retired.contains(&(*ledger, hold.pool)));
+        let least: u64 = counted.map(|hold| hold.units.len() as u64).sum();
+        let is_true = may_be(Kind::SuspendAccount, &|op| op.suspended == standing.suspended)
+            && may_be(Kind::LimitAccount, &|op| op.max_units == standing.max_units)
+            && least <= standing.units;
+        report.require(Promise::TrueReads, is_true, read.line, || {
+            format!("{ledger} shows {standing:?}, which holds at least {least} units or has other settings")
+        });
     }
 }
 

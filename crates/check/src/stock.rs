@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
-use crate::json::{Kind, Units};
+use crate::json::{Kind, Rules, Units};
 use crate::keys::Write;
 use crate::name::Name;
 use crate::report::{Promise, Report};
@@ -28,13 +28,15 @@ pub enum Scope {
 #[derive(Default)]
 pub struct Inventory {
     stock: HashMap<Pool, HashMap<Name, RoaringBitmap>>,
-    /// The pools that began with rules, and whether each is shared.
-    ruled: HashMap<Pool, bool>,
+    /// The pools that began with rules.
+    ruled: HashMap<Pool, Rules>,
 }
 
 impl Inventory {
-    pub fn add_rules(&mut self, ledger: &str, pool: &str, shared: bool) {
-        self.ruled.insert((Name::new(ledger), Name::new(pool)), shared);
+    /// The `rules` are spelled as in `set_rules`.
+    pub fn add_rules(&mut self, ledger: &str, pool: &str, rules: serde_json::Value) -> serde_json::Result<()> {
+        self.ruled.insert((Name::new(ledger), Name::new(pool)), serde_json::from_value(rules)?);
+        Ok(())
     }
 
     pub fn add(&mut self, ledger: &str, pool: &str, partition: &str, units: impl IntoIterator<Item = u16>) {
@@ -95,8 +97,17 @@ impl<'a> Origins<'a> {
         self.all_units(pool).map(|units| units.len())
     }
 
-    pub fn began_with_rules(&self, pool: Pool) -> bool {
-        self.inventory.ruled.contains_key(&pool)
+    pub fn has_rules(&self) -> bool {
+        !self.inventory.ruled.is_empty()
+    }
+
+    pub fn first_rules(&self, pool: Pool) -> Option<&'a Rules> {
+        self.inventory.ruled.get(&pool)
+    }
+
+    /// The inventory's units of the pool, by partition.
+    pub fn listed(&self, pool: Pool) -> impl Iterator<Item = (&Name, &RoaringBitmap)> {
+        self.inventory.stock.get(&pool).into_iter().flatten()
     }
 
     /// The units that the pool has ever had anywhere, if that is known.
@@ -115,7 +126,7 @@ impl<'a> Origins<'a> {
             Scope::None => false,
         };
         let mut shelf = Shelf { is_ours, ..Shelf::default() };
-        if let Some(&shared) = self.inventory.ruled.get(&pool) {
+        if let Some(Rules { shared, .. }) = self.first_rules(pool) {
             (shelf.restricted_ms, shelf.shared_ms) = (Some(f64::NEG_INFINITY), shared.then_some(f64::NEG_INFINITY));
         }
         if let Some(listed) = listed {

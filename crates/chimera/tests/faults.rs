@@ -53,6 +53,13 @@ fn searches_feeds_and_a_second_account_survive_a_death_amid_moves() {
 }
 
 #[test]
+fn pulls_survive_the_death_of_either_leader_and_of_their_gateway() {
+    let drills = "kill-pull-source,kill-pull-destination,kill-puller";
+    let promises = ["held_once", "units_conserved", "operator_control"];
+    run_faults(&["--rate", "10", "--fault-ms", "200", "--drills", drills], 3, &promises);
+}
+
+#[test]
 fn promises_hold_through_each_other_drill() {
     let drills = "dark-rush,lose-overlap,kill-source,kill-destination,suspend,rotate";
     let promises = ["held_once", "moves", "account_standing", "accepted_keys"];

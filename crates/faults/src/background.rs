@@ -15,15 +15,17 @@ use crate::load::{self, AMPLE, SCARCE_POOLS, Story, ample_booking, booking_of, r
 use crate::second_account::SecondAccount;
 use crate::session::Session;
 use crate::summary::Summary;
-use crate::{audit, probes};
+use crate::{audit, probes, suppliers};
 
 /// Pools whose few units are moved and never booked, so that a search which counts one twice finds too many.
 const ROAMING_POOLS: u32 = 8;
 const ROAMING_UNITS: &str = "0-1";
 /// A search that has more pages is left unfinished.
 const PAGES_MAX: usize = 8;
-/// For this many ordinary stories there is one in the background, and for this many one story of the second account.
+/// For this many ordinary stories there is one in the background, one about shared pools and suppliers, and one of each
+/// kind that the second account has.
 const STORIES_PER_BACKGROUND_STORY: u32 = 4;
+const STORIES_PER_SUPPLIERS_STORY: u32 = 5;
 const STORIES_PER_SECOND_ACCOUNT_STORY: u32 = 10;
 
 pub struct BackgroundClients {
@@ -61,9 +63,17 @@ impl BackgroundClients {
             let (tell, rate) = (Story::tell_as_marketplace, rate.div_ceil(STORIES_PER_SECOND_ACCOUNT_STORY));
             clients.push(tokio::spawn(load::run(other.clone(), tell, rate, rng.fork(), stop.clone())));
         }
+        let (rival, each) = (other.clone(), |stories| rate.div_ceil(stories));
         let (tell, rate) =
-            (move |story: Story| story.run_in_background(other.clone()), rate.div_ceil(STORIES_PER_BACKGROUND_STORY));
+            (move |story: Story| story.run_in_background(other.clone()), each(STORIES_PER_BACKGROUND_STORY));
         clients.push(tokio::spawn(load::run(session.clone(), tell, rate, rng.fork(), stop.clone())));
+        suppliers::stock(session, &mut rng).await?;
+        let (tell, rate) = (Story::meet_suppliers, each(STORIES_PER_SUPPLIERS_STORY));
+        clients.push(tokio::spawn(load::run(session.clone(), tell, rate, rng.fork(), stop.clone())));
+        if let Some(rival) = rival {
+            let rate = each(STORIES_PER_SECOND_ACCOUNT_STORY);
+            clients.push(tokio::spawn(load::run(rival, Story::compete, rate, rng.fork(), stop.clone())));
+        }
         let followers = followers.into_iter().map(|follower| tokio::spawn(follower.follow(stop.clone()))).collect();
         Ok(Self { session: session.clone(), second, clients, followers })
     }
@@ -76,6 +86,8 @@ impl BackgroundClients {
             summary.failures.extend(audit::run_for_second_account(&second.session, rng).await);
         }
         summary.failures.extend(audit::run(&self.session, rng).await);
+        let census = suppliers::take_census(&self.session, rng).await;
+        summary.failures.extend(census.err().map(|failure| format!("{failure:#}")));
         let unfinished = join_all(followers.into_iter().map(Follower::finish)).await.into_iter().find_map(Result::err);
         summary.failures.extend(unfinished.map(|failure| format!("{failure:#}")));
         Ok(())
@@ -149,11 +161,7 @@ impl Story {
         let (session, ledger, partition) = (self.session.clone(), self.ledger(), self.partition.clone());
         let Some(to) = self.elsewhere(&ledger) else { return };
         let pool = session.pool(format_args!("past/{}", session.fresh_key()));
-        let operator = |kind: &str, mut op: Value| {
-            (op["op"], op["key"]) = (kind.into(), session.fresh_key().into());
-            (op["ledger"], op["pools"]) = (ledger.as_str().into(), json!([pool]));
-            op
-        };
+        let operator = |kind, op| session.order(kind, &ledger, &pool, op);
         let stock = |units| operator("stock", json!({"units": units, "partition": partition}));
         let send_away = || operator("move", json!({"count": 2, "from": partition, "to": to}));
         let book = || booking_of(&session, &partition, &ledger, &pool);

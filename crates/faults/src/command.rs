@@ -58,7 +58,7 @@ pub struct Args {
     /// After any --faults, run these drills, which time a fault to hit something. With no names, all of them
     #[arg(long, value_delimiter = ',', num_args = 0..=1, conflicts_with = "urls")]
     drills: Option<Vec<Drill>>,
-    /// Clients also search, follow feeds and retire pools, and on a localnet a second account books
+    /// Clients also search, follow feeds, pull shared units under caps, and retire and revoke, and on a localnet a second account books
     #[arg(long)]
     wide: bool,
     /// How old a disk must be before a rollback brings it back

@@ -19,6 +19,7 @@ mod rounds;
 mod second_account;
 mod session;
 mod summary;
+mod suppliers;
 mod target;
 mod victims;
 

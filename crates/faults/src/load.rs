@@ -278,7 +278,7 @@ impl Story {
         sleep(Duration::from_millis(self.rng.u64(..most_ms))).await;
     }
 
-    async fn once(&mut self, op: &Value) -> Value {
+    pub async fn once(&mut self, op: &Value) -> Value {
         self.session.insist(op, "load", Duration::ZERO, &mut self.rng).await
     }
 

@@ -18,7 +18,7 @@ pub const STALL: Duration = Duration::from_secs(30);
 pub const POLL: Duration = Duration::from_millis(100);
 
 /// Repeats `op` at one process until it has a final answer.
-async fn demand(session: &Session, at: &Endpoint, op: &Value) -> Result<Value> {
+pub async fn demand(session: &Session, at: &Endpoint, op: &Value) -> Result<Value> {
     let started = Instant::now();
     loop {
         let outcome = session.attempt(at, op, "probe").await;

@@ -169,6 +169,13 @@ impl Session {
         format!("faults-{}/{name}", self.run_id)
     }
 
+    /// Makes `op` an operator's operation of that kind on one pool, under a fresh key.
+    pub fn order(&self, kind: &str, ledger: &str, pool: &str, mut op: Value) -> Value {
+        (op["op"], op["key"]) = (kind.into(), self.fresh_key().into());
+        (op["ledger"], op["pools"]) = (ledger.into(), json!([pool]));
+        op
+    }
+
     pub fn partitions_of<'a>(&'a self, ledger: &'a str) -> impl Iterator<Item = &'a String> {
         self.partitions.iter().filter(move |partition| ledgers_of(partition).any(|own| own == ledger))
     }
@@ -236,7 +243,8 @@ impl Session {
 
     async fn post(&self, at: &Endpoint, op: &Value) -> Result<Value> {
         let target = self.target();
-        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || op["op"] == "feed");
+        let is_of_records = matches!(op["op"].as_str(), Some("feed" | "read_booking" | "list_bookings"));
+        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || is_of_records);
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
         let url = operator.and_then(|ledger| target.gateways_of(ledger).next()).unwrap_or(&at.url);
         let body = self.http.post(url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;

@@ -19,6 +19,8 @@ type Step<'a> = (&'a str, &'a str);
 pub struct Expected<'a> {
     bookings: HashMap<&'a str, &'a Write<'a>>,
     steps: HashMap<Step<'a>, Place>,
+    /// By height.
+    times_ms: HashMap<u64, u64>,
     /// The heights by which holds are known to have expired.
     expiries: HashMap<&'a str, u64>,
     /// For each held replacement, the booking that it stands beside.
@@ -66,6 +68,7 @@ impl<'a> Expected<'a> {
             }
             expected.originals.extend(op.original().map(|original| (&*op.key, original)));
             let Some(outcome) = write.committed() else { continue };
+            expected.times_ms.extend(outcome.time_ms.map(|time_ms| (write.place.height, time_ms)));
             if op.op == Kind::Book {
                 expected.bookings.insert(&op.key, write);
                 expected.steps.insert((&op.key, if op.hold_ms.is_some() { "held" } else { "booked" }), write.place);
@@ -132,13 +135,23 @@ impl<'a> Expected<'a> {
             let block = [Place::end_of(change.height.saturating_sub(1)), Place::end_of(change.height)];
             let has_its_units = booking.is_none_or(|write| {
                 write.held(&change.holds, block, |hold| ledger.is_none_or(|own| own == hold.ledger))
-                    && write.op.terms.as_deref().map(str::to_lowercase).as_deref() == change.terms.as_deref()
-            });
+                    && write.op.has_terms(change.terms.as_deref())
+            }) && self.has_its_notes(change);
             let is_new = change.released.is_some() || seen.insert(step);
             report.require(Promise::TrueFeeds, has_happened && has_its_units && is_new, read.line, || {
                 format!("{key:?} did not become {state} with these units at this place, at height {}", change.height)
             });
         }
+    }
+
+    /// A change has its block's time, and names the booking that replaced its own.
+    fn has_its_notes(&self, change: &Change) -> bool {
+        let time_ms = self.times_ms.get(&change.height).copied();
+        let replacer = change.replaced_by.as_deref().and_then(|key| self.bookings.get(key));
+        // A held replacement ends with its original.
+        let replaces = |key: &str| key == &*change.booking || self.originals.get(&*change.booking) == Some(&key);
+        time_ms.zip(change.time_ms).is_none_or(|(right, shown)| right == shown)
+            && replacer.is_none_or(|write| write.op.replaces.as_deref().is_some_and(replaces))
     }
 
     /// Whatever ends a booking ends its open replacement, in the same way.

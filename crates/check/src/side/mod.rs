@@ -19,6 +19,9 @@ use crate::report::{Promise, Report};
 use crate::shelf::{Arrival, Shelf, Window};
 use crate::stock::{Origins, Pool};
 
+/// Why a pool's free units may come and go. `sharing` judges what all partitions have of it together.
+const SHARED: &str = "which partition has the free units of a shared pool";
+
 #[derive(Clone, Copy)]
 enum Event<'a> {
     /// A booking has ended by this place.
@@ -254,7 +257,7 @@ impl<'a> Side<'a> {
         } else if shelf.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
             Some("answers that only an operation with no final answer could explain")
         } else if shelf.shared_ms.is_some_and(|shared_ms| shared_ms <= self.window.latest_ms) {
-            Some("which partition has the free units of a shared pool")
+            Some(SHARED)
         } else if self.may_be_retired(pool) {
             Some(retirement::EXPLAINS)
         } else {

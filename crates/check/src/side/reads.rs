@@ -2,7 +2,7 @@
 
 use roaring::RoaringBitmap;
 
-use super::Side;
+use super::{SHARED, Side, list};
 use crate::history::{Read, View};
 use crate::json::Listing;
 use crate::name::Name;
@@ -30,7 +30,9 @@ impl<'a> Side<'a> {
         }
         if pending.count() > 0 {
             self.replay.report.cannot_judge("reads that called some units pending (the others are judged)");
-        } else if let Some(write) = self.shelves[&pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms) {
+        } else if let Some(write) = self.shelves[&pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms)
+            && !read.is_overlap
+        {
             self.replay.sightings.push(Sighting { write, line: read.line, done_ms: read.done_ms });
         }
     }
@@ -51,7 +53,11 @@ impl<'a> Side<'a> {
         shelf.free -= &missing;
         shelf.unknown &= &listed;
         shelf.forget(&strange);
-        self.forbid(pool, Promise::TrueReads, &unexplained, "are read as booked, but no booking holds them");
+        if !unexplained.is_empty() {
+            let message =
+                format!("units {} of {pool} are read as booked, but no booking holds them", list(&unexplained));
+            self.infer_of_bookings(pool, Promise::TrueReads, false, || message);
+        }
         self.forbid(pool, Promise::UnitsConserved, &missing, "are free, but missing from the read");
 
         if self.doubt(pool).is_none() {
@@ -83,7 +89,7 @@ impl<'a> Side<'a> {
         self.replay.report.require(Promise::TrueReads, shows_bookings, self.line, message);
         let is_conserved = (known_free + held..=known_free + held + unknown + arriving).contains(&total);
         self.infer(&[pool], Promise::UnitsConserved, is_conserved, message);
-        if (is_conserved || self.may_be_retired(pool)) && shows_bookings {
+        if (is_conserved || self.may_be_retired(pool) || self.doubt(pool) == Some(SHARED)) && shows_bookings {
             self.infer_of_bookings(pool, Promise::TrueReads, booked <= held + unknown, message);
         }
         if total == known_free + held && self.doubt(pool).is_none() {

@@ -1,6 +1,6 @@
 //! Retired pools. No answer says where in a partition's order a pool closes, only between which times.
 
-use super::Side;
+use super::{SHARED, Side};
 use crate::json::{Kind, Outcome, Status};
 use crate::keys::Write;
 use crate::name::Name;
@@ -34,7 +34,7 @@ impl Side<'_> {
         }
     }
 
-    /// As `infer`, for a check that retiring leaves sound, since bookings outlive their pool.
+    /// As `infer`, for a check that retiring and sharing leave sound, since bookings outlive their pool and are never pulled.
     pub(super) fn infer_of_bookings(
         &mut self,
         pool: Name,
@@ -42,7 +42,7 @@ impl Side<'_> {
         holds: bool,
         message: impl FnOnce() -> String,
     ) {
-        let pools = (self.doubt(pool) != Some(EXPLAINS)).then_some(pool);
+        let pools = (!matches!(self.doubt(pool), Some(EXPLAINS | SHARED))).then_some(pool);
         self.infer(pools.as_slice(), promise, holds, message);
     }
 

@@ -44,6 +44,7 @@ impl<'a> Side<'a> {
             self.check_closed(row.pool, page.prefix.is_none(), "a prefix finds it");
             self.check_elsewhere(row);
         }
+        page.in_all.into_iter().for_each(|in_all| self.check_free_in_all(page, in_all));
         let Some(start) = start(&self.cursors, page) else {
             return self.replay.report.cannot_judge("pages whose cursor no answer in the history gave out");
         };
@@ -69,6 +70,22 @@ impl<'a> Side<'a> {
         };
         self.replay.report.require(Promise::WholePages, missing.is_none(), self.line, || {
             format!("the page leaves out {}", missing.unwrap_or_default())
+        });
+    }
+
+    /// The count of `same_units` is exact if the replay knows just as many free units as each row has.
+    fn check_free_in_all(&mut self, page: &SearchPage, in_all: u64) {
+        let is_known = |row: &Row| {
+            let shelf = &self.shelves[&row.pool];
+            let others = self.loose(row.pool) | shelf.arriving() | &shelf.unknown;
+            self.doubt(row.pool).is_none() && others.is_empty() && (row.pending, row.closed) == (0, 0)
+        };
+        let is_exact = page.listed.iter().all(|pool| page.rows.iter().any(|row| row.pool == *pool && is_known(row)));
+        let common = page.rows.iter().map(|row| self.shelves[&row.pool].free.clone()).reduce(|all, units| all & units);
+        let holds = page.rows.iter().all(|row| in_all <= row.free.into())
+            && common.filter(|_| is_exact).is_none_or(|common| common.len() == in_all);
+        self.replay.report.require(Promise::TrueReads, holds, self.line, || {
+            format!("{in_all} units are said to be free in all of the search's pools")
         });
     }
 

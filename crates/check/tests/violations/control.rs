@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn order(op: &str, height: u64, fields: Value) -> Value {
+pub fn order(op: &str, height: u64, fields: Value) -> Value {
     let op = json!({"op": op, "key": format!("{op}-{height}"), "ledger": "hotel", "pools": ["room"]});
     committed(with(op, fields), height, json!({}))
 }
@@ -30,6 +30,55 @@ fn rules_bind_and_only_they() {
 }
 
 #[test]
+fn sales_and_cancels_end_at_their_times() {
+    let at = |time_ms: u64, line| with(line, json!({"outcome": {"time_ms": time_ms}}));
+    let rules = order("set_rules", 2, json!({"rules": {"sell_until_ms": 100, "cancel_until_ms": 200}}));
+    let (booking, cancel) = (book("a", 1, &[0], &[0]), about("cancel", "a", 2, "released"));
+    let too_late = with(refused(cancel.clone(), "cancel_until_ms"), json!({"outcome": {"effect": null}}));
+    let then = |line| [rules.clone(), at(99, booking.clone()), line];
+    passes(&then(at(199, cancel.clone())));
+    passes(&then(at(200, too_late.clone())));
+    passes(&[booking.clone(), rules.clone(), at(200, cancel.clone())]);
+    breaks(Promise::OperatorControl, &then(at(200, cancel)));
+    breaks(Promise::OperatorControl, &then(at(199, too_late)));
+    breaks(Promise::OperatorControl, &[rules.clone(), at(100, booking.clone())]);
+    breaks(Promise::OperatorControl, &[rules.clone(), at(99, refused(booking.clone(), "sell_until_ms"))]);
+}
+
+#[test]
+fn an_operator_is_shown_its_own_legs_of_the_bookings_that_stand() {
+    let (booking, cancel) = (book("a", 1, &[0], &[0]), about("cancel", "a", 2, "released"));
+    let shown = |height, leg: usize| {
+        let holds = json!([booking["outcome"]["holds"][leg]]);
+        let item = json!({"account": "tours", "booking": "a", "partition": JOINT, "state": "booked", "holds": holds});
+        let list = json!({"op": {"op": "list_bookings", "ledger": "hotel", "pools": ["room"]},
+                          "outcome": {"status": "ok", "height": height, "bookings": [item]}});
+        let as_operator = json!({"op": {"ledger": "hotel", "account": "tours"}});
+        [with(read_booking("a", height, "booked", holds), as_operator), list]
+    };
+    for kind in 0..2 {
+        passes(&[booking.clone(), shown(1, 0)[kind].clone()]);
+        breaks(Promise::WholeBundles, &[booking.clone(), shown(1, 1)[kind].clone()]);
+        breaks(Promise::TrueReads, &[booking.clone(), cancel.clone(), shown(2, 0)[kind].clone()]);
+    }
+}
+
+#[test]
+fn a_read_of_an_account_shows_its_cap_and_its_units() {
+    let booking = with(book("a", 1, &[0, 1], &[0]), json!({"account": "tours"}));
+    let limit = order("limit_account", 2, json!({"pools": [], "account": "tours", "max_units": 5}));
+    let shown = |max_units: u32, units: u32| {
+        let account = json!({"name": "tours", "suspended": false, "max_units": max_units, "units": units});
+        let read = json!({"op": {"op": "read_account", "partition": JOINT, "ledger": "hotel"},
+                          "outcome": {"status": "ok", "height": 1, "account": account}});
+        [booking.clone(), limit.clone(), read]
+    };
+    passes(&shown(5, 2));
+    breaks(Promise::TrueReads, &shown(5, 1));
+    breaks(Promise::TrueReads, &shown(4, 2));
+}
+
+#[test]
 fn a_revocation_ends_just_what_it_covers() {
     let (booking, gone) = (book("a", 1, &[0], &[0]), read_booking("a", 3, "revoked", json!([])));
     let stands = read_booking("a", 3, "booked", booking["outcome"]["holds"].clone());
@@ -43,7 +92,7 @@ fn a_revocation_ends_just_what_it_covers() {
     breaks(Promise::TrueReads, &[booking, order("revoke", 2, json!({"units": [3]})), gone]);
 }
 
-fn room_alone(key: &str, height: u64, room: u16) -> Value {
+pub fn room_alone(key: &str, height: u64, room: u16) -> Value {
     let op = json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]});
     committed(op, height, json!({"holds": [{"leg": 0, "ledger": "hotel", "pool": "room", "units": [room]}]}))
 }

@@ -3,6 +3,7 @@
 mod control;
 mod lookups;
 mod policies;
+mod sharing;
 mod states;
 
 use chimera_check::{History, Inventory, Promise, Report, Scope, check};

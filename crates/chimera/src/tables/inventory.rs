@@ -55,7 +55,7 @@ pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
     let mut inventory = chimera_check::Inventory::default();
     rows.iter().for_each(|row| inventory.add(&row.ledger, &row.pool, &row.partition, row.units.iter()));
     for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
-        inventory.add_rules(&row.ledger, &row.pool, rules.shared);
+        inventory.add_rules(&row.ledger, &row.pool, serde_json::to_value(rules)?)?;
     }
     Ok(inventory)
 }

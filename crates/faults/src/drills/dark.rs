@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures_util::future::{FutureExt, join_all, ready, try_join_all};
 use futures_util::stream::{self, StreamExt};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{RUSH_BEFORE_FAULT, rush};
@@ -16,12 +16,13 @@ use crate::faults::{Fault, Kind};
 use crate::load::ample_booking;
 use crate::probes::{self, POLL, STALL};
 use crate::rounds::Scene;
-use crate::session::{Session, is_final};
-use crate::target::{Endpoint, entries, ledgers_of, named};
+use crate::session::{Session, is_final, partition_of};
+use crate::target::{Endpoint, Target, entries, ledgers_of, named};
 
 /// The rush has as many bundles as clients start stories in this many seconds, up to a limit.
 const RUSH_WORTH_SECONDS: usize = 10;
 const BUNDLES_MAX: usize = 5_000;
+const BUNDLES_READ_MAX: usize = 10;
 /// The validators that are asked, besides the gateways, whether a partition has gone solo.
 const WATCHED_VALIDATORS: usize = 3;
 
@@ -35,6 +36,7 @@ enum Answer {
 }
 
 struct Bundle {
+    op: Value,
     has_margin: bool,
     sent_ms: f64,
     answer: Answer,
@@ -54,8 +56,10 @@ pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
     let client = async |number: usize| {
         let (partition, rng) = (split[number % split.len()], Rng::with_seed(seed ^ number as u64));
         let (has_margin, sent_ms) = (has_connected_ledger(&status, partition), session.now_ms());
-        let answer = tokio::spawn(book(session.clone(), partition.clone(), is_over.clone(), rng)).await?;
-        anyhow::Ok(Bundle { has_margin, sent_ms, answer })
+        let mut op = ample_booking(session, partition);
+        op["assurance"] = "overlap".into();
+        let answer = tokio::spawn(book(session.clone(), op.clone(), is_over.clone(), rng)).await?;
+        anyhow::Ok(Bundle { op, has_margin, sent_ms, answer })
     };
     let darken = async {
         sleep(RUSH_BEFORE_FAULT).await;
@@ -64,14 +68,35 @@ pub async fn run(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
         scene.endure(watches).await
     };
     let darken = darken.inspect(|_| is_over.store(true, Ordering::Relaxed));
-    let (bundles, watched) = tokio::join!(rush(bundles, client), darken);
-    // The clients' last attempts have kept the ledger dark a little longer.
-    scene.round.undone_ms = session.now_ms();
-    let (solo_ms, lag_ms) = watched?.into_iter().fold((0.0_f64, 0.0_f64), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+    let (bundles, watches) = tokio::join!(rush(bundles, client), darken);
+    let (solo_ms, lag_ms) = watches?.into_iter().fold((0.0_f64, 0.0_f64), |a, b| (a.0.max(b.0), a.1.max(b.1)));
     scene.round.notes.insert("solo after ms", solo_ms - scene.round.start_ms);
     scene.round.notes.insert("unavailable after solo ms", lag_ms);
-    tally(scene, &bundles.into_iter().collect::<Result<Vec<_>>>()?)?;
+    let bundles = bundles.into_iter().collect::<Result<Vec<_>>>()?;
+    tally(scene, &bundles)?;
+    let assured = bundles.iter().rev().filter(|bundle| bundle.answer == Answer::Overlap).take(BUNDLES_READ_MAX);
+    try_join_all(assured.map(|bundle| read_on_overlap(session, &bundle.op, &fault.victims))).await?;
+    // The clients' last attempts, and those reads, have kept the ledger dark a little longer.
+    scene.round.undone_ms = session.now_ms();
     scene.undo().await
+}
+
+/// Every gateway, and some validators that are up, show a bundle with an `overlap` answer as booked to a reader who accepts that.
+async fn read_on_overlap(session: &Session, book: &Value, dark: &[String]) -> Result<()> {
+    let (target, partition) = (session.target(), partition_of(book));
+    let read = json!({"op": "read_booking", "partition": partition, "booking": book["key"], "assurance": "overlap"});
+    for at in watched(&target, &partition, dark) {
+        let is_booked =
+            async || (session.attempt(at, &read, "probe").await["booking"]["state"] == "booked").then_some(());
+        probes::wait_for(&format!("{} to show {} as booked", at.name, book["key"]), is_booked).await?;
+    }
+    Ok(())
+}
+
+fn watched<'a>(target: &'a Target, partition: &str, dark: &[String]) -> Vec<&'a Endpoint> {
+    let lit =
+        target.validators.iter().filter(|validator| validator.serves(partition) && !dark.contains(&validator.name));
+    lit.take(WATCHED_VALIDATORS).chain(&target.gateways).collect()
 }
 
 fn tally(scene: &mut Scene, bundles: &[Bundle]) -> Result<()> {
@@ -90,9 +115,7 @@ fn tally(scene: &mut Scene, bundles: &[Bundle]) -> Result<()> {
     Ok(())
 }
 
-async fn book(session: Arc<Session>, partition: String, is_over: Arc<AtomicBool>, mut rng: Rng) -> Answer {
-    let mut op = ample_booking(&session, &partition);
-    op["assurance"] = "overlap".into();
+async fn book(session: Arc<Session>, op: Value, is_over: Arc<AtomicBool>, mut rng: Rng) -> Answer {
     let gateway = session.any_gateway(&mut rng);
     let mut answer = Answer::TurnedAway;
     while !is_over.load(Ordering::Relaxed) {
@@ -118,9 +141,7 @@ fn has_connected_ledger(status: &Value, partition: &str) -> bool {
 /// When a process first called the partition solo, and how much later the last gateway first turned a new bundle away.
 async fn watch(session: &Session, partition: &str, dark: &[String]) -> Result<(f64, f64)> {
     let target = session.target();
-    let lit =
-        target.validators.iter().filter(|validator| validator.serves(partition) && !dark.contains(&validator.name));
-    let watched: Vec<_> = lit.take(WATCHED_VALIDATORS).chain(&target.gateways).collect();
+    let watched = watched(&target, partition, dark);
     let is_solo = async |at| {
         let status = session.status(at).await.unwrap_or_default();
         (named(&status["partitions"], partition)["mode"] == "solo").then(|| session.now_ms())

@@ -4,6 +4,7 @@ mod accounts;
 mod dark;
 mod moves;
 mod overlap;
+mod pulls;
 
 use std::time::Duration;
 
@@ -30,6 +31,20 @@ pub enum Drill {
     Suspend,
     /// The account's key and an operator's are rotated, and one gateway stays on the old ones
     Rotate,
+    /// kill -9 of the source's leader while bookings pull shared units and their cap
+    KillPullSource,
+    /// kill -9 of the destination's leader amid such pulls
+    KillPullDestination,
+    /// kill -9 of the gateway amid its pulls, whose clients go on to another
+    KillPuller,
+}
+
+/// Who dies while units are on their way.
+#[derive(Clone, Copy, PartialEq)]
+enum Victim {
+    SourceLeader,
+    DestinationLeader,
+    Gateway,
 }
 
 impl Drill {
@@ -39,7 +54,12 @@ impl Drill {
         match self {
             Self::DarkRush => dark::run(&mut scene, &ledger).await,
             Self::LoseOverlap => overlap::run(&mut scene, &ledger).await,
-            Self::KillSource | Self::KillDestination | Self::KillMover => moves::run(&mut scene, self, &ledger).await,
+            Self::KillSource => moves::run(&mut scene, Victim::SourceLeader, &ledger).await,
+            Self::KillDestination => moves::run(&mut scene, Victim::DestinationLeader, &ledger).await,
+            Self::KillMover => moves::run(&mut scene, Victim::Gateway, &ledger).await,
+            Self::KillPullSource => pulls::run(&mut scene, Victim::SourceLeader, &ledger).await,
+            Self::KillPullDestination => pulls::run(&mut scene, Victim::DestinationLeader, &ledger).await,
+            Self::KillPuller => pulls::run(&mut scene, Victim::Gateway, &ledger).await,
             Self::Suspend => accounts::suspend(&mut scene, &ledger).await,
             Self::Rotate => accounts::rotate(&mut scene, &ledger).await,
         }

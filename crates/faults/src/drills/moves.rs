@@ -7,46 +7,64 @@ use fastrand::Rng;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Drill, RUSH_BEFORE_FAULT, rush};
+use super::{RUSH_BEFORE_FAULT, Victim, rush};
 use crate::faults::{Fault, Kind};
 use crate::load::{booking_of, read_pool};
 use crate::probes::{self, STALL};
 use crate::rounds::Scene;
 use crate::session::{Session, is_final};
-use crate::target::entries;
+use crate::target::{Endpoint, entries};
 
 /// The pool has as many units as the rush has clients, of whom one in a few books and the others move.
-const UNITS: usize = 300;
+pub const UNITS: usize = 300;
 const BOOK_ONE_IN: usize = 5;
 
-pub async fn run(scene: &mut Scene<'_, '_>, drill: Drill, ledger: &str) -> Result<()> {
-    let session = scene.striker.session;
-    let mut partitions: Vec<_> = session.partitions_of(ledger).collect();
-    scene.rng.shuffle(&mut partitions);
-    let [from, to] = *partitions.first_chunk().with_context(|| format!("{ledger} has only one partition"))?;
-    let (pool, units) = (session.pool(format_args!("convoy/{}", session.fresh_key())), format!("0-{}", UNITS - 1));
-    let stock = json!({"op": "stock", "ledger": ledger, "pool": pool, "units": units, "partition": from});
-    probes::decree(session, stock, &mut scene.rng).await?;
+/// A fresh pool in one partition, another that its units are to reach, and the fault that will hit them on their way.
+pub struct Convoy {
+    pub pool: String,
+    pub from: String,
+    pub to: String,
+    pub gateway: Endpoint,
+    pub kind: Kind,
+    pub fault: Fault,
+}
 
-    let gateway = session.any_gateway(&mut scene.rng);
-    let aim = if drill == Drill::KillSource { from } else { to };
-    let (kind, victim) = match drill {
-        Drill::KillMover => (Kind::KillGateway, gateway.name.clone()),
-        _ => (Kind::KillLeader, scene.striker.leader(aim).await.with_context(|| format!("{aim} has no leader"))?),
-    };
-    let fault = Fault { aim: Some(format!("{from} to {to}")), victims: vec![victim], restarts: true };
+impl Convoy {
+    pub async fn prepare(scene: &mut Scene<'_, '_>, victim: Victim, ledger: &str) -> Result<Self> {
+        let session = scene.striker.session;
+        let mut partitions: Vec<_> = session.partitions_of(ledger).collect();
+        scene.rng.shuffle(&mut partitions);
+        let [from, to] = *partitions.first_chunk().with_context(|| format!("{ledger} has only one partition"))?;
+        let (pool, units) = (session.pool(format_args!("convoy/{}", session.fresh_key())), format!("0-{}", UNITS - 1));
+        let stock = json!({"op": "stock", "ledger": ledger, "pool": pool, "units": units, "partition": from});
+        probes::decree(session, stock, &mut scene.rng).await?;
+
+        let gateway = session.any_gateway(&mut scene.rng);
+        let aim = if victim == Victim::SourceLeader { from } else { to };
+        let (kind, name) = match victim {
+            Victim::Gateway => (Kind::KillGateway, gateway.name.clone()),
+            _ => (Kind::KillLeader, scene.striker.leader(aim).await.with_context(|| format!("{aim} has no leader"))?),
+        };
+        let fault = Fault { aim: Some(format!("{from} to {to}")), victims: vec![name], restarts: true };
+        Ok(Self { pool, from: from.clone(), to: to.clone(), gateway, kind, fault })
+    }
+}
+
+pub async fn run(scene: &mut Scene<'_, '_>, victim: Victim, ledger: &str) -> Result<()> {
+    let session = scene.striker.session;
+    let Convoy { pool, from, to, gateway, kind, fault } = Convoy::prepare(scene, victim, ledger).await?;
     let (in_flight, answered, seed) = (Cell::new(0), Cell::new(0), scene.rng.u64(..));
     let client = async |number: usize| {
         let mut rng = Rng::with_seed(seed ^ number as u64);
         if number.is_multiple_of(BOOK_ONE_IN) {
-            session.insist(&booking_of(session, from, ledger, &pool), "rush", STALL, &mut rng).await;
+            session.insist(&booking_of(session, &from, ledger, &pool), "rush", STALL, &mut rng).await;
             return;
         }
         let op = json!({"op": "move", "key": session.fresh_key(), "ledger": ledger, "pools": [pool], "count": 1,
                         "from": from, "to": to});
         in_flight.update(|count| count + 1);
-        let outcome = match drill {
-            Drill::KillMover => session.attempt(&gateway, &op, "rush").await,
+        let outcome = match victim {
+            Victim::Gateway => session.attempt(&gateway, &op, "rush").await,
             _ => session.insist(&op, "rush", STALL, &mut rng).await,
         };
         in_flight.update(|count| count - 1);
@@ -58,7 +76,7 @@ pub async fn run(scene: &mut Scene<'_, '_>, drill: Drill, ledger: &str) -> Resul
         scene.strike(kind, &fault).await
     };
     tokio::join!(rush(UNITS, client), kill).1?;
-    let arrived = scene.endure(arrive(session, ledger, &pool, [to, from], Rng::with_seed(seed))).await?;
+    let arrived = scene.endure(arrive(session, ledger, &pool, [&to, &from], Rng::with_seed(seed))).await?;
     scene.note("answered", answered.get());
     scene.note("arrived", arrived);
     scene.undo().await

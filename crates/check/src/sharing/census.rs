@@ -1,0 +1,94 @@
+//! A shared pool's units are neither doubled nor lost by pulls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roaring::RoaringBitmap;
+
+use super::{Uses, holds_of};
+use crate::history::{History, Read, View};
+use crate::json::Listing;
+use crate::name::Name;
+use crate::placement::held_until_ms;
+use crate::report::{Promise, Report};
+use crate::side::list;
+use crate::stock::Pool;
+
+/// A pull counts for 30 s after its booking, and its units then have this much longer to arrive.
+const PULLS_OVER_MS: f64 = 40_000.0;
+
+/// A `latest` read of a pool, with the units or the number that it shows in any state but pending, and in all states.
+struct Sighting<'a> {
+    read: &'a Read,
+    settled: Listing,
+    all: Listing,
+}
+
+impl<'a> Uses<'a> {
+    pub(super) fn check_reads(&self, history: &History, report: &mut Report) {
+        let mut sightings = BTreeMap::<Pool, Vec<Sighting>>::new();
+        for read in history.reads.iter().filter(|read| read.is_latest) {
+            if let (View::Pool { pool, free, booked, pending }, Some(ledger)) = (&read.view, read.chain.ledger)
+                && self.rules.ever((ledger, *pool)).any(|rules| rules.shared)
+            {
+                let settled = free.clone().and(Some(booked.clone()));
+                let all = settled.clone().and(Some(pending.clone()));
+                sightings.entry((ledger, *pool)).or_default().push(Sighting { read, settled, all });
+            }
+        }
+        for (pool, sightings) in sightings {
+            sightings.iter().for_each(|sighting| self.check_not_doubled(pool, sighting, report));
+            self.check_all_found(pool, &sightings, report);
+        }
+    }
+
+    /// A read shows no unit that a booking in another partition holds throughout, or that was never stocked.
+    fn check_not_doubled(&self, pool: Pool, Sighting { read, settled, .. }: &Sighting, report: &mut Report) {
+        let mut elsewhere = RoaringBitmap::new();
+        for (number, write) in self.bookings_of(pool) {
+            let is_earlier = write.chain.partition != read.chain.partition && write.done_ms < read.sent_ms;
+            let lasts = |hold: &&_| read.done_ms < held_until_ms(self.writes, write, self.fates.of[number], hold);
+            holds_of(write, pool).filter(|_| is_earlier).filter(lasts).for_each(|hold| elsewhere |= hold.set());
+        }
+        let others = self.origins.all_units(pool).map(|stock| stock - &elsewhere);
+        let fits = match settled {
+            Listing::Units(units) => units.is_disjoint(&elsewhere) && others.is_none_or(|rest| units.is_subset(&rest)),
+            Listing::Count(count) => others.is_none_or(|rest| *count <= rest.len()),
+        };
+        report.require(Promise::UnitsConserved, fits, read.line, || {
+            format!("{} shows units of {} that are booked elsewhere, or don't exist", read.chain.partition, pool.1)
+        });
+    }
+
+    /// After the pool's last write, the last reads of its partitions show each unit once.
+    fn check_all_found(&self, pool: Pool, sightings: &[Sighting], report: &mut Report) {
+        let Some(mut missing) = self.origins.all_units(pool).filter(|_| self.is_whole(pool)) else { return };
+        let mut partitions: BTreeSet<Name> = self.origins.listed(pool).map(|(partition, _)| *partition).collect();
+        let mut quiet_ms = f64::NEG_INFINITY;
+        for (_, write) in self.of(pool) {
+            partitions.extend([write.chain.partition, write.op.partition].into_iter().chain(write.op.to));
+            quiet_ms = quiet_ms.max(write.attempted_ms[1]);
+        }
+        let last_read = |&partition: &Name| {
+            let here =
+                sightings.iter().filter(|one| one.read.chain.partition == partition && quiet_ms < one.read.sent_ms);
+            let lists = here
+                .filter_map(|one| if let Listing::Units(units) = &one.all { Some((one.read, units)) } else { None });
+            lists.max_by(|a, b| a.0.sent_ms.total_cmp(&b.0.sent_ms))
+        };
+        let partitions = partitions.iter().filter(|partition| !partition.as_str().is_empty());
+        let Some(reads) = partitions.map(last_read).collect::<Option<Vec<_>>>() else { return };
+        let mut doubled = RoaringBitmap::new();
+        for (_, units) in &reads {
+            doubled |= *units - &missing;
+            missing -= *units;
+        }
+        let is_whole = missing.is_empty() && doubled.is_empty();
+        if !is_whole && reads.iter().any(|(read, _)| read.sent_ms < quiet_ms + PULLS_OVER_MS) {
+            return report.cannot_judge("units of shared pools that a pull may still have had on their way");
+        }
+        let line = reads.iter().map(|(read, _)| read.line).max().unwrap_or_default();
+        report.require(Promise::UnitsConserved, is_whole, line, || {
+            format!("units {} of {} are in no partition, and {} in two", list(&missing), pool.1, list(&doubled))
+        });
+    }
+}

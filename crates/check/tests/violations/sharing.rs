@@ -1,0 +1,87 @@
+//! Shared pools and caps, over all partitions.
+
+use super::control::{order, room_alone};
+use super::*;
+
+fn rules(rules: Value) -> Value {
+    order("set_rules", 2, json!({"rules": rules}))
+}
+
+fn after(seconds: u64, line: Value) -> Value {
+    during(seconds * 1_000, seconds * 1_000 + 5, line)
+}
+
+#[test]
+fn a_refusal_needs_every_partition_to_lack_the_units_or_to_be_named() {
+    let (shared, sold_out) = (rules(json!({"shared": true})), refused(room_alone("late", 9, 0), "sold_out"));
+    let with_taken = |rooms, last: &[Value]| [&[shared.clone(), book("a", 1, rooms, &[0])], last].concat();
+    let late = after(60, sold_out.clone());
+    passes(&with_taken(&[0, 1, 2, 3], std::slice::from_ref(&late)));
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2], std::slice::from_ref(&late)));
+    passes(&with_taken(&[0, 1, 2], &[with(late.clone(), json!({"outcome": {"passed_over": [JOINT]}}))]));
+    passes(&with_taken(&[0, 1, 2], &[after(59, pending(sold_out)), late.clone()]));
+    passes(&with_taken(&[0, 1, 2], &[after(59, pending(book("rival", 2, &[3], &[1]))), late.clone()]));
+    let cancelled = |seconds| [after(seconds, about("cancel", "a", 2, "released")), late.clone()];
+    passes(&with_taken(&[0, 1, 2, 3], &cancelled(59)));
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2, 3], &cancelled(1)));
+}
+
+#[test]
+fn a_bundle_may_be_refused_for_its_shared_leg_if_another_cant_be_had() {
+    let (shared, late) = (rules(json!({"shared": true})), after(60, refused(book("b", 2, &[1], &[1]), "sold_out")));
+    passes(&[shared.clone(), book("a", 1, &[0], &[0, 1, 2, 3]), late.clone()]);
+    breaks(Promise::JustifiedRefusals, &[shared, book("a", 1, &[0], &[0]), late]);
+}
+
+#[test]
+fn a_cap_refuses_only_who_may_have_reached_it() {
+    let (cap, late) =
+        (rules(json!({"max_per_account": 2})), after(60, refused(room_alone("b", 9, 0), "max_per_account")));
+    passes(&[cap.clone(), book("a", 1, &[0, 1], &[0]), late.clone()]);
+    breaks(Promise::JustifiedRefusals, &[cap, book("a", 1, &[0], &[0]), late]);
+}
+
+#[test]
+fn an_inventorys_cap_binds() {
+    let mut inventory = Inventory::default();
+    inventory.add("hotel", "room", "hotel", 0..4);
+    inventory.add_rules("hotel", "room", json!({"max_per_account": 1})).unwrap();
+    let lines = [after(1, room_alone("a", 1, 0)), after(2, room_alone("b", 2, 1))].map(|line| line.to_string());
+    let history = History::read(lines.join("\n").as_bytes()).unwrap();
+    assert_eq!(check(&history, &inventory, Scope::Stocked).broken(), [Promise::OperatorControl]);
+}
+
+#[test]
+fn a_pulled_unit_has_left_its_source() {
+    let pulled = |line| [rules(json!({"shared": true})), room_alone("a", 3, 2), line];
+    passes(&pulled(read(1, json!(3), json!(0))));
+    passes(&pulled(local(read(1, json!([0, 1, 2, 3]), json!([])), &[])));
+    breaks(Promise::UnitsConserved, &pulled(read(1, json!([0, 1, 2, 3]), json!([]))));
+    breaks(Promise::UnitsConserved, &pulled(read(1, json!(4), json!(0))));
+    breaks(Promise::TrueReads, &pulled(read(1, json!([0, 1]), json!([3]))));
+}
+
+#[test]
+fn once_pulls_are_over_each_unit_is_in_one_partition() {
+    let census = |seconds, away: Value, home: Value| {
+        let home = with(read_home(3, home), json!({"outcome": {"booked": [2]}}));
+        let reads = [after(seconds, read(1, away, json!([]))), after(seconds, home)];
+        [&[rules(json!({"shared": true})), room_alone("a", 3, 2)], &reads[..]].concat()
+    };
+    passes(&census(60, json!([0, 3]), json!([1])));
+    passes(&census(1, json!([0, 3]), json!([])));
+    breaks(Promise::UnitsConserved, &census(60, json!([0, 3]), json!([])));
+    breaks(Promise::UnitsConserved, &census(60, json!([0, 1, 3]), json!([1])));
+}
+
+#[test]
+fn a_search_counts_the_units_that_are_free_in_all() {
+    let found = |in_all: u32| {
+        let rows = ["next", "room"].map(|pool| json!({"pool": pool, "free": 4, "booked": 0, "pending": 0}));
+        let op = json!({"op": "search", "partition": JOINT, "ledger": "hotel", "pools": ["room", "next"], "same_units": true});
+        let search = json!({"op": op, "outcome": {"status": "ok", "height": 1, "pools": rows, "free": in_all}});
+        [stock("s3", "hotel", "next", "2-5", 2), search]
+    };
+    passes(&found(2));
+    breaks(Promise::TrueReads, &found(3));
+}
