@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 pub(crate) use self::modules::Modules;
@@ -16,7 +17,7 @@ use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::safety::certs::Verified;
 use crate::safety::tree::{Node, Tree};
-use crate::{Config, Now, Timing};
+use crate::{Config, Now, fakes};
 
 pub const A: LedgerId = 0;
 pub const B: LedgerId = 1;
@@ -111,13 +112,7 @@ pub fn one_b(height: Height, block: Hash) -> Statement {
 
 /// These validators' votes on a statement.
 pub fn quorum(statement: Statement, voters: impl IntoIterator<Item = u8>) -> Quorum {
-    let committee = Sets::new(NETWORK.clone(), JOINT).voters(&statement.ballot).unwrap();
-    let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
-    for voter in voters.into_iter().map(secret) {
-        signers.insert(committee.index_of(&voter.identity()).unwrap());
-        shares.push(voter.share(Scheme::Simulated, &statement.digest(&NETWORK, JOINT)));
-    }
-    Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+    signed_by(&Sets::new(NETWORK.clone(), JOINT), statement, voters.into_iter().map(secret))
 }
 
 pub fn verified(statement: Statement, voters: impl IntoIterator<Item = u8>) -> Verified {
@@ -140,17 +135,7 @@ pub fn party(number: u8) -> Party {
 
 /// That of the process with this key, in the joint partition.
 pub fn context(index: u8) -> Context {
-    let config = Config {
-        network: NETWORK.clone(),
-        partition: JOINT,
-        secret: secret(index).clone(),
-        accounts: Vec::new(),
-        region: "here".into(),
-        nonce: Hash::ZERO,
-        seeds: Vec::new(),
-        history: Default::default(),
-        timing: Timing::default(),
-    };
+    let config = Config { nonce: Hash::ZERO, ..fakes::config(&NETWORK, JOINT, secret(index), "here") };
     Context::new(config, Now { monotonic: Duration::from_secs(100), wall_ms: 100_000 })
 }
 

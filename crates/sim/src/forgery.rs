@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
 
 use crate::cast::{KEYS, within_bound};
@@ -71,14 +72,8 @@ impl World {
     ) -> Option<Quorum> {
         let committee = Committee::new(Scheme::Simulated, layout.to_vec());
         let digest = statement.digest(&self.network, sets.partition());
-        let (mut bitmap, mut shares) = (Signers::none(committee.members().len()), Vec::new());
-        for (_, secret) in KEYS.validators.iter().enumerate().filter(|(id, _)| signers >> id & 1 == 1) {
-            if let Some(member) = committee.index_of(&secret.identity()) {
-                bitmap.insert(member);
-                shares.push(secret.share(Scheme::Simulated, &digest));
-            }
-        }
+        let keys = KEYS.validators.iter().enumerate().filter(|(id, _)| signers >> id & 1 == 1).map(|(_, key)| key);
         let enclosed = layout.iter().filter(|set| !sets.has(set)).cloned().collect();
-        Some(Quorum { enclosed, ..Quorum::new(statement.clone(), bitmap, Scheme::Simulated.aggregate(shares.iter())?) })
+        Some(Quorum { enclosed, ..sum_of_votes(&committee, &digest, statement.clone(), keys)? })
     }
 }

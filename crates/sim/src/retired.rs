@@ -6,6 +6,7 @@ use std::sync::Arc;
 use chimera_consensus::Message;
 use chimera_inventory::Inventory;
 use chimera_ops::Lot;
+use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
 
 use crate::cast::KEYS;
@@ -26,15 +27,9 @@ impl World {
         let statement = Statement { kind: Kind::TwoA, ballot, height, block: header.hash() };
         let (committee, digest) =
             (Committee::new(Scheme::Simulated, vec![set.clone()]), statement.digest(&self.network, partition));
-        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
-        for secret in KEYS.validators.iter().filter(|secret| secret.identity() != *absent) {
-            if let Some(member) = committee.index_of(&secret.identity()) {
-                signers.insert(member);
-                shares.push(secret.share(Scheme::Simulated, &digest));
-            }
-        }
-        let signature = Scheme::Simulated.aggregate(shares.iter())?;
-        (!committee.quorate(signers.iter()).is_empty()).then(|| Quorum::new(statement, signers, signature))
+        let keys = KEYS.validators.iter().filter(|secret| secret.identity() != *absent);
+        sum_of_votes(&committee, &digest, statement, keys)
+            .filter(|sum| !committee.quorate(sum.signers.iter()).is_empty())
     }
 
     /// P3: offers a made-up transfer of a unit and an operator's key, signed by a set whose handover is on record here.

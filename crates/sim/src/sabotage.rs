@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use chimera_consensus::{Manifest, Message, Proposal};
 use chimera_ops::{Operation, SetValidators, ValidatorChange};
+use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
 
 use crate::Path;
@@ -188,14 +189,8 @@ impl World {
     pub fn certify(&self, seat: Seat, statement: Statement) -> Option<Quorum> {
         let sets = self.replica(seat)?.sets();
         let (voters, digest) = (sets.voters(&statement.ballot).ok()?, statement.digest(&self.network, seat.partition));
-        let (mut signers, mut shares) = (Signers::none(voters.members().len()), Vec::new());
-        for secret in self.cast.adversaries.keys().map(|&id| &KEYS.validators[id]) {
-            if let Some(member) = voters.index_of(&secret.identity()) {
-                signers.insert(member);
-                shares.push(secret.share(Scheme::Simulated, &digest));
-            }
-        }
-        let quorum = Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter())?);
+        let keys = self.cast.adversaries.keys().map(|&id| &KEYS.validators[id]);
+        let quorum = sum_of_votes(&voters, &digest, statement, keys)?;
         sets.verify(&quorum).is_ok().then_some(quorum)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::*;
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::fakes::{self, ACCOUNT, Command, MemoryDisk, Tape};
@@ -197,13 +198,7 @@ impl Cluster {
 
     /// These validators' votes on a statement.
     pub fn quorum(&mut self, statement: Statement, voters: impl IntoIterator<Item = usize>) -> Quorum {
-        let committee = self.replica(GATEWAY).sets().voters(&statement.ballot).unwrap();
-        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
-        for voter in voters.into_iter().map(|index| &self.secrets[index]) {
-            signers.insert(committee.index_of(&voter.identity()).unwrap());
-            shares.push(voter.share(Scheme::Simulated, &statement.digest(&self.network, self.partition)));
-        }
-        Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+        signed_by(self.replica(GATEWAY).sets(), statement, voters.into_iter().map(secret))
     }
 
     pub fn proven(&self, entry: &Hash) -> Option<&Proven> {

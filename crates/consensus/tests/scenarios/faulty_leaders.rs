@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use chimera_consensus::acceptor::{Mark, Votes};
 use chimera_consensus::{Message, Note, Proposal, Record, Route, TimeoutReason, VoteRefusal};
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
@@ -272,14 +273,9 @@ fn a_locked_tail_is_decided_however_old_it_is_and_even_if_its_polka_is_false() {
 
         let statement = Statement { kind: Kind::OneB, ballot, height: block.draft.height, block: block.hash() };
         let sets = cluster.replica(GATEWAY).sets().clone();
-        let voters = sets.voters(&statement.ballot).unwrap();
         let quorum = |statement: Statement, signing: &[usize]| {
-            let (mut signers, digest) = (Signers::none(4), statement.digest(sets.network(), sets.partition()));
-            for index in [locked, voter, gone] {
-                signers.insert(voters.index_of(&secret(index).identity()).unwrap());
-            }
-            let shares: Vec<_> = signing.iter().map(|&index| secret(index).share(Scheme::Simulated, &digest)).collect();
-            Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+            let signers = signed_by(&sets, statement.clone(), [locked, voter, gone].map(secret)).signers;
+            Quorum { signers, ..signed_by(&sets, statement, signing.iter().copied().map(secret)) }
         };
         let (mark, next) = (Mark::of(&statement, A).unwrap(), Ballot { term: 1, ..statement.ballot.clone() });
         let polka = quorum(statement, &[locked, voter, gone][..2 + usize::from(is_provable)]);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Manifest, Message, Now, Output, Proposal, Route};
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret};
@@ -76,17 +77,8 @@ impl Scene {
 
     /// Names `named` as its signers, and has the signatures of `signing`.
     fn quorum(&self, statement: Statement, named: Range<usize>, signing: Range<usize>) -> Quorum {
-        let voters = self.sets.voters(&statement.ballot).unwrap();
-        let digest = statement.digest(self.sets.network(), self.sets.partition());
-        let mut signers = Signers::none(voters.members().len());
-        named.for_each(|index| signers.insert(voters.index_of(&secret(index).identity()).unwrap()));
-        let shares: Vec<_> = signing.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-        Quorum {
-            statement,
-            signers,
-            signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
-            enclosed: Vec::new(),
-        }
+        let signers = signed_by(&self.sets, statement.clone(), named.map(secret)).signers;
+        Quorum { signers, ..signed_by(&self.sets, statement, signing.map(secret)) }
     }
 
     /// Its signature is false, so only its MACs can convince.

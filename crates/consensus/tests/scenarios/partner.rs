@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Now, Output, Standing};
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
@@ -23,17 +24,7 @@ fn block(cluster: &mut Cluster, parents: &[(LedgerId, Hash)], settled: Height) -
 }
 
 fn quorum(sets: &Sets, statement: Statement, signers: std::ops::Range<usize>) -> Quorum {
-    let (voters, digest) =
-        (sets.voters(&statement.ballot).unwrap(), statement.digest(sets.network(), sets.partition()));
-    let mut bitmap = Signers::none(voters.members().len());
-    signers.clone().for_each(|index| bitmap.insert(voters.index_of(&secret(index).identity()).unwrap()));
-    let shares: Vec<_> = signers.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-    Quorum {
-        statement,
-        signers: bitmap,
-        signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
-        enclosed: Vec::new(),
-    }
+    signed_by(sets, statement, signers.map(secret))
 }
 
 /// Shows the gateway a 2a quorum of `signers` on the last of `blocks`, and answers its fetches with them.

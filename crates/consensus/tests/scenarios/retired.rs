@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Manifest, Message, Output};
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::cluster::{A, Cluster, GATEWAY, secret, set};
@@ -62,10 +63,7 @@ fn newcomer(cluster: &mut Cluster, handover: &Arc<Handover>) -> usize {
 }
 
 fn signed_by_the_old_set(sets: &Sets, statement: Statement) -> Quorum {
-    let (digest, mut signers) = (statement.digest(sets.network(), sets.partition()), Signers::none(OLD.len()));
-    OLD.for_each(|member| signers.insert(member));
-    let shares: Vec<_> = OLD.map(|index| secret(index).share(Scheme::Simulated, &digest)).collect();
-    Quorum::new(statement, signers, Scheme::Simulated.aggregate(shares.iter()).unwrap())
+    signed_by(sets, statement, OLD.map(secret))
 }
 
 fn made_up_block(sets: &Sets) -> Block {

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use chimera_inventory::{Config, Inventory, View};
 use chimera_ops::*;
+use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
 use serde_json::{Value, json};
 
@@ -230,18 +231,8 @@ impl Chain {
     /// The votes of those of the ballot's validators whose seeds are chosen.
     pub fn quorum(&self, statement: Statement, chosen: impl Fn(u8) -> bool) -> Quorum {
         let (committee, digest) = (self.sets.voters(&statement.ballot).unwrap(), statement.digest(&NETWORK, self.id));
-        let (mut signers, mut shares) = (Signers::none(committee.members().len()), Vec::new());
         let seeds = committee.members().iter().map(|member| member.card.name[1..].parse().unwrap());
-        for (member, seed) in seeds.enumerate().filter(|&(_, seed)| chosen(seed)) {
-            signers.insert(member);
-            shares.push(secret(seed).share(Scheme::Simulated, &digest));
-        }
-        Quorum {
-            statement,
-            signers,
-            signature: Scheme::Simulated.aggregate(shares.iter()).unwrap(),
-            enclosed: Vec::new(),
-        }
+        sum_of_votes(&committee, &digest, statement, seeds.filter(|&seed| chosen(seed)).map(secret)).unwrap()
     }
 
     /// The outcome of `op`, at a position in a block that `ledgers` decided.

@@ -1,7 +1,9 @@
 //! Stand-ins that tests and simulations share.
 
 mod disk;
+mod quorums;
 pub(crate) mod signatures;
 
 pub use self::disk::MemoryDisk;
+pub use self::quorums::{signed_by, sum_of_votes};
 pub use self::signatures::{SimulatedWork, take_simulated_work};
