@@ -35,6 +35,21 @@ def test_handovers_are_judged_as_listed(name: str) -> None:
     assert adopted == sets["valid"]
 
 
+def test_a_checkpoint_spares_a_new_verifier_the_handovers() -> None:
+    late, (first, second) = CASES["after two handovers"], (Verifier(VECTORS["genesis"]) for _ in range(2))
+    first.adopt(VECTORS["sets"]["true"]["answer"])
+    early, checkpoint = second.checkpoint(), first.checkpoint()
+    for junk in [{**checkpoint, "network": "0" * 64}, {"partitions": 1}]:
+        with pytest.raises(VerifyError):
+            second.trust(junk)
+    with pytest.raises(UnknownSetError):
+        second.verify(late["outcome"], late["op"])
+    second.trust(checkpoint)
+    second.trust(early)
+    second.verify(late["outcome"], late["op"])
+    assert second.checkpoint() == checkpoint != early
+
+
 def slots(value: Json) -> Iterator[tuple[Json, Json]]:
     for name in value if isinstance(value, dict) else range(len(value)) if isinstance(value, list) else []:
         yield value, name

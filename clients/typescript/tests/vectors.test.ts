@@ -26,6 +26,22 @@ for (const [name, { valid, answer }] of Object.entries(vectors.sets)) {
   });
 }
 
+test("a checkpoint spares a new verifier the handovers", () => {
+  const { outcome, op } = caseNamed("after two handovers");
+  const [first, second] = [new Verifier(vectors.genesis), new Verifier(vectors.genesis)];
+  first.adopt(setsNamed("true"));
+  const [early, checkpoint] = [second.checkpoint(), first.checkpoint()];
+  for (const junk of [checkpoint.replace(JSON.parse(checkpoint).network, "0".repeat(64)), '{"partitions":1}']) {
+    assert.throws(() => second.trust(junk), VerifyError);
+  }
+  assert.throws(() => second.verify(outcome, op), UnknownSetError);
+  second.trust(checkpoint);
+  second.trust(early);
+  second.verify(outcome, op);
+  assert.equal(second.checkpoint(), checkpoint);
+  assert.notEqual(checkpoint, early);
+});
+
 function* slots(holder: object): Generator<[object, string, unknown]> {
   for (const [name, value] of Object.entries(holder)) {
     yield [holder, name, value];
