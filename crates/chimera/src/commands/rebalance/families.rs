@@ -18,6 +18,8 @@ struct Sales {
     single: u32,
     /// The directories that have shared a leg with this one, itself too.
     linked: Family,
+    /// Whether it was listed or sold since the last tidying.
+    is_current: bool,
 }
 
 #[derive(Default)]
@@ -34,12 +36,30 @@ impl Families {
             let directories: Family = leg.iter().map(|hold| directory(&hold.pool).into()).collect();
             for name in &directories {
                 let sales = self.0.entry(name.clone()).or_default();
+                sales.is_current = true;
                 match leg.len() {
                     1 => sales.single = sales.single.saturating_add(1),
                     _ => sales.linked.extend(directories.iter().cloned()),
                 }
             }
         }
+    }
+
+    /// The sweep has found this pool on sale.
+    pub fn note_listed(&mut self, pool: &str) {
+        self.0.get_mut(directory(pool)).into_iter().for_each(|sales| sales.is_current = true);
+    }
+
+    /// After a whole sweep of the pools with `prefix`, forgets the directories that have none on sale any more. The sweep
+    /// can't tell that of those beyond the prefix, which stay for as long as one of its own is linked to them.
+    pub fn tidy(&mut self, prefix: &str) {
+        let mut kept = Family::new();
+        for (name, sales) in self.0.iter_mut().filter(|(_, sales)| sales.is_current) {
+            sales.is_current = false;
+            kept.extend(sales.linked.iter().filter(|other| !other.starts_with(prefix)).chain([name]).cloned());
+        }
+        self.0.retain(|name, _| kept.contains(name));
+        self.0.values_mut().for_each(|sales| sales.linked.retain(|name| kept.contains(name)));
     }
 
     pub fn has_seen_sales(&self, pool: &str) -> bool {
@@ -73,4 +93,24 @@ pub struct Totals {
 /// guests away than moving nothing, at least at times. See journal/rebalancing.md.
 pub fn is_one_sided(from: Totals, to: Totals) -> bool {
     from.booked == 0 && to.booked > 0 && to.booked >= to.free
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_is_forgotten_once_a_sweep_finds_none_of_its_pools() {
+        let hold = |pool: &str| serde_json::json!({"leg": 0, "ledger": "hotel", "pool": pool, "units": [1]});
+        let mut families = Families::default();
+        for leg in [["h/1/a", "h/2/a"], ["h/2/a", "other/a"], ["gone/a", "gone/b"]] {
+            families.observe(&leg.map(|pool| serde_json::from_value(hold(pool)).unwrap()));
+        }
+        families.tidy("h/");
+        assert_eq!(Vec::from_iter(families.of("h/2/a").unwrap()), ["h/1/", "h/2/", "other/"]);
+        families.note_listed("h/2/b");
+        families.tidy("h/");
+        assert_eq!(Vec::from_iter(families.of("h/2/a").unwrap()), ["h/2/", "other/"]);
+        assert_eq!(families.0.len(), 2);
+    }
 }

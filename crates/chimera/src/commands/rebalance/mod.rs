@@ -8,6 +8,7 @@ pub mod demand;
 pub mod families;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -242,12 +243,19 @@ impl Rebalancer {
         Ok(Move { key, ledger: self.ledger.clone(), pools, count: Some(count), from, to, ..Move::default() })
     }
 
-    /// The base chain knows every pool, since all stock is made there.
+    /// The base chain knows every pool, since all stock is made there. Those that it no longer lists are retired.
     async fn next_page(&mut self) -> Result<BTreeSet<String>> {
         let (prefix, cursor) = (Some(self.args.prefix.clone()), self.cursor.clone());
         let page = self.search(&self.ledger, Search { prefix, cursor, ..Search::default() }).await?;
-        self.cursor = page.next;
-        Ok(page.pools.into_iter().flatten().map(|counts| counts.pool).collect())
+        let listed: BTreeSet<_> = page.pools.into_iter().flatten().map(|counts| counts.pool).collect();
+        let after = std::mem::replace(&mut self.cursor, page.next).map_or(Bound::Unbounded, Bound::Excluded);
+        let covered = (after, self.cursor.clone().map_or(Bound::Unbounded, Bound::Included));
+        self.pools.extract_if(covered, |name, _| !listed.contains(name)).for_each(drop);
+        listed.iter().for_each(|pool| self.families.note_listed(pool));
+        if self.cursor.is_none() {
+            self.families.tidy(&self.args.prefix);
+        }
+        Ok(listed)
     }
 
     /// The sweep alone would take a minute to notice a rush among a million pools. A feed that is ahead by more than a
