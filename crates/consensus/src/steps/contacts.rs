@@ -68,6 +68,7 @@ impl<D: Disk> Contacts<'_, D> {
         if !self.followers.knows(self.cx, self.app, peer) {
             self.credentials.show_again(peer);
             self.detector.forget(peer);
+            self.fetcher.forget(peer);
             self.gossip.forget(peer);
             self.penalties.forget(peer);
             self.reader.forget(peer);

@@ -86,6 +86,10 @@ impl Fetcher {
         }
     }
 
+    pub fn forget(&mut self, peer: &Identity) {
+        self.sources.acquit(peer);
+    }
+
     pub fn pass_over(&mut self, peer: Identity) {
         self.sources.pass_over(peer);
     }
