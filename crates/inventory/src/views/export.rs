@@ -3,185 +3,27 @@
 //! The shares of the book aren't stored. A snapshot has only an *index* of their hashes for each party, and a share is
 //! cut from its chunk when it is asked for. The snapshot's last piece says which of the others are whose.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{
-    Hash, Height, Identity, LedgerId, PartitionId, Piece, PieceSource, Rules, ValidatorSet, Workers, encode,
+use chimera_types::{Hash, Identity, PieceSource, Rules, Workers, encode};
+
+use crate::extracts::export::{
+    Directory, Export, Guide, Index, Indexed, IndexedShare, PrivateState, PublicSide, PublicState, SNAPSHOTS_CACHED,
 };
-
-use super::deadlines::Changes;
-use super::extract::{Holder, Keys};
-use super::shares::{self, Reader};
-use super::standings::{self, Listed};
-use crate::Inventory;
-use crate::channel::ChannelStatus;
-use crate::overdue::STEP_MS;
-use crate::policies::Policies;
-use crate::records::Ordinal;
-use crate::revoking::Progress;
-use crate::side::Side;
-use crate::snapshot::{Part, later};
+use crate::extracts::extract::{Holder, Keys, shown_to};
+use crate::extracts::frozen::{Part, Section, later};
+use crate::extracts::shares;
+use crate::extracts::shares::Reader;
+use crate::inventory::Inventory;
+use crate::policy::expiry::STEP_MS;
+use crate::policy::orders::Progress;
+use crate::state::deadlines::Changes;
+use crate::state::mirrored::Listed;
+use crate::state::side::Side;
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Chunk, Full, Pieces};
-use crate::sweep::Pruned;
-
-/// The newest certified snapshot, and the one before.
-const SNAPSHOTS_CACHED: usize = 2;
-
-/// Who may have some pieces of a snapshot.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Section {
-    Validators,
-    /// The [`PublicState`], and then each side's pools.
-    Public,
-    Operator(LedgerId),
-    /// Every party's [`Index`], for validators only.
-    Indexes,
-}
-
-/// A snapshot's last piece.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Directory {
-    /// In order, each with its number of pieces.
-    sections: Vec<(Section, u32)>,
-    pub indexes: Vec<Hash>,
-}
-
-/// The small part of the state that every follower may know.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct PublicState {
-    pub rules: Rules,
-    /// The root of the block's extracts.
-    pub extracts: Hash,
-    pub era: Height,
-    pub time_ms: u64,
-    pub end: Ordinal,
-    pub pruned: Pruned,
-    pub deadlines: Changes,
-    pub first_deadline_ms: Option<u64>,
-    pub sides: Vec<PublicSide>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct PublicSide {
-    pub settled: Height,
-    pub unsettled: Vec<Height>,
-    pub keys: Option<Keys>,
-    pub set: Arc<ValidatorSet>,
-    pub channels: Vec<(PartitionId, ChannelStatus)>,
-    pub policies: Policies,
-    /// How many orders to revoke it has had, and how many are carried out.
-    pub revocations: (u64, u64),
-}
-
-/// The small part of the state that only one party may know.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct PrivateState {
-    pub author: Author,
-    /// For an account itself, and for an operator every account.
-    pub holders: Vec<Holder>,
-    pub is_full: bool,
-    pub standings: Vec<Listed>,
-    /// Of an operator's keys.
-    pub pruned: Pruned,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Index {
-    salt: Hash,
-    pub state: PrivateState,
-    reader: Option<u64>,
-    pub shares: Vec<IndexedShare>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct IndexedShare {
-    pub chunk: u64,
-    /// The pieces of the whole chunk, and those of the share.
-    sources: Vec<Hash>,
-    pub pieces: Vec<Hash>,
-}
-
-/// What a follower needs to find its pieces of a snapshot.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Guide {
-    pub directory: Bytes,
-    pub indexes: Vec<Index>,
-}
-
-struct Export {
-    last_piece: Bytes,
-    directory: Directory,
-    indexes: Vec<Index>,
-}
-
-#[derive(Default)]
-pub struct Exports(VecDeque<(Hash, Arc<Export>)>);
-
-impl Index {
-    pub fn hash(&self) -> Hash {
-        Hash::of("chimera/2/index", self)
-    }
-}
-
-impl Directory {
-    pub fn read(last_piece: &[u8]) -> Option<Directory> {
-        borsh::from_slice(last_piece.get(crate::storage::PREFIX_BYTES..)?).ok()
-    }
-
-    /// The pieces of the chosen sections, in order.
-    pub fn pieces<'a>(
-        &'a self,
-        snapshot: &'a [Hash],
-        chosen: impl Fn(Section) -> bool + 'a,
-    ) -> impl Iterator<Item = &'a Hash> {
-        let spans = self.sections.iter().scan(0, |end, &(section, count)| {
-            *end += count as usize;
-            Some((section, Range { start: *end - count as usize, end: *end }))
-        });
-        spans.filter(move |(section, _)| chosen(*section)).flat_map(|(_, span)| snapshot.get(span).unwrap_or_default())
-    }
-}
-
-/// Yields the pieces of all sections, and then the indexes and the directory, which follow from them.
-struct Indexed {
-    sections: VecDeque<(Section, Pieces)>,
-    counts: Vec<(Section, u32)>,
-    count: u32,
-    /// Called once the chunks' pieces have gone by, which leaves their digests behind.
-    index: Option<Box<dyn FnOnce() -> Vec<Index> + Send>>,
-    hashes: Option<Vec<Hash>>,
-}
-
-impl Iterator for Indexed {
-    type Item = Piece;
-
-    fn next(&mut self) -> Option<Piece> {
-        loop {
-            let Some((section, pieces)) = self.sections.front_mut() else {
-                let Some(index) = self.index.take() else {
-                    let directory =
-                        Directory { sections: std::mem::take(&mut self.counts), indexes: self.hashes.take()? };
-                    return Some(Bytes::copy_from_slice(Blob::of(&directory).whole()).into());
-                };
-                let indexes = index();
-                self.hashes = Some(indexes.iter().map(Index::hash).collect());
-                self.sections.push_back((Section::Indexes, Box::new(Blob::of(&indexes).pieces().map(Piece::from))));
-                continue;
-            };
-            if let Some(piece) = pieces.next() {
-                self.count += 1;
-                return Some(piece);
-            }
-            self.counts.push((*section, std::mem::take(&mut self.count)));
-            self.sections.pop_front();
-        }
-    }
-}
 
 impl Inventory {
     /// The [`PublicState`], as a part of a snapshot.
@@ -221,7 +63,7 @@ impl Inventory {
         Box::new(move || later(PublicState { deadlines: held.map_or_else(|| told.all(), |held| held()), ..state })())
     }
 
-    pub(super) fn private_state(&self, author: Author, standings: &[Listed]) -> PrivateState {
+    pub(crate) fn private_state(&self, author: Author, standings: &[Listed]) -> PrivateState {
         let numbers = &self.book.state.summary.accounts;
         let holder = |name: &String| Holder { name: name.clone(), number: numbers.get(name).copied() };
         let (holders, is_full) = match &author {
@@ -230,7 +72,7 @@ impl Inventory {
         };
         let side = author.operator().and_then(|ledger| self.side(ledger));
         PrivateState {
-            standings: standings::shown_to(&author, standings),
+            standings: shown_to(&author, standings),
             author,
             holders,
             is_full,
@@ -287,13 +129,13 @@ impl Inventory {
         Some(export)
     }
 
-    pub(super) fn make_guide(&mut self, snapshot: &[Hash], keys: &[Identity], disk: PieceSource) -> Option<Bytes> {
+    pub(crate) fn make_guide(&mut self, snapshot: &[Hash], keys: &[Identity], disk: PieceSource) -> Option<Bytes> {
         let export = self.open_export(snapshot, disk)?;
         let indexes = export.indexes.iter().filter(|index| self.is_entitled(keys, &index.state.author)).cloned();
         Some(encode(&Guide { directory: export.last_piece.clone(), indexes: indexes.collect() }).into())
     }
 
-    pub(super) fn export_piece(
+    pub(crate) fn export_piece(
         &mut self,
         snapshot: &[Hash],
         piece: &Hash,

@@ -3,23 +3,20 @@
 //! A block may be applied on a faulty leader's word alone, and is then undone. So whatever an extract says must leave the
 //! state such that it can be.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use chimera_ops::{Author, Units};
-use chimera_types::{Applied, Execution, Footprint, Hash, Header, Height, Identity, LedgerId, encode};
+use chimera_ops::Author;
+use chimera_types::{Applied, Execution, Footprint, Header};
 
-use super::deadlines::Deadlines;
-use super::extract::{BookNews, Extract, Holder, Part, Party, Public, SideNews};
-use super::standings::{Listed, Standings};
-use super::{effects, shares, speaks_for};
-use crate::channel::Commitment;
-use crate::receipts::Receipts;
-use crate::records::Ordinal;
-use crate::revoking::{Orders, Progress};
-use crate::side::Side;
-use crate::{Executed, Inventory, overdue};
+use crate::channels::Commitment;
+use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, SideNews};
+use crate::extracts::{effects, shares};
+use crate::inventory::{Executed, Inventory};
+use crate::policy::orders::{Orders, Progress};
+use crate::records::format::Ordinal;
+use crate::records::receipts::Receipts;
+use crate::state::side::Side;
+use crate::views::speaks_for;
 
 const MALFORMED: &str = "the extract is malformed";
 /// More than any block appends.
@@ -27,75 +24,6 @@ const RECORDS_PER_BLOCK_MAX: Ordinal = 1 << 22;
 /// What undoing a block keeps for each record, and what a deadline takes.
 const RECORD_BYTES: u64 = 32;
 const DEADLINE_BYTES: u64 = 128;
-
-pub struct Mirror {
-    /// Whom the gateway acts for, each with its key.
-    pub roles: Vec<(Author, Identity)>,
-    /// Those of them whose records it lacks some of, since their keys weren't accepted at the time.
-    pub gaps: Vec<Author>,
-    /// For each block that the log should have: its height, the root of its extracts, and the positions of the parts that
-    /// it was owed. The others were for keys that were admitted later, and may be withdrawn before it asks again.
-    applied: BTreeMap<Hash, (Height, Hash, Vec<u32>)>,
-}
-
-/// What a mirror is told of the book, in place of working it out.
-#[derive(Clone, Default)]
-pub struct MirroredBook {
-    pub deadlines: Deadlines,
-    pub first_deadline_ms: Option<u64>,
-    /// Those of its own accounts that may store no more.
-    pub full: BTreeSet<String>,
-    pub standings: Standings,
-}
-
-impl MirroredBook {
-    pub(super) fn note(&mut self, standings: &[Listed]) {
-        standings.iter().for_each(|(of, standing)| self.standings.insert_mut(of.clone(), *standing));
-    }
-
-    /// See [`crate::overdue`].
-    pub fn overdue(&self, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
-        let until_ms = overdue::until_ms(now_ms);
-        self.first_deadline_ms
-            .filter(|&first_ms| first_ms <= until_ms)
-            .map(|_| self.deadlines.overdue(ledger, pool, until_ms))
-    }
-}
-
-impl Mirror {
-    pub fn new(roles: Vec<(Author, Identity)>) -> Mirror {
-        Mirror { roles, gaps: Vec::new(), applied: BTreeMap::new() }
-    }
-
-    pub fn forget(&mut self, up_to: Height) {
-        self.applied.retain(|_, (height, ..)| *height > up_to);
-    }
-
-    /// Another copy of an extract that was applied, without its outcomes, if it has all that was owed.
-    pub fn recheck(&self, block: &Hash, bytes: &[u8]) -> Option<Bytes> {
-        let ((_, root, positions), extract): (_, Extract) = (self.applied.get(block)?, borsh::from_slice(bytes).ok()?);
-        let is_whole = positions.iter().all(|own| extract.parts.iter().any(|(position, _)| position == own));
-        (is_whole && extract.root() == Some(*root)).then(|| encode(&Extract { outcomes: None, ..extract }).into())
-    }
-
-    pub fn authors(&self) -> impl Iterator<Item = &Author> {
-        let is_first = |&(index, (author, _)): &(usize, &(Author, _))| {
-            self.roles[..index].iter().all(|(other, _)| other != author)
-        };
-        self.roles.iter().enumerate().filter(is_first).map(|(_, (author, _))| author)
-    }
-
-    fn keys_of(&self, author: &Author) -> Vec<Identity> {
-        self.roles.iter().filter(|(of, _)| of == author).map(|(_, key)| *key).collect()
-    }
-
-    /// A block that lacked these parties' parts is decided by `ledger`, and perhaps `committed`.
-    pub fn note_decided(&mut self, lacking: &[Author], ledger: LedgerId, committed: bool) {
-        for author in lacking.iter().filter(|author| author.operator().map_or(committed, |own| own == ledger)) {
-            self.gaps.extend((!self.gaps.contains(author)).then(|| author.clone()));
-        }
-    }
-}
 
 impl Side {
     fn mirror(&mut self, news: SideNews) -> Result<(), String> {
@@ -141,7 +69,7 @@ impl Inventory {
             .any(|mirror| mirror.gaps.iter().any(|author| self.is_entitled(&mirror.keys_of(author), author)))
     }
 
-    pub(super) fn apply_extract(&mut self, header: &Header, bytes: &[u8]) -> Result<Applied, String> {
+    pub(crate) fn apply_extract(&mut self, header: &Header, bytes: &[u8]) -> Result<Applied, String> {
         let extract = borsh::from_slice(bytes).or(Err(MALFORMED))?;
         let result = self.mirror_block(header, extract);
         self.end_block(result.is_ok());
@@ -281,8 +209,8 @@ impl Inventory {
     }
 }
 
-impl crate::book::BookSummary {
-    pub(super) fn mirror_holder(&mut self, Holder { name, number }: &Holder) {
+impl crate::state::book::BookSummary {
+    pub(crate) fn mirror_holder(&mut self, Holder { name, number }: &Holder) {
         if let Some(number) = number.filter(|number| self.accounts.get(name) != Some(number)) {
             Arc::make_mut(&mut self.accounts).insert(name.clone(), number);
         }

@@ -5,34 +5,21 @@
 //! are, so every read works on it unchanged. A header commits to all parts of its block, and a snapshot to every party's
 //! share of the state. See docs/privacy.md.
 
-mod deadlines;
-mod effects;
-mod export;
-mod extract;
-mod history;
-mod legs;
-mod mirror;
-mod radix;
-mod recent;
-mod restore;
-mod shares;
-mod standings;
+pub mod export;
+pub mod making;
+pub mod mirror;
+pub mod restore;
+pub mod standings;
 
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{Applied, Hash, Header, Height, Identity, PieceSource, Views};
 
-pub(crate) use self::export::{Exports, PublicState, Section};
-pub(crate) use self::history::{History, Making};
-pub(crate) use self::mirror::{Mirror, MirroredBook};
-pub(crate) use self::restore::MIRROR_FORMAT;
-pub(crate) use self::shares::digests_of;
-pub(crate) use self::standings::Standing;
-use crate::Inventory;
-use crate::side::Authority;
+use crate::inventory::Inventory;
+use crate::policy::authority::Authority;
 
 /// Whether one of `keys` speaks for `author`, given the authority of each ledger that has a say in that.
-fn speaks_for<'a>(
+pub fn speaks_for<'a>(
     keys: &[Identity],
     author: &Author,
     mut sides: impl Iterator<Item = (u8, &'a Authority)> + Clone,

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{Frozen, Hash, Header, LedgerId};
 
-use super::export::{Directory, Guide, PrivateState, PublicState, Section};
-use super::{Mirror, shares};
-use crate::Inventory;
-use crate::book::Book;
-use crate::revoking::{Orders, Progress};
-use crate::side::{Side, Unsettled};
-use crate::snapshot::{FrozenState, later, part};
+use crate::extracts::export::{Directory, Guide, PrivateState, PublicState};
+use crate::extracts::frozen::{FrozenState, Section, later, part};
+use crate::extracts::mirror::Mirror;
+use crate::extracts::shares;
+use crate::inventory::Inventory;
+use crate::policy::orders::{Orders, Progress};
+use crate::state::book::Book;
+use crate::state::side::{Side, Unsettled};
 use crate::storage::{Blob, BlobReader};
 
 /// In place of the number of the rules, with which a validator's snapshot begins.
@@ -33,7 +34,7 @@ struct Contents {
 
 impl Inventory {
     /// The first pieces of this mirror's snapshot, and the hashes of the others, if the guide is that of `snapshot`.
-    pub(super) fn plan_download(&self, snapshot: &[Hash], guide: &[u8]) -> Option<(Vec<Bytes>, Vec<Hash>)> {
+    pub(crate) fn plan_download(&self, snapshot: &[Hash], guide: &[u8]) -> Option<(Vec<Bytes>, Vec<Hash>)> {
         let (Guide { directory, mut indexes }, mirror) = (borsh::from_slice(guide).ok()?, self.mirror.as_ref()?);
         let directory = Directory::read(&directory).filter(|_| snapshot.last() == Some(&Hash::of_bulk(&directory)))?;
         let find = |author: &Author| Some(indexes.swap_remove(indexes.iter().position(|i| i.state.author == *author)?));
@@ -60,7 +61,7 @@ impl Inventory {
     }
 
     /// The block lacked the parts of `lacking`, and so may its undecided ancestors have.
-    pub(super) fn freeze_mirror(&mut self, extracts: Hash, lacking: &[Author]) -> Box<dyn Frozen> {
+    pub(crate) fn freeze_mirror(&mut self, extracts: Hash, lacking: &[Author]) -> Box<dyn Frozen> {
         let undecided = self.blocks.values().flat_map(|block| &block.lacking);
         let lacking: Vec<_> = undecided.chain(lacking).collect();
         let authors =

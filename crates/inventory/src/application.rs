@@ -1,0 +1,146 @@
+//! What consensus calls: the inventory as an [`Application`].
+
+use bytes::Bytes;
+use chimera_ops::Author;
+use chimera_types::{
+    Admission, Application, Draft, Entry, Execution, Hash, Header, Identity, LedgerId, Party, Rejection, Views,
+};
+
+use crate::config::HOT_CHUNKS_DEFAULT;
+use crate::inventory::Inventory;
+use crate::local::import::Checks;
+use crate::state::track::Track;
+
+impl Application for Inventory {
+    fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        self.screen(entry)
+    }
+
+    fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
+        self.execute_hashed(draft, entries, &entries.iter().map(Entry::hash).collect::<Vec<_>>())
+    }
+
+    fn execute_hashed(&mut self, draft: &Draft, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        self.execute_block(draft, (entries, hashes), Checks::All)
+    }
+
+    fn is_affordable(&self, entries: &[Entry]) -> bool {
+        entries.iter().filter_map(|entry| self.open_carried(entry)).all(|entry| self.disputes.explain(&entry))
+    }
+
+    /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
+    fn replay(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        match self.execute_block(&header.draft, (entries, hashes), Checks::None) {
+            Ok(execution) if execution.results == header.results => return Ok(execution),
+            Ok(Execution { results, .. }) => self.discard(&Header { draft: header.draft.clone(), results }.hash()),
+            Err(_) => {}
+        }
+        self.execute_hashed(&header.draft, entries, hashes)
+    }
+
+    fn discard(&mut self, block: &Hash) {
+        self.sides.iter_mut().for_each(|side| side.discard(block));
+        self.book.discard(block);
+        self.blocks.remove(block);
+        self.history.discard(block);
+    }
+
+    fn decide(&mut self, ledger: LedgerId, block: &Hash) {
+        let Some((slot, executed)) = self.slot(ledger).zip(self.blocks.get_mut(block)) else { return };
+        executed.deciders |= 1 << slot;
+        let committed = executed.deciders.count_ones() as usize == self.sides.len();
+        self.mirror.iter_mut().for_each(|mirror| mirror.note_decided(&executed.lacking, ledger, committed));
+        if committed {
+            self.book.decide(*block);
+        }
+        let side = &mut self.sides[slot];
+        // A ledger beyond its fault bound can leave a fork that it had decided.
+        if let Some(fork) = side.common_ancestor(side.decided_block(), *block).and_then(|fork| side.mark(&fork)) {
+            self.catalogs[slot].truncate(fork.pools.count);
+        }
+        side.decide(*block);
+        self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
+    }
+
+    fn prune(&mut self, root: &Hash) {
+        let hot_chunks = self.config.cold.as_ref().map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks);
+        let on_book = self.book.ancestors(*root);
+        self.book.prune(*root);
+        for (side, catalog) in self.sides.iter_mut().zip(&mut self.catalogs) {
+            side.prune(*root);
+            if let Some(mark) = side.mark(root).map(|mark| mark.pools).filter(|_| side.is_applied(root)) {
+                side.state.pools.release(mark, |pools, number| catalog.remove(pools, number));
+            }
+        }
+        for (block, _) in
+            self.blocks.extract_if(.., |block, _| self.sides.iter().all(|side| side.mark(block).is_none()))
+        {
+            self.history.retire(block, on_book.contains(&block), hot_chunks);
+        }
+    }
+
+    fn due_ms(&self) -> Option<u64> {
+        let book = &self.book.state;
+        if self.mirror.is_some() {
+            return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
+        }
+        // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
+        let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
+        let now = (self.after_merge || awaits_upgrade).then_some(0);
+        let passing = (self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
+        [self.pruning_due_ms(), now, passing, book.first_deadline_ms()].into_iter().flatten().min()
+    }
+
+    fn agreed_rules(&self, draft: &Draft) -> u32 {
+        self.rules_after_parents(draft)
+    }
+
+    fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
+        self.side(ledger)?.state.summary.lapses.due_ms()
+    }
+
+    fn party_of(&self, key: &Identity) -> Option<Party> {
+        let mut ledgers = self.sides.iter().map(|side| side.state.ledger);
+        let operated = ledgers.find(|&ledger| self.may_sign(&Author::Operator(ledger), key));
+        operated.map(Party::Operator).or_else(|| self.account_of(key).map(Party::account))
+    }
+
+    fn views(&mut self) -> Option<&mut dyn Views> {
+        Some(self)
+    }
+
+    fn snapshot_stored(&mut self, pieces: &[Hash]) {
+        let stored = pieces.iter().copied().collect();
+        self.book.state.records.chill(&stored);
+        for Track { state: side, .. } in &mut self.sides {
+            side.keys.chill(&stored);
+            side.cold.iter().for_each(|_| side.summary.tombstones.chill(&stored));
+        }
+    }
+
+    fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
+        let thawed = self.thaw(root, pieces)?;
+        *self = Inventory { disputes: std::mem::take(&mut self.disputes), ..thawed };
+        Ok(())
+    }
+}
+
+impl Inventory {
+    pub(crate) fn has_owners_to_find(&self) -> bool {
+        let mut sides = self.sides.iter().zip(self.book.state.summary.v2.owners.passes);
+        sides.any(|(side, pass)| pass.done < side.state.summary.v2.quotas.round_to_scan)
+    }
+}
+
+impl Inventory {
+    /// How many orders to revoke a ledger has decided in this partition, and how many committed blocks have carried out.
+    pub fn revocations(&self, ledger: LedgerId) -> (u64, u64) {
+        let Some(slot) = self.slot(ledger) else { return (0, 0) };
+        (self.sides[slot].decided().summary.v2.orders.count(), self.book.decided().summary.v2.revoking[slot].done)
+    }
+
+    pub(crate) fn has_orders_to_carry_out(&self) -> bool {
+        let mut sides = self.sides.iter().zip(self.book.state.summary.v2.revoking);
+        sides.any(|(side, progress)| progress.done < side.state.summary.v2.orders.count())
+    }
+}

@@ -1,0 +1,288 @@
+//! Numbered, hash-chained channels between two partitions of one ledger.
+//!
+//! Every header commits to the heads of its ledgers' channels. So the proof of any block that the ledger decided
+//! proves all that it sent before, and acknowledges all that it received.
+
+pub mod introduction;
+pub mod peer_sets;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::codec::append;
+use chimera_ops::limits::{
+    CLOSED_RANGES, IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME, POOL_NAME_BYTES_MAX, POOLS, REASON,
+};
+use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::{Lot, PoolRules, Units};
+use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Rules, Sets};
+
+use crate::channels::introduction::Introduction;
+use crate::policy::authority::Account;
+use crate::policy::claims::Claim;
+use crate::policy::policies::Policy;
+use crate::policy::quotas::{News, Round};
+use crate::policy::sealed::Sealed;
+
+const TRANSFER_ITEMS_MAX: u32 = 1_024;
+/// A transfer takes no further item once it has this size.
+const TRANSFER_BYTES_FULL: usize = 128 << 10;
+/// It bears on execution, so it must not follow the compiler's layout.
+const TRANSFER_OVERHEAD_BYTES: usize = 104;
+/// An outbox beyond either of these is congested, and the operations that would add to it wait.
+const OUTBOX_TRANSFERS_MAX: usize = 4_096;
+const OUTBOX_BYTES_MAX: usize = 64 << 20;
+/// Changes of keys and accounts go on up to this many times as much, so that a dark partner can't keep an operator from
+/// shutting out a thief. An import's digests of later transfers then still leave room for its own in a block.
+const POLICY_HEADROOM: usize = 4;
+/// Pulls stop at this fraction, so that no account can congest a channel.
+const PULLED_FRACTION: usize = 16;
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    /// Units that were moved or stocked.
+    Units(Lot),
+    /// Tells the base chain that these units exist no more.
+    Withdrawn(Lot),
+    Retire(String),
+    Account(String, Account),
+    Operators(Vec<Identity>),
+    /// The ledger consents to the rules with this number, which a partner's validators may not know yet.
+    Rules(u32),
+    /// These units are closed, or else open again.
+    Close(Lot, bool),
+    PoolRules(String, PoolRules),
+    /// An order to end the bookings that have any of these units of these pools, and its reason.
+    Revoke(Vec<PoolDigest>, Units, String),
+    /// Follows a unit that was pulled.
+    Claim(PoolDigest, u16, Claim),
+    Quota(PoolDigest, Round, News),
+    /// Opens a channel to another of the ledger's partitions.
+    Open(Box<Introduction>),
+    Sealed(Sealed),
+    /// Replaces a pool's policy.
+    Policy(String, Policy),
+    /// The same, but only for a partition that has not heard of the pool yet.
+    FirstPolicy(String, Policy),
+    /// Follows retirements; see [`crate::policy::fences`].
+    Fence(u64),
+}
+
+impl Item {
+    /// Whether it is within the limits of the operations that make items. A Byzantine ledger can prove any other.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Item::Units(Lot { pool, .. }) | Item::Withdrawn(Lot { pool, .. }) | Item::Retire(pool) => {
+                pool.len() <= POOL_NAME_BYTES_MAX
+            }
+            Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
+            Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
+            Item::Rules(_) | Item::Fence(_) => true,
+            Item::Open(introduction) => introduction.is_valid(),
+            Item::Sealed(sealed) => sealed.is_valid(),
+            Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) => {
+                POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(policy.closed.runs().len())
+            }
+            Item::Claim(.., claim) => claim.is_valid(),
+            Item::Quota(.., news) => news.is_valid(),
+            Item::Close(Lot { pool, units }, _) => {
+                POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
+            }
+            Item::PoolRules(pool, _) => POOL_NAME.allows(pool.len()),
+            Item::Revoke(pools, units, reason) => {
+                POOLS.allows(pools.len()) && CLOSED_RANGES.allows(units.runs().len()) && REASON.allows(reason.len())
+            }
+        }
+    }
+
+    /// Whether only a base chain makes such items. No other partition's validators may then speak for them.
+    pub fn is_policy(&self) -> bool {
+        match self {
+            Item::Quota(.., news) => !news.is_for_base(),
+            other => !matches!(other, Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..)),
+        }
+    }
+
+    /// Leaves out the keys for which anybody can sign. A transfer that was sent under older rules may have some.
+    pub fn drop_weak_keys(&mut self) {
+        if let Item::Account(_, Account { identities, .. }) | Item::Operators(identities) = self {
+            identities.retain(|key| !key.is_weak());
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct OpenTransfer {
+    pub bytes: Vec<u8>,
+    items: u32,
+}
+
+impl OpenTransfer {
+    pub fn is_full(&self) -> bool {
+        self.items >= TRANSFER_ITEMS_MAX || self.bytes.len() >= TRANSFER_BYTES_FULL
+    }
+
+    pub fn push(&mut self, item: &Item) {
+        append(&mut self.bytes, item);
+        self.items += 1;
+    }
+}
+
+/// Encoded items that travel together.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    /// The chain's hash before this transfer.
+    pub prior: Hash,
+    pub digest: Hash,
+    pub items: u32,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelHead {
+    pub sent: u64,
+    pub chain: Hash,
+    pub received: u64,
+    /// Counts the imports whose proofs were bad, so that a header tells whether its block had one.
+    pub unproven: u64,
+}
+
+/// The heads of every channel of a block's ledgers, by ledger and then by peer.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
+
+/// What [`chimera_types::Results::channels`] commits to.
+#[derive(Debug, Clone)]
+pub struct Commitment {
+    pub heads: Heads,
+    /// The root of the block's extracts, unless it is older than those.
+    pub extracts: Option<Hash>,
+}
+
+impl Commitment {
+    /// Later rules keep the second domain, so that a partition which hasn't taken them up can still import.
+    pub fn digest(&self) -> Hash {
+        match self.extracts {
+            None => Rules::V1.digest("channels", &self.heads),
+            Some(root) => Rules::V2.digest("channels", &(&self.heads, root)),
+        }
+    }
+}
+
+/// What a follower is told of one end of a channel.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelStatus {
+    pub head: ChannelHead,
+    pub unacknowledged: u64,
+    unacknowledged_bytes: u64,
+    pub peer_epoch: Epoch,
+    is_open: bool,
+}
+
+impl Heads {
+    pub fn get(&self, ledger: LedgerId, peer: PartitionId) -> Option<ChannelHead> {
+        self.0.iter().find(|head| (head.0, head.1) == (ledger, peer)).map(|head| head.2)
+    }
+}
+
+pub fn extend_chain(prior: Hash, transfer: Hash) -> Hash {
+    Hash::of("chimera/1/transfer", &(prior, transfer))
+}
+
+/// One end of a channel.
+#[derive(Clone)]
+pub struct Channel {
+    pub head: ChannelHead,
+    /// The transfers that the peer hasn't acknowledged. The last is number `sent - 1`.
+    pub outbox: Arc<VecDeque<Transfer>>,
+    /// The peer's last validator sets.
+    pub peer_sets: Arc<Sets>,
+    /// See [`crate::state::opening`].
+    pub is_open: bool,
+    /// A mirror has this in place of the outbox and the sets.
+    mirrored: Option<ChannelStatus>,
+}
+
+impl Channel {
+    pub fn new(peer_sets: Sets, is_open: bool) -> Channel {
+        let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0, unproven: 0 };
+        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(peer_sets), is_open, mirrored: None }
+    }
+
+    pub fn status(&self, ledger: LedgerId) -> ChannelStatus {
+        let (head, (unacknowledged, unacknowledged_bytes)) = (self.head, self.backlog());
+        let peer_epoch = self.peer_sets.latest(ledger).id.epoch;
+        self.mirrored.unwrap_or(ChannelStatus {
+            head,
+            unacknowledged,
+            unacknowledged_bytes,
+            peer_epoch,
+            is_open: self.is_open,
+        })
+    }
+
+    pub fn mirror(&mut self, status: ChannelStatus) {
+        (self.head, self.is_open, self.mirrored) = (status.head, status.is_open, Some(status));
+    }
+
+    /// The transfers and bytes that are unacknowledged.
+    fn backlog(&self) -> (u64, u64) {
+        let own = || (self.outbox.len() as u64, self.outbox_bytes() as u64);
+        self.mirrored.map_or_else(own, |status| (status.unacknowledged, status.unacknowledged_bytes))
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.head.sent - self.outbox.len() as u64
+    }
+
+    /// Whether the outbox holds more than `times` its limit.
+    pub fn is_beyond(&self, times: usize) -> bool {
+        let (transfers, bytes) = self.backlog();
+        transfers > (times * OUTBOX_TRANSFERS_MAX) as u64 || bytes > (times * OUTBOX_BYTES_MAX) as u64
+    }
+
+    /// Whether it has taken too long to acknowledge what was sent, to be sent more for a pull.
+    pub fn is_slow(&self) -> bool {
+        let (transfers, bytes) = self.backlog();
+        transfers > (OUTBOX_TRANSFERS_MAX / PULLED_FRACTION) as u64
+            || bytes > (OUTBOX_BYTES_MAX / PULLED_FRACTION) as u64
+    }
+
+    /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.
+    pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
+        match body {
+            Body::SetValidators { .. } | Body::RevokeBooking { .. } => false,
+            Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. } => {
+                *to == self.peer_sets.partition() && self.is_beyond(1)
+            }
+            Body::Withdraw { .. } => to_base && self.is_beyond(1),
+            Body::Retire { .. }
+            | Body::Close { .. }
+            | Body::SetRules { .. }
+            | Body::CreateWithRules { .. }
+            | Body::RevokePools { .. } => self.is_beyond(1),
+            _ => self.is_beyond(POLICY_HEADROOM),
+        }
+    }
+
+    pub fn outbox_bytes(&self) -> usize {
+        self.outbox.iter().map(|transfer| TRANSFER_OVERHEAD_BYTES + transfer.bytes.len()).sum()
+    }
+
+    pub fn send(&mut self, OpenTransfer { bytes, items }: OpenTransfer) {
+        let (prior, digest) = (self.head.chain, Hash::of_bulk(&bytes));
+        Arc::make_mut(&mut self.outbox).push_back(Transfer { prior, digest, items, bytes: bytes.into() });
+        self.head.chain = extend_chain(prior, digest);
+        self.head.sent += 1;
+    }
+
+    /// Drops the transfers among the first `received`.
+    pub fn acknowledge(&mut self, received: u64) {
+        let count = received.min(self.head.sent).saturating_sub(self.acknowledged());
+        if count > 0 {
+            Arc::make_mut(&mut self.outbox).drain(..count as usize);
+        }
+    }
+}

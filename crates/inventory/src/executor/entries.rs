@@ -1,0 +1,199 @@
+//! What an entry means, and whether a leader should queue it.
+
+use chimera_ops::codec::Var;
+use chimera_ops::limits::ACCOUNT_BATCH_WORK_MAX;
+use chimera_ops::wire::{Body, Command};
+use chimera_ops::{Author, Batch, SIGNATURE_WORK};
+use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, PartitionId, Rejection};
+
+use crate::channels::peer_sets::PeerHandover;
+use crate::inventory::Inventory;
+use crate::local::opened::Opened;
+use crate::policy::claims::PULL_LIFE_MS;
+use crate::pools::change::UNKNOWN_POOL;
+use crate::pools::numbers::numbers_exist;
+use crate::records::format::Name;
+use crate::state::side::Side;
+use crate::state::size::POOL_NUMBERS_MAX;
+use crate::state::track::Track;
+
+/// A replica offers the entries that it carries again and again, and checking one costs a pairing.
+const SCREENED_MAX: usize = 1_024;
+/// Telling whether a move would be put off costs as much as the move, so only this many of a batch are looked at.
+const TRIED_MOVES_MAX: usize = 16;
+
+impl Inventory {
+    /// Opens an entry, unless it is a batch, which encloses nothing and would be hashed for nothing.
+    pub(crate) fn open_carried<'a>(&self, entry: &'a Entry) -> Option<Opened<'a>> {
+        let is_batch = matches!(entry, Entry::Application(bytes) if bytes.first() == Some(&chimera_ops::BATCH_TAG));
+        if is_batch { None } else { Opened::new(&self.network, self.partition, entry) }
+    }
+}
+
+impl Inventory {
+    pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
+        let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
+        let (owner, author) = (opened.owner(), opened.author().map(Author::party));
+        let work = match &opened {
+            Opened::Batch(batch) => self.screen_batch(batch)?,
+            _ => self.screen_carried(&opened, entry)?,
+        };
+        let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
+            return Ok(Admission { owner, author, work, essential: false });
+        };
+        let brings_units = matches!(&opened, Opened::Import(import) if import.brings_units());
+        if (opened.takes_room() && self.is_full(&side.state)) || (brings_units && self.is_crowded(&side.state)) {
+            return Err(Rejection::Early);
+        }
+        let essential = match &opened {
+            Opened::Batch(batch) => batch.head.author.operator().is_some() && self.has_new_key(side),
+            // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
+            Opened::Import(_) => !brings_units || side.state.summary.is_congested(),
+            Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
+            _ => true,
+        };
+        Ok(Admission { owner, author, work, essential })
+    }
+
+    /// Whether the operator's batch just decoded is more than a replay, which anybody could send.
+    fn has_new_key(&self, side: &Track<Side>) -> bool {
+        let is_new = |command: &&Command| {
+            let name = Name { account: Var(0), key: command.key.clone() };
+            side.state.keys.find(&name, side.decided().keys.end).first.is_none()
+                && !may_have_been_pruned(&side.state, &command.body)
+        };
+        // One that is put off leaves its key new.
+        self.commands
+            .iter()
+            .filter(is_new)
+            .take(TRIED_MOVES_MAX)
+            .any(|command| !side.state.would_put_off(&command.body))
+    }
+
+    fn screen_carried(&mut self, opened: &Opened, entry: &Entry) -> Result<u64, Rejection> {
+        let side = opened.owner().and_then(|ledger| self.side(ledger)).ok_or(Rejection::Invalid)?;
+        // Only decided state makes an entry stale: the block that has it may still be dropped.
+        if !opened.is_news(&side.decided().summary) {
+            return Err(Rejection::Stale);
+        }
+        let latest = &side.state.summary;
+        if !(opened.is_news(latest) && opened.is_ready(&self.network, latest) && self.disputes.explain(opened)) {
+            return Err(Rejection::Early);
+        }
+        let hash = entry.hash();
+        if opened.work() > BLOCK_WORK_MAX || !(self.screened.contains(&hash) || opened.is_proven(&self.network, latest))
+        {
+            return Err(Rejection::Invalid);
+        }
+        if self.screened.len() >= SCREENED_MAX {
+            self.screened.clear();
+        }
+        self.screened.insert(hash);
+        Ok(opened.work())
+    }
+
+    /// Spares checking the signature of a batch that this very process has just signed.
+    pub fn note_own_batch(&mut self, bytes: &[u8]) {
+        if let Some(batch) = Batch::open(&self.network, self.partition, bytes) {
+            self.signatures.remember(batch.claim());
+        }
+    }
+
+    fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
+        let head = &batch.head;
+        if !self.is_authorized(batch) {
+            return Err(Rejection::Invalid);
+        }
+        match head.author {
+            _ if batch.owner.is_some() => {}
+            Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
+            Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
+            _ => {}
+        }
+        let work = batch.decode(&self.network, self.partition, &mut self.commands);
+        let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
+        if let Author::Operator(ledger) = head.author {
+            if self.names_weak_key() {
+                return Err(Rejection::Invalid);
+            }
+            if self.commands.iter().any(|command| self.congested_for(ledger, &command.body).is_some()) {
+                return Err(Rejection::Early);
+            }
+        }
+        if head.author.operator().is_none() && self.commands.len() > 1 && work > SIGNATURE_WORK + ACCOUNT_BATCH_WORK_MAX
+        {
+            return Err(Rejection::Invalid);
+        }
+        if self.commands.iter().all(|command| self.is_outdated_pull(&command.body)) && !self.commands.is_empty() {
+            return Err(Rejection::Stale);
+        }
+        if !self.has_numbered_pools() {
+            return Err(if self.numbers_pruned_pool() { Rejection::Stale } else { Rejection::Early });
+        }
+        Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author)))
+    }
+
+    /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
+    pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
+        let side = &self.side(ledger)?.state;
+        let congested =
+            side.summary.channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == side.base));
+        congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
+    }
+
+    /// Whether the batch just decoded would give authority to a key for which anybody can sign.
+    pub(crate) fn names_weak_key(&self) -> bool {
+        self.commands.iter().any(|command| command.body.names_weak_key())
+    }
+
+    pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
+        match (&batch.head.author, batch.owner.and_then(|ledger| self.side(ledger))) {
+            // A pull is one ledger's business, and so is who may send it.
+            (Author::Account(name), Some(side)) => side.state.summary.admits(name, &batch.head.signer),
+            (author, _) => self.sides_allow(|side| &side.state.summary, author, &batch.head.signer),
+        }
+    }
+
+    /// Whether the batch just decoded gives by number a pool that a decided block has pruned.
+    fn numbers_pruned_pool(&mut self) -> bool {
+        let was_pruned = |ledger, pool| {
+            let side = self.sides.iter().find(|side| side.state.ledger == ledger);
+            side.is_some_and(|side| side.state.pools.was_pruned(side.decided().pools, pool))
+        };
+        !numbers_exist(&mut self.commands, |ledger, pool| !was_pruned(ledger, pool))
+    }
+
+    /// Whether the sides have every pool that the batch just decoded gives by number.
+    pub(crate) fn has_numbered_pools(&mut self) -> bool {
+        let side = |ledger| self.sides.iter().find(|side| side.state.ledger == ledger);
+        numbers_exist(&mut self.commands, |ledger, pool| side(ledger).is_some_and(|side| side.state.pools.has(pool)))
+    }
+}
+
+/// An operation on retired pools alone loses its key, and moves nothing. A page of them is still on the way to the next.
+fn may_have_been_pruned(side: &Side, body: &Body) -> bool {
+    let pools = if matches!(body, Body::MoveAll { .. }) { Vec::new() } else { side.named_pools(body) };
+    !pools.is_empty() && pools.iter().all(|&pool| pool != UNKNOWN_POOL && side.pools.retired_ms(pool).is_some())
+}
+
+impl Inventory {
+    /// Whether it is a pull that no later block can serve.
+    pub(crate) fn is_outdated_pull(&self, body: &Body) -> bool {
+        let Body::Pull(pull) = body else { return false };
+        let until_ms = pull.seniority.since_ms.saturating_add(PULL_LIFE_MS);
+        self.side(pull.ledger).is_some_and(|side| until_ms <= side.decided().time_ms)
+    }
+}
+
+impl Inventory {
+    /// Whether batches and imports have no effect on a side.
+    pub(crate) fn is_full(&self, side: &Side) -> bool {
+        side.pools.mark().count >= POOL_NUMBERS_MAX
+            || (self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max)
+    }
+
+    /// Whether a side has only the room left that its units need to leave.
+    pub(crate) fn is_crowded(&self, side: &Side) -> bool {
+        self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max / 4 * 3
+    }
+}

@@ -1,0 +1,326 @@
+//! Executing one block: find its parents' state, run its entries, and keep the result under its hash.
+
+use std::sync::Arc;
+
+use chimera_ops::{Author, Batch, Reason};
+use chimera_types::merkle::Tree;
+use chimera_types::{
+    BLOCK_WORK_MAX, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Results, Rules, ValidatorSet,
+};
+
+use crate::channels::Commitment;
+use crate::extracts::history::Making;
+use crate::inventory::place::{Part, Place};
+use crate::inventory::{Executed, Inventory};
+use crate::joint::{Market, Permissions};
+use crate::local::import::Checks;
+use crate::local::opened::Opened;
+use crate::local::{Local, validators};
+use crate::policy::expiry::LAPSE_BYTES;
+use crate::policy::retention::Pace;
+use crate::records::receipts::{Leaves, Placed, Receipts};
+use crate::state::book::Book;
+use crate::state::pruning::QUIET_MS;
+use crate::state::side::Side;
+use crate::state::track::Track;
+use crate::storage::CHUNK_ITEMS;
+
+/// What a block counts toward the next snapshot besides its entries, since its header and votes fill the log too.
+const BLOCK_WORK: u64 = 200;
+/// Entries count for at least their bytes, or ones that do nothing could fill the log without a snapshot.
+const BYTES_PER_WORK: u64 = 64;
+
+/// A block in the course of its execution.
+struct Run<'a> {
+    draft: &'a Draft,
+    rules: Rules,
+    place: Place,
+    lacks_overlap: bool,
+    leaves: Leaves,
+    work: u64,
+    bytes: u64,
+    /// How many old records it has looked at, if any of them went.
+    pruned: u64,
+    footprint: Footprint,
+}
+
+impl Run<'_> {
+    fn spend(&mut self, work: u64) -> Result<(), String> {
+        self.work += work;
+        if self.work > BLOCK_WORK_MAX { Err("the block has too much work".into()) } else { Ok(()) }
+    }
+}
+
+impl Inventory {
+    pub(crate) fn execute_block(
+        &mut self,
+        draft: &Draft,
+        (entries, hashes): (&[Entry], &[Hash]),
+        checks: Checks,
+    ) -> Result<Execution, String> {
+        let rules = Rules::of(draft, hashes).ok_or("the block has other entries, or rules that this program lacks")?;
+        let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
+        let mut opened = Vec::with_capacity(entries.len());
+        for entry in entries {
+            opened.push(open(entry)?);
+        }
+        let checked = if checks == Checks::All { &opened[..] } else { &[] };
+        let result = self.signatures.check_block(self.network.scheme(), rules, checked, hashes).and_then(|()| {
+            let mut run = self.begin(draft, rules, entries)?;
+            self.read_ahead(&opened);
+            let mut batches = Vec::with_capacity(entries.len());
+            for (entry, &hash) in opened.into_iter().zip(hashes) {
+                let (author, before) = (entry.author().cloned(), run.work);
+                self.run_entry(&mut run, entry, checks)?;
+                let placed = run.leaves.end_entry(hash, run.work - before);
+                batches.extend(author.map(|author| (author, placed)));
+            }
+            if run.place.trades {
+                self.market(draft).carry_out_orders();
+            }
+            Ok(self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest)))
+        });
+        self.end_block(result.is_ok());
+        result
+    }
+
+    /// Does what comes before a block's entries.
+    fn begin<'a>(&mut self, draft: &'a Draft, rules: Rules, entries: &[Entry]) -> Result<Run<'a>, String> {
+        if draft.is_merge() && !entries.is_empty() {
+            return Err("the block is a merge with entries".into());
+        }
+        let place = self.enter(draft, rules)?;
+        let Place { ref parts, trades, follows_merge } = place;
+        let (pace, mut pruned) = (if entries.is_empty() { Pace::Idle } else { Pace::Busy }, 0);
+        if trades {
+            let mut market = self.market(draft);
+            if follows_merge {
+                market.end_lapsed_holds();
+            }
+            if pace == Pace::Busy {
+                market.book.summary.busy_ms = draft.time_ms;
+            }
+            pruned = if market.prune(pace) { pace.records() } else { 0 };
+            market.recount(pace);
+            market.expire();
+            market.find_owners();
+        }
+        let mut footprint = Footprint::default();
+        if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
+            let side = &mut self.sides[parts[0].slot].state;
+            let extent = |side: &Side| side.extent() + side.summary.lapses.count() * LAPSE_BYTES;
+            let before = extent(side);
+            side.let_holds_lapse(&mut self.book, draft.time_ms)?;
+            footprint.released = extent(side).saturating_sub(before);
+        }
+        let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
+        let bytes = entries.iter().map(Entry::size).sum();
+        let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
+        self.scratch.meter.begin_block();
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work: 0, bytes: bytes as u64, pruned, footprint })
+    }
+
+    fn market(&mut self, draft: &Draft) -> Market<'_> {
+        let ledgers = self.network.ledgers_of(self.partition);
+        Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height: draft.height }
+    }
+
+    fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
+        run.spend(entry.work())?;
+        self.disputes.believe(&entry);
+        let Some(owner) = entry.owner() else {
+            return match entry {
+                Opened::Batch(batch) if run.place.trades => self.run_batch(run, &batch, 0),
+                Opened::Batch(_) => Err("a solo block has an account's batch".into()),
+                _ => Ok(()),
+            };
+        };
+        let link = run.draft.links.iter().position(|link| link.set.ledger == owner);
+        let link = link.ok_or("a solo block has another ledger's business")?;
+        let slot = run.place.parts[link].slot;
+        let releases = entry.author().is_some_and(|author| author.operator().is_some());
+        if self.sides.len() == 1 {
+            return self.run_own_business(run, entry, link, checks);
+        }
+        if entry.takes_room() && self.is_full(&self.sides[slot].state) {
+            return Ok(());
+        }
+        let before = self.sides[slot].state.extent();
+        self.run_own_business(run, entry, link, checks)?;
+        let part = if releases { &mut run.footprint.released } else { &mut run.footprint.other };
+        *part += self.sides[slot].state.extent().saturating_sub(before);
+        Ok(())
+    }
+
+    /// `link` is the position of the entry's ledger among the block's.
+    fn run_own_business(&mut self, run: &mut Run, entry: Opened, link: usize, checks: Checks) -> Result<(), String> {
+        let Part { slot, next_set, .. } = &mut run.place.parts[link];
+        let side = &mut self.sides[*slot].state;
+        match entry {
+            Opened::Batch(batch) => return self.run_batch(run, &batch, link),
+            Opened::Import(import) => side.import(&self.network, *import, checks),
+            Opened::PeerHandover(carried) => drop(side.learn(&self.network, &carried.handover)),
+            Opened::Handover(handover) => {
+                if next_set.is_none()
+                    && handover.set.id.epoch == side.summary.set.id.epoch + 1
+                    && side.learn(&self.network, handover)
+                {
+                    *next_set = Some(ValidatorSet::clone(&handover.set));
+                }
+            }
+            Opened::Evidence(_, evidence) => {
+                let next = validators::without(validators::successor(&side.summary.set, next_set), &evidence.offender);
+                let next = next.filter(|set| validators::is_allowed(set, run.rules));
+                if next.is_some() && evidence.verify(&self.network) {
+                    *next_set = next;
+                }
+            }
+            Opened::Recovery(approved) => {
+                side.recover(&self.network, run.draft, &approved)?;
+                *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
+            }
+            Opened::Reveal(reveal) => side.reveal(&reveal),
+            Opened::Marker => {}
+        }
+        Ok(())
+    }
+
+    fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
+        let work = batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?;
+        run.spend(work)?;
+        if self.commands.is_empty() || !self.is_authorized(batch) {
+            return Ok(());
+        }
+        self.scratch.meter.begin_batch(&batch.head.author, work);
+        let height = run.draft.height;
+        if let (Author::Account(name), None) = (&batch.head.author, batch.owner) {
+            if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
+                let permissions = self.permissions(&batch.head.author, name, run.lacks_overlap);
+                let ledgers = self.network.ledgers_of(self.partition);
+                let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };
+                market.run(&permissions, &mut self.commands, &mut self.scratch, &mut run.leaves);
+            }
+            return Ok(());
+        }
+        if run.rules.refuses_weak_keys() && self.names_weak_key() {
+            return Ok(());
+        }
+        let can_be_voided = self.sides.len() > 1;
+        let Part { slot, journal, next_set } = &mut run.place.parts[link];
+        let side = &mut self.sides[*slot].state;
+        let unsettled = if can_be_voided { side.summary.unsettled_above(0).unwrap_or(*journal) } else { u64::MAX };
+        // No verdict comes while a partner is dark, so a solo block waits for none.
+        let (is_joint, last_awaited) = (run.place.trades, if run.place.trades { batch.head.era.0 } else { 0 });
+        let later = side.summary.unsettled_above(last_awaited).unwrap_or(*journal);
+        let awaited = unsettled..if last_awaited >= height { u64::MAX } else { later };
+        let (network, partition) = (&self.network, self.partition);
+        let book = is_joint.then_some(&self.book.state);
+        let last_joint = self.book.mark(&side.summary.book).map(|mark| &mark.summary);
+        let mut local = Local { network, partition, height, is_joint, side, book, awaited, next_set };
+        if batch.head.author.operator().is_some() {
+            local.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
+        } else {
+            let book = book.map(|book| &book.summary).or(last_joint).ok_or("the last joint block is unknown")?;
+            local.serve((&batch.head.author, &self.commands), book, &mut self.scratch, &mut run.leaves);
+        }
+        Ok(())
+    }
+
+    fn permissions<'a>(&mut self, author: &'a Author, name: &str, lacks_overlap: bool) -> Permissions<'a> {
+        let account = self.book.state.account_number(name, self.sides.len());
+        let barred = lacks_overlap.then_some(Reason::InsufficientOverlap);
+        let basic_room = self.config.side_bytes_max;
+        let mut permissions = Permissions { author, account, barred, max_units: Default::default(), basic_room };
+        for (slot, side) in self.sides.iter().enumerate() {
+            let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
+            permissions.max_units[slot] = account.max_units;
+            if account.suspended {
+                permissions.barred = Some(Reason::AccountSuspended);
+            }
+        }
+        permissions
+    }
+
+    fn finish(
+        &mut self,
+        run: Run,
+        entries: &[Hash],
+        batches: Vec<(Author, Placed)>,
+        requests_snapshot: bool,
+    ) -> Execution {
+        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, .. } = run;
+        let mut next_sets = Vec::new();
+        for part in &mut place.parts {
+            let side = &mut self.sides[part.slot].state;
+            side.flush();
+            if let Some(set) = part.next_set.take() {
+                side.summary.set = Arc::new(set);
+                next_sets.push(side.summary.set.clone());
+            }
+        }
+        let Place { ref parts, trades, .. } = place;
+        footprint.other += work;
+        let extra = if rules.meters_work() { self.scratch.meter.extra() } else { 0 };
+        let mut log_work = BLOCK_WORK + (work + extra).max(bytes / BYTES_PER_WORK);
+        for (part, link) in parts.iter().zip(&draft.links) {
+            let side = &mut self.sides[part.slot];
+            footprint.other += side.mark(&link.parent).map_or(0, |mark| side.state.summary.copied_from(&mark.summary));
+            match trades {
+                true => log_work += std::mem::take(&mut side.state.summary.solo_work),
+                false => side.state.summary.solo_work += log_work,
+            }
+        }
+        let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
+        let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
+        // A follower gets past a block whose extract may be too large for it by way of a snapshot.
+        let size = making.as_ref().map_or(0, Making::size);
+        log_work = if size > EXTRACT_BYTES_MAX / 2 { u64::MAX / 2 } else { log_work };
+        footprint.other += size as u64;
+        let is_owed = trades && rules.prunes_pools() && self.end_pruning(draft.time_ms);
+        log_work = if is_owed { u64::MAX / 2 } else { log_work };
+        // A chunk that was pruned stays in memory until a snapshot has it.
+        let requests = (u64::from(requests_snapshot || !next_sets.is_empty()) * CHUNK_ITEMS).max(pruned);
+        let due = trades && self.count_toward_snapshot(log_work, requests);
+        let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
+        making.iter_mut().filter(|_| freezes).for_each(Making::mark_snapshot);
+
+        let heads = self.heads(parts.iter().map(|part| part.slot));
+        let commitment = Commitment { heads, extracts: making.as_ref().map(Making::root) };
+        leaves.hash();
+        let tree = Tree::new(std::mem::take(&mut leaves.hashes));
+        let (outcome_count, handovers) = (tree.leaf_count(), next_sets.iter().map(|set| set.hash()).collect());
+        let results = Results { outcomes: tree.root(), outcome_count, channels: commitment.digest(), handovers };
+        let block = Header { draft: draft.clone(), results: results.clone() }.hash();
+
+        self.note_block(&place, draft, block);
+        let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(extracts));
+        let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
+        making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
+        self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
+        Execution { results, next_sets, frozen, footprint, work }
+    }
+}
+
+impl Inventory {
+    /// When the passes need a block of their own.
+    pub(crate) fn pruning_due_ms(&self) -> Option<u64> {
+        let Book { summary, records, .. } = &self.book.state;
+        let own = |Track { state: side, .. }: &Track<Side>| {
+            let keys = side.summary.sweep.due_ms(&side.keys, side.has_retired());
+            [keys, side.clearing_due_ms(summary.v2.pass.findings())]
+        };
+        let bookings = summary.sweep.due_ms(records, self.sides.iter().any(|side| side.state.has_retired()));
+        let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
+        let step = self.sides.iter().flat_map(own).chain([bookings, summary.v2.recount.due_ms(retired_ms)]).flatten();
+        let step = step.map(|due_ms| due_ms.max(summary.busy_ms.saturating_add(QUIET_MS)));
+        step.chain(summary.v2.owed.due_ms()).min()
+    }
+
+    /// Notes what a joint block has appended, and says whether a snapshot is owed.
+    pub(crate) fn end_pruning(&mut self, now_ms: u64) -> bool {
+        self.sides.iter_mut().for_each(|Track { state: side, .. }| side.summary.v2.pass.note(&side.keys, now_ms));
+        let Book { summary, records, .. } = &mut self.book.state;
+        summary.v2.pass.note(records, now_ms);
+        summary.v2.owed.take(now_ms)
+    }
+}

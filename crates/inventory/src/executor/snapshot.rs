@@ -1,0 +1,164 @@
+//! Freezing the whole state into a snapshot, and restoring it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::Run;
+use chimera_ops::codec::Var;
+use chimera_types::{Frozen, Handover, Hash, Header, Height, Rules, Step, ValidatorSet};
+
+use crate::channels::{ChannelHead, Transfer};
+use crate::extracts::export::PublicState;
+use crate::extracts::frozen::{FrozenState, Part, Section, later, part};
+use crate::extracts::shares::digests_of;
+use crate::inventory::Inventory;
+use crate::policy::authority::Authority;
+use crate::policy::retention::Sweep;
+use crate::pools::change::Change;
+use crate::state::book::Book;
+use crate::state::opening::Added;
+use crate::state::side::{Side, Unsettled};
+use crate::storage::{BlobReader, CHUNK_ITEMS, Digester, Tombstones};
+use crate::views::restore::MIRROR_FORMAT;
+
+/// Fewer full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
+const REQUESTS_PER_SNAPSHOT: u64 = 80;
+
+/// Its encoding, and that of everything in it, is that of format 1.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SavedSide {
+    settled: Height,
+    /// Each unsettled block's height, and the units that it freed. A snapshot's block is committed, so these will
+    /// never be voided, but they can't be moved until a later block says so.
+    unsettled: Vec<(Height, Vec<(Var, Run)>)>,
+    authority: Arc<Authority>,
+    set: Arc<ValidatorSet>,
+    channels: Vec<(ChannelHead, Arc<VecDeque<Transfer>>)>,
+    sweep: Sweep,
+}
+
+impl Inventory {
+    /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
+    fn work_between_snapshots(&self) -> u64 {
+        let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.len())).sum();
+        let book = &self.book.state;
+        let size = 2 * pools + (book.records.len() - book.summary.sweep.pruned) / 64;
+        self.config.snapshot_work.max(size)
+    }
+
+    /// Counts a joint block's work, and its share of a request, where [`CHUNK_ITEMS`] is a whole one. Returns whether a
+    /// snapshot is due.
+    pub(crate) fn count_toward_snapshot(&mut self, work: u64, request: u64) -> bool {
+        let between = self.work_between_snapshots();
+        let work = work + between.div_ceil(REQUESTS_PER_SNAPSHOT).saturating_mul(request) / CHUNK_ITEMS;
+        let done = &mut self.book.state.summary.work_since_snapshot;
+        *done = done.saturating_add(work);
+        *done >= between
+    }
+
+    fn digester(&self) -> Digester {
+        let ledgers = self.network.ledgers_of(self.partition).to_vec();
+        Arc::new(move |chunk, first| digests_of(chunk, first, &ledgers))
+    }
+
+    /// `extracts` is the root of the block's.
+    pub(crate) fn freeze(&mut self, extracts: Hash) -> Box<dyn Frozen> {
+        self.book.state.summary.work_since_snapshot = 0;
+        let (book, private) = (&self.book.state, |part| (Section::Validators, part));
+        let (records, chunks) = book.records.freeze_with(self.digester());
+        let mut parts =
+            vec![private(later(book.summary.rules.number())), (Section::Public, self.public_state(extracts))];
+        parts.extend([later(book.summary.clone()), later(book.summary.v2.clone()), part(records)].map(private));
+        self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
+        Box::new(FrozenState { parts, assemble: Box::new(self.indexer(chunks)) })
+    }
+
+    pub(crate) fn thaw(&self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<Inventory, String> {
+        let mut reader = BlobReader { pieces, workers: self.config.workers(), rules: Rules::LATEST };
+        let format: u32 = reader.value()?;
+        if format == MIRROR_FORMAT || self.mirror.is_some() {
+            let fits = format == MIRROR_FORMAT;
+            return if fits {
+                self.thaw_mirror(root, &mut reader)
+            } else {
+                Err("the snapshot is a validator's".into())
+            };
+        }
+        reader.rules = Rules::numbered(format).ok_or_else(|| {
+            format!("the snapshot has format {format}, and this program reads up to {}", Rules::LATEST.number())
+        })?;
+        let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
+        let public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
+        Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
+        sides.iter_mut().try_for_each(|side| side.restore(root.hash(), &mut reader))?;
+        // The indexes and the directory are read only when a follower asks.
+        (0..2).take_while(|_| public.is_some()).try_for_each(|_| reader.blob().map(drop))?;
+        let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
+        let extracts = public.map(|public| public.extracts);
+        let restored = Inventory::rooted(network, self.partition, config, place, (book, sides), extracts);
+        if reader.pieces.next().is_some() || !restored.is_rooted_at(root) {
+            return Err("the snapshot is not that of this block".into());
+        }
+        Ok(restored)
+    }
+}
+
+impl Side {
+    fn freeze(&mut self, parts: &mut Vec<(Section, Part)>) {
+        let summary = &self.summary;
+        let freed = |block: &Unsettled| {
+            let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
+            (block.height, effects.map(|effect| (Var(effect.pool.into()), effect.run)).collect())
+        };
+        let saved = SavedSide {
+            settled: summary.settled,
+            unsettled: summary.unsettled.iter().map(freed).collect(),
+            authority: summary.authority.clone(),
+            set: summary.set.clone(),
+            channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
+            sweep: summary.sweep.clone(),
+        };
+        parts.push((Section::Public, Box::new(self.pools.freeze())));
+        parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
+        let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
+        let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
+        let rest = rest.chain([part(summary.tombstones.freeze())]);
+        parts.extend(rest.map(|part| (Section::Validators, part)));
+    }
+
+    /// Fills a side that is still as the genesis made it.
+    fn restore(&mut self, root: Hash, reader: &mut BlobReader) -> Result<(), String> {
+        self.pools.restore(reader)?;
+        self.keys.restore(reader, None, |_, _| {})?;
+        let SavedSide { settled, unsettled, authority, set, channels, sweep } = reader.value()?;
+        let summary = &mut self.summary;
+        (summary.rules, summary.v2, summary.sweep) = (reader.rules, reader.since(Rules::V2)?, sweep);
+        (summary.book, summary.settled, summary.authority, summary.set) = (root, settled, authority, set);
+        for (height, freed) in unsettled {
+            let start = self.pools.mark();
+            for (pool, run) in freed {
+                let pool = u32::try_from(pool.0).ok().filter(|&pool| pool < start.count);
+                self.pools.note(pool.ok_or("the snapshot frees units of no pool")?, Change::Free, run);
+            }
+            summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
+        }
+        reader.since::<Vec<Added>>(Rules::V2)?.into_iter().for_each(|added| self.add_channel(added));
+        for (channel, (head, outbox)) in self.summary.channels.values_mut().zip(channels) {
+            (channel.head, channel.outbox) = (head, outbox);
+            if reader.rules.forgets_old_sets() {
+                let steps: Vec<Step> = reader.value()?;
+                steps.into_iter().for_each(|step| Arc::make_mut(&mut channel.peer_sets).trust(step));
+                continue;
+            }
+            for handover in reader.value::<Vec<Arc<Handover>>>()? {
+                channel.peer_sets = channel.after(&handover).ok_or("the snapshot has a bad handover")?;
+            }
+        }
+        if reader.rules.prunes_pools() {
+            self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! The work that depends on the state: reading large or old records, fragmented pools, and searches among choices.
+//!
+//! An operation's own size pays for the usual case. Admission adds what the latest state suggests, so that a correct
+//! leader's blocks stay within their budget. Execution counts the real amount, which bounds any other block too.
+//! See journal/work.md.
+
+use chimera_ops::Author;
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Command};
+
+use crate::inventory::Inventory;
+use crate::joint::search;
+use crate::pools::change::UNKNOWN_POOL;
+use crate::pools::numbers::number_of;
+use crate::pools::work::lookup_work;
+use crate::state::side::Side;
+
+impl Inventory {
+    /// The extra work that the batch just decoded would take on the latest state. Old records start loading.
+    pub(crate) fn extra_work(&mut self, author: &Author) -> u64 {
+        let (records, account) = match author {
+            Author::Account(name) => {
+                let book = &self.book.state;
+                (&book.records, book.summary.accounts.get(name).map(|&number| Var(number.into())))
+            }
+            Author::Operator(ledger) => match self.slot(*ledger) {
+                Some(slot) => (&self.sides[slot].state.keys, Some(Var(0))),
+                None => return 0,
+            },
+        };
+        let probes = &mut self.scratch.probes;
+        let keys = self.commands.iter().flat_map(|command| [&command.key].into_iter().chain(command.body.booking()));
+        probes.clear();
+        probes.extend(account.into_iter().flat_map(|account| keys.clone().map(move |key| records.probe(account, key))));
+        records.prefetch(probes);
+
+        let side = author.operator().and_then(|ledger| self.side(ledger));
+        let pools = |command: &Command| match side {
+            Some(side) => side.state.business_work(&command.body),
+            None => self.booking_work(&command.body),
+        };
+        let pools: u64 = self.commands.iter().map(pools).sum();
+        pools + self.scratch.probes.iter().map(|&probe| records.read_ahead(probe)).sum::<u64>()
+    }
+
+    fn booking_work(&self, body: &Body) -> u64 {
+        let Body::Book(bundle) = body else { return 0 };
+        let may_search = search::may_compete(bundle);
+        if !may_search && !self.sides.iter().any(|side| side.state.pools.has_bitmaps()) {
+            return 0;
+        }
+        let (mut numbers, mut lookups) = (Vec::with_capacity(bundle.pools.len()), 0);
+        for (choice, references) in bundle.options() {
+            let Some(pools) = self.side(choice.ledger).map(|side| &side.state.pools) else { return 0 };
+            for number in references.iter().map(|reference| number_of(pools, reference)) {
+                lookups += if number == UNKNOWN_POOL { 0 } else { lookup_work(pools.fragments(number)) };
+                numbers.push(number);
+            }
+        }
+        lookups + if may_search && search::compete(bundle, &numbers) { search::budget(bundle) } else { 0 }
+    }
+}
+
+impl Side {
+    fn business_work(&self, body: &Body) -> u64 {
+        let runs = match body {
+            Body::Stock { pools, units, .. } => pools.len() * units.runs().len(),
+            Body::Move { .. } | Body::MoveAll { .. } | Body::Withdraw { .. } => {
+                let known = self
+                    .named_pools(body)
+                    .into_iter()
+                    .filter(|&pool| pool != UNKNOWN_POOL && !self.pools.is_pruned(pool));
+                crate::local::release::most_runs(body, known.map(|pool| self.pools.fragments(pool)))
+            }
+            _ => 0,
+        };
+        runs as u64 / crate::local::operator::EFFECTS_PER_WORK
+    }
+}

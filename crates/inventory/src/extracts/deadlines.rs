@@ -1,0 +1,214 @@
+//! A block's changes to the deadlines of held units, as every follower is told them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::codec::{Var, push_pair};
+use chimera_ops::{BookingState, Held, Run};
+use chimera_types::LedgerId;
+
+use crate::extracts::radix;
+use crate::extracts::sparse::{self, Sparse};
+use crate::policy::expiry::STEP_MS;
+use crate::records::format::{Answer, Head, Link, Ordinal, Role, head_of};
+use crate::records::live::{Live, only_in};
+use crate::records::{KEYS_PREFETCHED, Records};
+use crate::state::book::Book;
+use crate::state::deadlines::{Changes, Step, keep_last, unit_of};
+
+/// Changes in the order in which they were made: a ledger, a pool, some of its units and their deadline.
+#[derive(Default)]
+struct Unsorted(Vec<(LedgerId, u32, Run, Step)>);
+
+impl Unsorted {
+    #[inline]
+    fn set(&mut self, holds: &[Held<Var>], deadline_ms: u64) {
+        let step = deadline_ms.div_ceil(STEP_MS);
+        for held in holds {
+            held.units.runs().iter().for_each(|&run| self.0.push((held.ledger, held.pool.0 as u32, run, step)));
+        }
+    }
+
+    /// Adds the deadline of a hold whose key has no later record. `answer` is only a buffer.
+    fn add_untouched(&mut self, mut record: &[u8], answer: &mut Answer) {
+        if let (Ok(head), Ok(())) = (Head::deserialize(&mut record), answer.read_over(record)) {
+            self.set(&answer.holds, head.hold_until.0);
+        }
+    }
+
+    /// Adds a hold's deadline, if it is open. A unit that two bookings share has the later one's.
+    fn add(&mut self, records: &Records, hold: Ordinal) {
+        let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else { return };
+        let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
+        match hold.partner(records, Ordinal::MAX).filter(outlasts) {
+            Some(partner) => self.set(&only_in([hold.holds()], [partner.holds()]), hold.hold_until.0),
+            None => self.set(hold.holds(), hold.hold_until.0),
+        }
+    }
+
+    fn sort(mut self) -> Changes {
+        let (ledgers, pools) = self.0.iter().fold((0, 0), |all, change| (all.0 | change.0, all.1 | change.1));
+        let pool_bits = u32::BITS - pools.leading_zeros();
+        let bits = pool_bits + LedgerId::BITS - ledgers.leading_zeros();
+        let key = |&(ledger, pool, ..): &(LedgerId, u32, Run, Step)| u64::from(ledger) << pool_bits | u64::from(pool);
+        radix::sort(&mut self.0, &mut Vec::new(), bits, key);
+        let mut changes = Vec::with_capacity(self.0.iter().map(|(_, _, run, _)| run.size()).sum());
+        for of_pool in self.0.chunk_by(|one, other| key(one) == key(other)) {
+            let start = changes.len();
+            for &(ledger, pool, run, step) in of_pool {
+                let first = unit_of(ledger, pool, run.first);
+                changes.extend((first..first + run.size() as u64).map(|unit| (unit, step)));
+            }
+            if of_pool.len() > 1 {
+                changes[start..].sort_by_key(|&(unit, _)| unit);
+            }
+        }
+        keep_last(&mut changes);
+        Changes(changes)
+    }
+}
+
+impl Changes {
+    /// Returns what works out the deadlines of all open holds. The partition waits only until their records are copied,
+    /// and for those few holds whose keys have further records.
+    pub fn of_all(book: &Book) -> impl FnOnce() -> Changes + Send + use<> {
+        let (records, open) = (&book.records, Vec::from_iter(book.open_holds(..).map(|(_, hold)| hold)));
+        let (mut copies, mut probes, mut others) = (Sparse::new(), Vec::new(), BTreeMap::new());
+        for group in open.chunks(KEYS_PREFETCHED) {
+            probes.clear();
+            for &hold in group {
+                let record = records.raw(hold);
+                sparse::push(&mut copies, hold, &record);
+                if let Some(Head { name, .. }) = head_of(&record) {
+                    let probe = records.probe(name.account, &name.key);
+                    records.prefetch(&[probe]);
+                    probes.push((hold, probe));
+                }
+            }
+            for &(hold, _) in probes.iter().filter(|(_, probe)| records.may_have_several(*probe)) {
+                Unsorted::add(others.entry(hold).or_default(), records, hold);
+            }
+        }
+        move || {
+            let (mut all, mut answer) = (Unsorted::default(), Answer::default());
+            for (hold, record) in sparse::records(&copies) {
+                match others.remove(&hold) {
+                    Some(Unsorted(own)) => all.0.extend(own),
+                    None => all.add_untouched(record, &mut answer),
+                }
+            }
+            all.sort()
+        }
+    }
+
+    /// What the newest records have changed.
+    pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
+        let (mut changes, mut begun, mut touched) = (Unsorted::default(), Vec::new(), Vec::new());
+        records.for_each_raw(appended.clone(), |ordinal, record| {
+            let Some(head) = head_of(record) else { return };
+            let hold = match head.role {
+                Role::Link(Link { original, replacement }) => return touched.extend([original.0, replacement.0]),
+                Role::Legs(hold, _) => {
+                    touched.push(hold.0);
+                    hold.0
+                }
+                _ if head.hold_until.0 == 0 => return,
+                Role::Status(_, hold) => {
+                    touched.extend(appended.contains(&hold.0).then_some(hold.0));
+                    hold.0
+                }
+                _ => return begun.push(ordinal),
+            };
+            // The legs that it had until this record. Those that it released earlier may be another's by now.
+            let before = records.find(&head.name, ordinal);
+            if let Some((_, _, answer, BookingState::Held)) = &before.booking(records) {
+                changes.set(&answer.holds, 0);
+            }
+            touched.extend(before.links.iter().filter_map(|(_, link)| link.other(hold)));
+        });
+        touched.sort_unstable();
+        touched.dedup();
+        // In the order of the ordinals. Most holds have just begun, and need not be looked up.
+        let (mut touched, mut answer) = (&touched[..], Answer::default());
+        for hold in begun {
+            let earlier = touched.split_off(..touched.partition_point(|&other| other <= hold)).unwrap_or_default();
+            earlier.iter().for_each(|&hold| changes.add(records, hold));
+            if earlier.last() != Some(&hold) {
+                changes.add_untouched(&records.raw(hold), &mut answer);
+            }
+        }
+        touched.iter().for_each(|&hold| changes.add(records, hold));
+        changes.sort()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn pack(&self) -> (Var, Vec<u8>) {
+        let latest = self.0.iter().map(|&(_, step)| step).max().unwrap_or(0);
+        let (mut bytes, mut last) = (Vec::with_capacity(4 * self.0.len()), 0);
+        for &(unit, step) in &self.0 {
+            let earlier = if step == 0 { 0 } else { latest - step + 1 };
+            push_pair(&mut bytes, unit - std::mem::replace(&mut last, unit), earlier);
+        }
+        (Var(latest), bytes)
+    }
+
+    fn unpack(Var(latest): Var, mut bytes: &[u8]) -> Option<Changes> {
+        let (mut changes, mut unit) = (Vec::with_capacity(bytes.len() / 2), 0u64);
+        while !bytes.is_empty() {
+            unit = unit.checked_add(Var::take(&mut bytes).filter(|&distance| distance > 0 || changes.is_empty())?)?;
+            let earlier = Var::take(&mut bytes)?.checked_sub(1);
+            changes.push((unit, earlier.map_or(Some(0), |earlier| latest.checked_sub(earlier))?));
+        }
+        Some(Changes(changes))
+    }
+}
+
+impl BorshSerialize for Changes {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.pack().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Changes {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Changes> {
+        let (latest, bytes): (_, Vec<u8>) = BorshDeserialize::deserialize_reader(reader)?;
+        Changes::unpack(latest, &bytes).ok_or_else(|| io::Error::other("deadlines are malformed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::encode;
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::state::deadlines::Deadlines;
+
+    proptest! {
+        #[test]
+        fn every_copy_has_the_deadlines_that_were_sent_up_to_its_block(
+            blocks in vec(btree_map((0..2u8, prop::sample::select(vec![0, 1, 32, u32::MAX]), 0..9u16), 0..4u64, 0..30), 1..40),
+        ) {
+            let (mut deadlines, mut expected, mut copies) = (Deadlines::default(), BTreeMap::new(), Vec::new());
+            for block in blocks {
+                let sent = block.into_iter().map(|((ledger, pool, unit), step)| (unit_of(ledger, pool, unit), step));
+                let changes = Changes(sent.collect());
+                deadlines.apply(&borsh::from_slice(&encode(&changes)).unwrap());
+                expected.extend(changes.0);
+                expected.retain(|_, step| *step > 0);
+                copies.push((deadlines.clone(), expected.clone()));
+            }
+            for (copy, expected) in copies {
+                let is_overdue = |unit: &u16| expected.get(&unit_of(1, 32, *unit)).is_some_and(|&step| step <= 2);
+                prop_assert_eq!(copy.overdue(1, 32, 2 * STEP_MS), (0..9).filter(is_overdue).collect());
+                prop_assert_eq!(copy.all().0, Vec::from_iter(expected));
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The form of an extract, and the tree of hashes that ties it to a header.
+//!
+//! The tree's leaves are the public part, a part for each ledger of the block, and in a joint block one for each account.
+//! A solo block has one for each account that pulls in it.
+//! Every part but the first is salted, so that its hash doesn't show whether it is empty.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::Author;
+use chimera_ops::codec::{Var, append};
+use chimera_types::merkle::{self, Tree};
+use chimera_types::{Hash, Identity, Rules, ValidatorSet};
+
+use crate::channels::ChannelStatus;
+use crate::extracts::sparse::Sparse;
+use crate::policy::authority::Authority;
+use crate::policy::policies::Policy;
+use crate::records::format::Pruned;
+use crate::records::receipts::{Placed, Proven};
+use crate::state::deadlines::Changes;
+use crate::state::mirrored::Listed;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Extract {
+    /// An encoded [`Public`].
+    pub public: Bytes,
+    pub leaf_count: u32,
+    /// With their positions among the leaves, ascending.
+    pub parts: Vec<(u32, Part)>,
+    pub siblings: Vec<Hash>,
+    /// The outcomes of the parts' batches. Validators keep them only for a while.
+    pub outcomes: Option<Proven>,
+}
+
+/// What every follower learns of a block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Public {
+    pub rules: Rules,
+    /// One for each of the block's links.
+    pub sides: Vec<SideNews>,
+    /// Unless it is a solo block or a merge.
+    pub book: Option<BookNews>,
+    pub is_snapshot: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SideNews {
+    pub new_pools: Vec<String>,
+    /// See [`super::effects`].
+    pub effects: Vec<u8>,
+    pub next_set: Option<Arc<ValidatorSet>>,
+    pub keys: Option<Keys>,
+    /// By peer, those that are new or have changed.
+    pub channels: Vec<(u16, ChannelStatus)>,
+    /// The ordinals of the holds that have lapsed.
+    pub lapsed: Vec<Var>,
+    pub policies: Vec<(u32, Policy)>,
+    /// How many orders to revoke the side has had.
+    pub orders: Var,
+    /// The pages of pools that the block has pruned.
+    pub pruned: Vec<u32>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BookNews {
+    pub end: Var,
+    /// How many of each side's orders to revoke are carried out.
+    pub revoked: Vec<Var>,
+    pub pruned: Pruned,
+    pub deadlines: Changes,
+    /// The earliest of all deadlines, rounded like them.
+    pub first_deadline_ms: Option<u64>,
+}
+
+/// Who may sign. Caps and suspensions are left out.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Keys {
+    operators: Vec<Identity>,
+    accounts: Vec<(String, Vec<Identity>)>,
+}
+
+impl Keys {
+    /// What `new` has that `old` lacks, if anything.
+    pub fn between(old: Option<&Authority>, new: &Authority) -> Option<Keys> {
+        let had = |name: &String| old.and_then(|old| old.accounts.get(name)).map(|account| &account.identities);
+        let changed = new.accounts.iter().filter(|(name, account)| had(name) != Some(&account.identities));
+        let accounts: Vec<_> = changed.map(|(name, account)| (name.clone(), account.identities.clone())).collect();
+        let is_news = !accounts.is_empty() || old.is_none_or(|old| old.operators != new.operators);
+        is_news.then(|| Keys { operators: new.operators.clone(), accounts })
+    }
+
+    pub fn apply(self, authority: &mut Authority) {
+        authority.operators = self.operators;
+        for (name, identities) in self.accounts {
+            authority.accounts.entry(name).or_default().identities = identities;
+        }
+    }
+}
+
+/// An account as the book knows it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Holder {
+    pub name: String,
+    /// It has none until it sends its first batch.
+    pub number: Option<u32>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    pub salt: Hash,
+    /// The party's batches in the block.
+    pub batches: Vec<Placed>,
+    pub records: Records,
+    pub standings: Vec<Listed>,
+    pub party: Party,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Party {
+    Account {
+        holder: Holder,
+        is_full: bool,
+    },
+    /// The part's own records are the operator's keys, which end at `end`.
+    Ledger {
+        end: Var,
+        pruned: Pruned,
+        legs: Vec<(Holder, Records)>,
+    },
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Records {
+    pub digest: Hash,
+    /// A [`Sparse`]. Legs are left out for a follower that is sent the whole bookings.
+    pub bytes: Option<Bytes>,
+}
+
+impl From<Sparse> for Records {
+    fn from(sparse: Sparse) -> Records {
+        Records {
+            digest: if sparse.is_empty() { Hash::ZERO } else { Hash::of_bulk(&sparse) },
+            bytes: Some(sparse.into()),
+        }
+    }
+}
+
+impl Records {
+    fn is_sound(&self) -> bool {
+        self.bytes
+            .as_ref()
+            .is_none_or(|bytes| self.digest == if bytes.is_empty() { Hash::ZERO } else { Hash::of_bulk(bytes) })
+    }
+}
+
+impl Part {
+    pub fn leaf(&self) -> Hash {
+        let Part { salt, batches, records, standings, party } = self;
+        let mut bytes = Vec::with_capacity(256);
+        append(&mut bytes, &(salt, batches, records.digest, standings));
+        match party {
+            Party::Account { holder, is_full } => append(&mut bytes, &(0u8, holder, is_full)),
+            Party::Ledger { end, pruned, legs } => {
+                append(&mut bytes, &(1u8, end, pruned));
+                legs.iter().for_each(|(holder, records)| append(&mut bytes, &(holder, records.digest)));
+            }
+        }
+        merkle::leaf(&bytes)
+    }
+
+    pub fn legs(&self) -> &[(Holder, Records)] {
+        if let Party::Ledger { legs, .. } = &self.party { legs } else { &[] }
+    }
+
+    pub fn account(&self) -> Option<&str> {
+        if let Party::Account { holder, .. } = &self.party { Some(&holder.name) } else { None }
+    }
+
+    pub fn size(&self) -> usize {
+        let lists = self.legs().iter().map(|(_, records)| records).chain([&self.records]);
+        lists.filter_map(|records| records.bytes.as_ref()).map(Bytes::len).sum()
+    }
+}
+
+pub fn public_leaf(public: &[u8]) -> Hash {
+    merkle::leaf(&Hash::of_bulk(public).0)
+}
+
+impl Extract {
+    /// The root that it leads to, if its records match their digests and only needless ones are left out.
+    pub fn root(&self) -> Option<Hash> {
+        let parts = || self.parts.iter().map(|(_, part)| part);
+        let is_shown = |name: &str| parts().any(|part| part.account() == Some(name));
+        let has_legs =
+            |(holder, legs): &(Holder, Records)| legs.is_sound() && (legs.bytes.is_some() || is_shown(&holder.name));
+        let is_whole =
+            |part: &Part| part.records.bytes.is_some() && part.records.is_sound() && part.legs().iter().all(has_legs);
+        let leaves = self.parts.iter().map(|(position, part)| (*position, part.leaf()));
+        let leaves: Vec<_> = [(0, public_leaf(&self.public))].into_iter().chain(leaves).collect();
+        Some(Tree::partial(self.leaf_count, &leaves, &self.siblings).filter(|_| parts().all(is_whole))?.root())
+    }
+}
+
+/// Those that `author` may see.
+pub fn shown_to(author: &Author, all: &[Listed]) -> Vec<Listed> {
+    let is_own = |((ledger, name), _): &&Listed| match author {
+        Author::Account(own) => own == name,
+        Author::Operator(own) => own == ledger,
+    };
+    all.iter().filter(is_own).cloned().collect()
+}

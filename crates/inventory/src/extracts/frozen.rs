@@ -1,0 +1,52 @@
+//! The parts of a snapshot, before its own thread encodes them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Frozen, LedgerId, Piece};
+
+use crate::storage::{Blob, Pieces};
+
+/// What the snapshot's thread calls to get some of the pieces.
+pub type Part = Box<dyn FnOnce() -> Pieces + Send>;
+
+type Assembly = Box<dyn FnOnce(Vec<(Section, Pieces)>) -> Pieces + Send>;
+
+pub struct FrozenState {
+    pub parts: Vec<(Section, Part)>,
+    pub assemble: Assembly,
+}
+
+impl FrozenState {
+    /// Nobody else is sent a mirror's snapshot, so it needs no indexes.
+    pub fn of_mirror(parts: Vec<Part>) -> FrozenState {
+        let assemble =
+            Box::new(|parts: Vec<(_, Pieces)>| Box::new(parts.into_iter().flat_map(|(_, pieces)| pieces)) as Pieces);
+        FrozenState { parts: parts.into_iter().map(|part| (Section::Validators, part)).collect(), assemble }
+    }
+}
+
+impl Frozen for FrozenState {
+    /// Starts every part at once, which lets go of the pools long before the pieces are written.
+    fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
+        (self.assemble)(self.parts.into_iter().map(|(section, part)| (section, part())).collect())
+    }
+}
+
+pub fn part(pieces: impl Iterator<Item = Piece> + Send + 'static) -> Part {
+    Box::new(|| Box::new(pieces))
+}
+
+/// A blob that the snapshot's thread will encode.
+pub fn later(value: impl BorshSerialize + Send + 'static) -> Part {
+    Box::new(move || Box::new(Blob::of(&value).pieces().map(Piece::from)))
+}
+
+/// Who may have some pieces of a snapshot.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Section {
+    Validators,
+    /// The [`PublicState`], and then each side's pools.
+    Public,
+    Operator(LedgerId),
+    /// Every party's [`Index`], for validators only.
+    Indexes,
+}

@@ -1,0 +1,190 @@
+//! What a validator keeps of each block, so that it can make its extracts later.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_ops::Author;
+use chimera_ops::codec::Var;
+use chimera_types::merkle::Tree;
+use chimera_types::{Hash, Height, LedgerId, ValidatorSet};
+
+use crate::extracts::effects::Packer;
+use crate::extracts::extract;
+use crate::extracts::extract::{Keys, Part, SideNews};
+use crate::extracts::recent::{Recent, Retired};
+use crate::extracts::sparse::{self, Sparse};
+use crate::policy::authority::Authority;
+use crate::records::format::{Ordinal, Pruned};
+use crate::records::receipts::{Placed, Receipts};
+use crate::records::{Records, RecordsMark};
+use crate::state::mirrored::Listed;
+use crate::state::side::{Side, SideMark};
+use crate::storage::{CHUNK_ITEMS, Chunk};
+
+/// Recent blocks keep at most this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
+/// seconds at 25,000 bundles a second.
+const RECENT_BYTES_PER_HOT_CHUNK: usize = 300_000;
+
+/// What it takes to make a block's extracts.
+pub struct Source {
+    pub height: Height,
+    pub time_ms: u64,
+    pub public: Bytes,
+    pub secret: Hash,
+    pub batches: Vec<(Author, Placed)>,
+    pub sides: Vec<SideSource>,
+    pub book: Option<BookSource>,
+}
+
+pub struct SideSource {
+    pub ledger: LedgerId,
+    /// As it was before the block.
+    pub authority: Arc<Authority>,
+    pub keys: extract::Records,
+    pub end: Ordinal,
+    pub pruned: Pruned,
+}
+
+pub struct BookSource {
+    pub appended: Range<Ordinal>,
+    /// With their accounts.
+    pub pruned: Vec<(Ordinal, Var)>,
+    /// Its accounts are those that have a part.
+    pub roster: Arc<Authority>,
+    pub numbers: Arc<BTreeMap<String, u32>>,
+    pub full: Vec<String>,
+    pub standings: Vec<Listed>,
+}
+
+/// All parts but the public one, and the tree over all.
+pub struct Made {
+    pub parts: Vec<Part>,
+    pub tree: Tree,
+    /// What the legs would take, which the parts lack.
+    pub legs_bytes: usize,
+}
+
+/// A block's extracts, before its hash is known.
+pub struct Making {
+    pub source: Source,
+    pub made: Made,
+}
+
+pub struct Kept {
+    pub source: Source,
+    pub made: Option<Made>,
+    pub receipts: Option<Arc<Receipts>>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub blocks: BTreeMap<Hash, Kept>,
+    pub recent: Recent,
+    /// Chunks as they were before they were pruned, while some block here has records in them.
+    pub unpruned: BTreeMap<u64, Chunk>,
+    forgotten: Height,
+    /// Buffers that one block leaves to the next.
+    pub lists: Vec<Sparse>,
+    pub packer: Packer,
+}
+
+impl Making {
+    pub fn root(&self) -> Hash {
+        self.made.tree.root()
+    }
+
+    pub fn size(&self) -> usize {
+        self.source.public.len() + self.made.legs_bytes + self.made.parts.iter().map(Part::size).sum::<usize>()
+    }
+
+    /// Says in the public part that the block has a snapshot. That is its last byte.
+    pub fn mark_snapshot(&mut self) {
+        let mut public = self.source.public.to_vec();
+        public.last_mut().into_iter().for_each(|is_snapshot| *is_snapshot = 1);
+        self.source.public = public.into();
+        self.made.tree = tree(&self.source.public, &self.made.parts);
+    }
+}
+
+pub fn tree(public: &[u8], parts: &[Part]) -> Tree {
+    Tree::new([extract::public_leaf(public)].into_iter().chain(parts.iter().map(Part::leaf)).collect())
+}
+
+impl History {
+    pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
+        self.recent.on_block(source.time_ms);
+        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), receipts });
+    }
+
+    pub fn discard(&mut self, block: &Hash) {
+        self.blocks.remove(block);
+    }
+
+    /// The block has left the tree. Unless it was `committed`, its records have gone with it.
+    pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
+        let Some(Kept { source, made, receipts }) = self.blocks.get_mut(&block) else { return };
+        made.take_if(|_| committed || source.book.is_none());
+        let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
+        self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
+        // A gateway that has to fetch a block asks only after its decision, so there must always be room for some.
+        while let Some(oldest) = self.recent.pop_excess(hot_chunks.max(1) * RECENT_BYTES_PER_HOT_CHUNK) {
+            self.blocks.entry(oldest.block).and_modify(|kept| kept.receipts = None);
+        }
+    }
+
+    pub fn forget(&mut self, up_to: Height) {
+        if up_to > std::mem::replace(&mut self.forgotten, up_to) {
+            self.blocks.retain(|_, kept| kept.source.height > up_to);
+            self.recent.forget(|block| !self.blocks.contains_key(block));
+            let first = self.first_ordinal();
+            self.unpruned.retain(|&number, _| (number + 1) * CHUNK_ITEMS > first);
+        }
+    }
+
+    fn first_ordinal(&self) -> Ordinal {
+        let books = self.blocks.values().filter_map(|kept| kept.source.book.as_ref());
+        books.map(|book| book.appended.start).min().unwrap_or(Ordinal::MAX)
+    }
+
+    /// Returns the records that were pruned since `mark`, with their accounts.
+    pub fn note_pruning(&mut self, records: &Records, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
+        for (number, chunk) in records.chunks_replaced_since(mark) {
+            if (number + 1) * CHUNK_ITEMS > self.first_ordinal() {
+                self.unpruned.entry(number).or_insert_with(|| chunk.clone());
+            }
+        }
+        records.pruned_since(mark)
+    }
+}
+
+impl Side {
+    pub fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
+        let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
+        let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
+        let statuses = new.channels.iter().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
+        let channels = statuses
+            .filter(|(peer, status)| old.channels.get(peer).is_none_or(|old| old.status(self.ledger) != *status));
+        SideNews {
+            new_pools: (before.pools.count..pools.count).map(|pool| self.pools.name_text(pool)).collect(),
+            effects,
+            next_set,
+            keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
+            channels: channels.collect(),
+            lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
+            policies: new.v2.policies.changes(),
+            orders: Var(new.v2.orders.count()),
+            pruned: self.pools.pruned_since(before.pools),
+        }
+    }
+
+    pub fn source(&self, before: &SideMark) -> SideSource {
+        let mut keys = Sparse::new();
+        self.keys.pruned_since(before.keys).into_iter().for_each(|(ordinal, _)| sparse::push(&mut keys, ordinal, &[]));
+        let appended = (before.keys.end..self.keys.len()).map(|ordinal| (ordinal, self.keys.raw(ordinal)));
+        appended.filter(|(_, record)| !record.is_empty()).for_each(|(at, record)| sparse::push(&mut keys, at, &record));
+        let (ledger, authority) = (self.ledger, before.summary.authority.clone());
+        SideSource { ledger, authority, keys: keys.into(), end: self.keys.len(), pruned: self.summary.v2.pruned }
+    }
+}

@@ -1,0 +1,218 @@
+//! What a ledger's feed needs of an account's records: the bookings with only that ledger's legs, and their states.
+//!
+//! Every validator cuts these for every block and every snapshot, so they are spliced from a record's bytes, undecoded.
+//! A booking is told as its head, its time, its terms and then the ledger's holds. Other records are told as they are.
+
+use std::borrow::Cow;
+
+use borsh::BorshDeserialize;
+use chimera_ops::codec::{Var, push_pair};
+use chimera_ops::wire::Key;
+use chimera_ops::{Held, Verdict};
+use chimera_types::{Hash, LedgerId};
+
+use crate::extracts::sparse::{self, Sparse};
+use crate::records::format::{Answer, Head, Ordinal, Role, Trailer};
+
+/// Those of [`Answer::operation`].
+const OPERATION_BYTES: usize = 16;
+/// The encoding of a [`Verdict`] that has nothing in it.
+const PLAIN_VERDICT: [u8; 5] = [0; 5];
+
+/// A booking that was taken, in the parts of its record that a ledger is told.
+#[derive(Default)]
+struct Booking<'a> {
+    head: &'a [u8],
+    time: &'a [u8],
+    terms: Option<Hash>,
+    /// Holds of one ledger that follow each other in the record.
+    spans: Vec<(LedgerId, &'a [u8])>,
+}
+
+/// What a ledger is told of a record.
+enum Told {
+    Nothing,
+    All,
+    Legs,
+}
+
+/// Appends each ledger's legs of an account's `own` records to its list.
+pub fn cut(own: &[u8], ledgers: &[LedgerId], lists: &mut [Sparse]) {
+    let mut booking = Booking::default();
+    for (ordinal, record) in sparse::records(own) {
+        match booking.read_over(record).expect("a record that was stored can be read") {
+            Told::Nothing => {}
+            Told::All => lists.iter_mut().for_each(|list| sparse::push(list, ordinal, record)),
+            Told::Legs => {
+                ledgers.iter().zip(&mut *lists).for_each(|(&ledger, list)| booking.push(list, ordinal, ledger))
+            }
+        }
+    }
+}
+
+/// The bytes from the start of `earlier` to that of `later`, which is what is left of it.
+#[inline(always)]
+fn until<'a>(earlier: &'a [u8], later: &[u8]) -> &'a [u8] {
+    &earlier[..earlier.len() - later.len()]
+}
+
+/// What follows a hold's leg and ledger.
+#[inline(always)]
+fn after_pool_and_units(bytes: &[u8]) -> Option<&[u8]> {
+    let mut units = Var::skip::<1>(bytes)?;
+    match Var::take(&mut units)? {
+        1 => Var::skip::<2>(units),
+        runs => Var::skip_many(units, usize::try_from(runs).ok()?.checked_mul(2)?),
+    }
+}
+
+impl<'a> Booking<'a> {
+    #[inline(always)]
+    fn read_over(&mut self, record: &'a [u8]) -> Option<Told> {
+        const BOOKING_TAG: u8 = 0;
+        if record.is_empty() {
+            return Some(Told::All);
+        }
+        let (&key, rest) = Var::skip::<1>(record)?.split_first()?;
+        let mut role = Var::skip::<2>(rest.get(Key::payload_length(key)..)?)?;
+        let [BOOKING_TAG, answer @ ..] = role else {
+            let is_state = matches!(Role::deserialize(&mut role).ok()?, Role::Status(..) | Role::Legs(..));
+            return Some(if is_state { Told::All } else { Told::Nothing });
+        };
+        let verdict = Var::skip::<1>(answer.get(OPERATION_BYTES..)?)?;
+        let mut rest = verdict.strip_prefix(&PLAIN_VERDICT).unwrap_or(verdict);
+        if rest.len() == verdict.len() && Verdict::deserialize(&mut rest).ok()?.reason.is_some() {
+            return Some(Told::Nothing);
+        }
+        self.head = until(record, answer);
+        self.spans.clear();
+        let mut left = Var::take(&mut rest)?;
+        while left > 0 {
+            let (start, ledger) = (rest, *rest.get(1)?);
+            while let ([_leg, own, after @ ..], 1..) = (rest, left)
+                && *own == ledger
+            {
+                (rest, left) = (after_pool_and_units(after)?, left - 1);
+            }
+            self.spans.push((ledger, until(start, rest)));
+        }
+        for _other in 0..Var::take(&mut rest)? {
+            rest = Var::skip::<1>(rest.get(1..)?)?;
+        }
+        (self.time, self.terms) = match rest {
+            // A record of 0.1.0 has no time, and any other nearly always ends with it.
+            [] => (&[0][..], None),
+            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None),
+            _ => time_and_terms(rest)?,
+        };
+        Some(Told::Legs)
+    }
+
+    #[inline(always)]
+    fn push(&self, list: &mut Sparse, ordinal: Ordinal, ledger: LedgerId) {
+        let Booking { head, time, terms, spans } = self;
+        let own = || spans.iter().filter(|(of, _)| *of == ledger).map(|(_, holds)| holds);
+        let fixed = head.len() + time.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
+        push_pair(list, ordinal, own().fold(fixed, |length, holds| length + holds.len()) as u64);
+        list.extend_from_slice(head);
+        match <&[u8; 6]>::try_from(*time) {
+            Ok(usual) => list.extend_from_slice(usual),
+            Err(_) => list.extend_from_slice(time),
+        }
+        list.push(terms.is_some().into());
+        terms.iter().for_each(|terms| list.extend_from_slice(&terms.0));
+        own().for_each(|holds| list.extend_from_slice(holds));
+    }
+}
+
+#[inline(never)]
+fn time_and_terms(rest: &[u8]) -> Option<(&[u8], Option<Hash>)> {
+    let trailer = Var::skip_many(rest, 1)?;
+    let terms = if trailer.is_empty() { None } else { borsh::from_slice::<Trailer>(trailer).ok()?.remarks.terms };
+    Some((until(rest, trailer), terms))
+}
+
+/// The record that a mirror keeps, given what one or more ledgers were told of it.
+pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Option<Cow<'a, [u8]>> {
+    let Some(head) = Head::deserialize(&mut { first }).ok().filter(|head| head.role == Role::Booking) else {
+        return Some(first.into());
+    };
+    let mut answer = Answer::default();
+    answer.verdict.expires_ms = Some(head.hold_until.0).filter(|&until_ms| until_ms > 0);
+    for mut told in [first].into_iter().chain(others) {
+        (_, answer.time_ms, answer.trailer.remarks.terms) = <(Head, _, _)>::deserialize(&mut told).ok()?;
+        while !told.is_empty() {
+            answer.holds.push(Held::deserialize(&mut told).ok()?);
+        }
+    }
+    answer.holds.sort_by_key(|held| held.leg);
+    let mut record = Vec::with_capacity(2 * first.len());
+    head.write(&mut record);
+    answer.write(&mut record);
+    Some(record.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_ops::Reason;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::extracts::shares;
+    use crate::records::format::Name;
+
+    fn number() -> impl Strategy<Value = Var> {
+        (any::<u64>(), 0..u64::BITS).prop_map(|(value, shift)| Var(value >> shift))
+    }
+
+    fn held() -> impl Strategy<Value = Held<Var>> {
+        (0..8u8, number(), vec(any::<u16>(), 1..4)).prop_map(|(leg, pool, units)| Held {
+            leg,
+            ledger: leg % 3,
+            pool,
+            units: units.into_iter().collect(),
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_ledger_gets_a_booking_with_its_own_legs_and_nothing_else(
+            numbers in [number(), number(), number(), number(), number()],
+            key in "[a-z]{1,64}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
+            mut holds in prop_oneof![vec(held(), 0..9), vec(held(), 400)],
+            others in vec((0..3u8, number()), 0..4),
+            time_ms in prop_oneof![Just(Var(0)), Just(Var(1 << 41)), number()],
+            (has_terms, has_rule) in any::<(bool, bool)>(),
+        ) {
+            let [account, height, hold_until, index, ordinal] = numbers;
+            let name = Name { account, key: Key::new(&key).unwrap() };
+            holds.sort_by_key(|held| held.leg);
+            let record = |answer: &Answer| {
+                let mut bytes = Vec::new();
+                Head { name: name.clone(), height, hold_until, role: Role::Booking }.write(&mut bytes);
+                answer.write(&mut bytes);
+                bytes
+            };
+            let shown = |ledgers: &[LedgerId]| {
+                let own = holds.iter().filter(|held| ledgers.contains(&held.ledger));
+                let mut answer = Answer { holds: own.cloned().collect(), time_ms, ..Answer::default() };
+                answer.verdict.expires_ms = Some(hold_until.0).filter(|&ms| ms > 0);
+                answer.trailer.remarks.terms = has_terms.then_some(Hash([5; 32]));
+                answer
+            };
+            let others = others.into_iter().collect();
+            let mut whole = Answer { operation: [7; 16], index, others, ..shown(&[0, 1, 2]) };
+            whole.trailer.cancel_until.extend(has_rule.then_some((1, height)));
+            whole.verdict.reason = holds.is_empty().then_some(Reason::SoldOut);
+            let (mut own, mut lists) = (Sparse::new(), [Sparse::new(), Sparse::new()]);
+            sparse::push(&mut own, ordinal.0, &record(&whole));
+            cut(&own, &[0, 2], &mut lists);
+            let [one, other] = [&lists[0][..], &lists[1][..]];
+            for (ledgers, told) in [(&[0][..], &[one][..]), (&[2], &[other]), (&[0, 2], &[other, one])] {
+                let expected = (!holds.is_empty()).then(|| (ordinal.0, record(&shown(ledgers)).into()));
+                prop_assert_eq!(shares::combine(&[], told), Some(Vec::from_iter(expected)));
+            }
+        }
+    }
+}

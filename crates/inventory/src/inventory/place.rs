@@ -1,0 +1,133 @@
+//! Where a block stands among the others: moving the tracks to its parents, and keeping it under its hash. That is the
+//! same whether it is executed or mirrored.
+
+use chimera_types::{Draft, Hash, Rules, ValidatorSet};
+
+use crate::inventory::{Executed, Inventory};
+use crate::state::side::Unsettled;
+
+pub struct Place {
+    /// One for each of the block's links.
+    pub parts: Vec<Part>,
+    /// Whether it is joint and no merge, and so belongs to the book.
+    pub trades: bool,
+    /// Whether it is a merge's child, which has voided what the sides didn't share.
+    pub follows_merge: bool,
+}
+
+/// One side that the block is on.
+pub struct Part {
+    pub slot: usize,
+    /// Where the block's own effects start in the side's journal.
+    pub journal: u64,
+    pub next_set: Option<ValidatorSet>,
+}
+
+impl Inventory {
+    /// Moves the tracks to the block's parents, and voids and settles what its header says.
+    pub(crate) fn enter(&mut self, draft: &Draft, rules: Rules) -> Result<Place, String> {
+        let joint = draft.links.iter().map(|link| link.set.ledger).eq(self.sides.iter().map(|side| side.state.ledger));
+        if draft.partition != self.partition || !(joint || draft.links.len() == 1) {
+            return Err("the block is neither joint nor solo in this partition".into());
+        }
+        let mut parts = Vec::new();
+        for link in &draft.links {
+            let slot = self.slot(link.set.ledger).ok_or("the block is on another partition's ledger")?;
+            let side = &mut self.sides[slot];
+            if !(side.height(&link.parent).is_some_and(|height| height < draft.height) && side.seek(link.parent)) {
+                return Err("a parent of the block is unknown, or not below it".into());
+            }
+            side.state.pools.time_ms = draft.time_ms;
+            side.state.upgrade(rules)?;
+            side.state.summary.v2.policies.begin_block();
+            parts.push(Part { slot, journal: 0, next_set: None });
+        }
+        let trades = joint && !draft.is_merge();
+        let follows_merge = trades && self.open_book(draft, rules)?;
+        if joint && !trades {
+            self.shared_prefix()?;
+        }
+        for part in &mut parts {
+            let side = &mut self.sides[part.slot].state;
+            side.settle(draft.settled);
+            part.journal = side.pools.mark().journal;
+            side.block_start = part.journal;
+            if follows_merge {
+                side.summary.lapses.end_at(draft.height);
+            }
+        }
+        Ok(Place { parts, trades, follows_merge })
+    }
+
+    /// The last joint block that every side has and none has voided.
+    fn shared_prefix(&self) -> Result<Hash, String> {
+        let mut tips = self.sides.iter().map(|side| side.state.summary.book);
+        let shared =
+            tips.next().and_then(|first| tips.try_fold(first, |one, other| self.book.common_ancestor(one, other)));
+        let keeps_settled = |block: &Hash| {
+            self.sides
+                .iter()
+                .all(|side| self.book.height(block).is_some_and(|height| height >= side.state.summary.settled))
+        };
+        shared.filter(keeps_settled).ok_or_else(|| "a side of the merge lacks a block that another has settled".into())
+    }
+
+    /// Moves the book to a joint block's start. After a merge that voids what the sides don't share, and it says so.
+    fn open_book(&mut self, draft: &Draft, rules: Rules) -> Result<bool, String> {
+        let (shared, parent) = (self.shared_prefix()?, draft.links[0].parent);
+        self.book.seek(shared);
+        self.book.state.upgrade(rules);
+        if shared != parent {
+            let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
+            self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
+            let height = self.book.height(&shared).unwrap_or_default();
+            self.sides.iter_mut().for_each(|side| side.state.merge(height));
+        }
+        self.book.state.summary.time_ms = draft.time_ms;
+        Ok(shared != parent)
+    }
+
+    /// Records in its sides that a joint block, whose effects are complete, awaits its verdict.
+    pub(crate) fn note_block(&mut self, place: &Place, draft: &Draft, block: Hash) {
+        let can_be_voided = self.sides.len() > 1;
+        for part in place.parts.iter().filter(|_| place.trades) {
+            let side = &mut self.sides[part.slot].state;
+            side.summary.book = block;
+            if can_be_voided {
+                let effects = part.journal..side.pools.mark().journal;
+                side.summary.unsettled.push(Unsettled { height: draft.height, effects });
+            }
+        }
+    }
+
+    pub(crate) fn commit_block(&mut self, place: &Place, draft: &Draft, block: Hash, executed: Executed) {
+        if place.trades {
+            self.book.commit(block, draft.height);
+        }
+        place.parts.iter().for_each(|part| self.sides[part.slot].commit(block, draft.height));
+        self.blocks.entry(block).or_insert(executed);
+        self.after_merge = draft.is_merge();
+    }
+
+    /// Undoes a block that wasn't `kept`, and returns to a branch that has the decided blocks.
+    pub(crate) fn end_block(&mut self, kept: bool) {
+        if !kept {
+            self.sides.iter_mut().for_each(|side| side.abandon());
+            self.book.abandon();
+        }
+        self.sides.iter_mut().for_each(|side| side.rest());
+        self.book.rest();
+    }
+}
+
+impl Inventory {
+    /// See [`chimera_types::Application::agreed_rules`].
+    pub(crate) fn rules_after_parents(&self, draft: &Draft) -> u32 {
+        let parents = || draft.links.iter().filter_map(|link| self.side(link.set.ledger)?.mark(&link.parent));
+        let inherited = parents().map(|parent| parent.summary.rules.number()).max();
+        // Every ledger's validators execute a solo block, so only a block that has all of their consents raises the rules.
+        let is_joint = draft.links.len() == self.sides.len();
+        let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
+        inherited.max(consent).unwrap_or(0)
+    }
+}

@@ -1,0 +1,308 @@
+//! Running an account's batch, and making its bookings.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
+use chimera_ops::{BookingState, Held, Reason, Verdict};
+use chimera_types::LEDGERS_PER_PARTITION_MAX;
+
+use crate::joint::options::{named, offers};
+use crate::joint::{Market, Permissions, Refusal};
+use crate::policy::usage::Room;
+use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::pools::numbers::{for_each_option, number_of};
+use crate::records::format::{Answer, Head, Name, Ordinal, Role};
+use crate::records::live::{Live, only_in, why_not_live};
+use crate::records::receipts::{Leaves, Subject, abridged, repeated};
+use crate::records::scratch::Scratch;
+use crate::state::book::Book;
+use crate::storage::Probe;
+
+/// Each leaves a record under the old booking's key, and looking a key up reads all of its records.
+const HELD_REPLACEMENTS_MAX: usize = 32;
+
+/// Whether a command that can't be carried out for this reason is to be sent again, in place of being refused.
+fn is_put_off(body: &Body, reason: Reason) -> bool {
+    let may_pull = matches!(body, Body::Book(Bundle { advice: Some(advice), .. }) if advice.may_pull);
+    reason == Reason::Busy || (may_pull && reason.can_be_pulled_for())
+}
+
+impl Market<'_> {
+    /// Executes a batch whose pool numbers exist.
+    pub fn run(
+        &mut self,
+        permissions: &Permissions,
+        commands: &mut [Command],
+        scratch: &mut Scratch,
+        leaves: &mut Leaves,
+    ) {
+        self.prepare(permissions.account, commands, scratch);
+        let Scratch { numbers, probes, operations, meter, .. } = scratch;
+        let (mut numbers, mut answer, rules) = (&numbers[..], Answer::default(), self.book.summary.rules);
+        let mut work = self.work();
+        for ((command, &probe), &operation) in commands.iter().zip(&*probes).zip(&*operations) {
+            let Command { key, body } = command;
+            let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
+            let own = numbers.split_off(..pools).unwrap_or_default();
+            let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
+            let answered = match rules.meters_work() && meter.is_spent() {
+                true => Err(Reason::Busy),
+                false => self.answer(permissions, (&subject, body, own, probe), leaves.next_index(), &mut answer),
+            };
+            match answered {
+                Ok(height) => leaves.push(&subject, height, &answer, |ledger, pool| self.pools(ledger).digest(pool)),
+                Err(reason) => leaves.put_off(&subject, self.height, reason),
+            }
+            let before = std::mem::replace(&mut work, self.work());
+            meter.count(work - before);
+        }
+        if rules.meters_work() {
+            let Book { summary, records, .. } = &mut *self.book;
+            let held = summary.units_held.chunks(self.ledgers.len()).nth(permissions.account.0 as usize);
+            let held = held.into_iter().flatten().sum();
+            summary.usage_mut(permissions.account).note_units(held);
+            records.close_large_chunk(summary.time_ms);
+        }
+    }
+
+    /// See [`crate::executor::work`].
+    #[inline]
+    fn work(&self) -> u64 {
+        self.book.records.work() + self.sides.iter().map(|side| side.state.pools.work).sum::<u64>()
+    }
+
+    /// Fills `answer`, and returns the height at which the key was first ordered, or why the command is put off.
+    #[inline]
+    fn answer(
+        &mut self,
+        permissions: &Permissions,
+        (subject, body, numbers, probe): (&Subject, &Body, &[u32], Probe),
+        index: Var,
+        answer: &mut Answer,
+    ) -> Result<Var, Reason> {
+        let name = Name { account: permissions.account, key: subject.key.clone() };
+        let mut preempted = false;
+        if !self.book.records.is_surely_new(probe) {
+            let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
+            if let Some((height, first)) = repeated(&self.book.records, &found, &subject.operation) {
+                *answer = first;
+                return Ok(height);
+            }
+            preempted = found.preempted;
+        }
+        let (rules, suspended) = (self.book.summary.rules, permissions.barred == Some(Reason::AccountSuspended));
+        if rules.meters_work() && !self.has_room(permissions, suspended, body) {
+            return Err(Reason::AccountFull);
+        }
+        (answer.operation, answer.index) = (abridged(&subject.operation), index);
+        (answer.verdict, answer.time_ms, answer.trailer) = Default::default();
+        answer.holds.clear();
+        answer.others.clear();
+        let (role, original) = match body {
+            Body::Book(bundle) => (Role::Booking, self.book(permissions, bundle, numbers, preempted, answer)),
+            other => (self.amend(permissions, other, &mut answer.verdict), None),
+        };
+        if let Some(reason) = answer.verdict.reason.filter(|&reason| is_put_off(body, reason)) {
+            return Err(reason);
+        }
+        if rules.dates_outcomes() {
+            answer.date(self.book.summary.time_ms, self.book.summary.v2.pruned);
+            if let Body::Book(Bundle { terms: Some(terms), .. }) = body {
+                answer.trailer.remarks.terms = Some(**terms);
+            }
+            answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
+        }
+        let head =
+            Head { name, height: Var(self.height), hold_until: Var(answer.verdict.expires_ms.unwrap_or(0)), role };
+        let size = self.book.append(probe, &head, Some(answer));
+        if rules.meters_work() {
+            self.book.summary.usage_mut(permissions.account).add(size, suspended);
+        }
+        if let Some(original) = original {
+            self.link(*original, head.name);
+        }
+        Ok(head.height)
+    }
+
+    #[inline]
+    fn has_room(&mut self, permissions: &Permissions, suspended: bool, body: &Body) -> bool {
+        match (self.book.summary.usage_mut(permissions.account).room(permissions.basic_room, suspended), body) {
+            (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
+            (_, Body::Cancel(key)) => self.live(permissions.account, key).is_ok(),
+            _ => false,
+        }
+    }
+
+    #[inline]
+    fn names_withheld_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
+        self.sides.iter().map(|side| &side.state).filter(|side| !side.summary.v2.withheld.is_empty()).any(|side| {
+            let own = offers(bundle, numbers).filter(|offer| offer.choice.ledger == side.ledger);
+            own.flat_map(|offer| offer.numbers).any(|pool| side.summary.v2.withheld.contains(pool))
+        })
+    }
+
+    /// Returns the booking that stands until this one is confirmed, if there is one.
+    fn book(
+        &mut self,
+        permissions: &Permissions,
+        bundle: &Bundle,
+        numbers: &[u32],
+        preempted: bool,
+        answer: &mut Answer,
+    ) -> Option<Box<Live>> {
+        let barred = if preempted { Some(Reason::Cancelled) } else { permissions.barred };
+        let result = match barred {
+            None if self.names_withheld_pool(bundle, numbers) => Err((Reason::UnitUnavailable, None)),
+            Some(reason) => Err((reason, None)),
+            None => self.replace_and_take(permissions, bundle, numbers, answer),
+        };
+        if let Err((reason, leg)) = result {
+            let reason = if self.may_be_for_overdue_holds(reason) { Reason::Busy } else { reason };
+            answer.verdict = Verdict { leg, ..Verdict::refused(reason) };
+            answer.trailer.cancel_until.clear();
+            answer.holds.clear();
+            answer.others.clear();
+            answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
+        } else if bundle.hold_ms.0 > 0 {
+            answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));
+        }
+        result.ok().flatten()
+    }
+
+    /// Holds that fall due together take several blocks to expire. Until then, units may only seem to be lacking.
+    fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
+        matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit | Reason::MaxPerAccount)
+            && self.book.summary.rules.refusals_await_expiries()
+            && self.book.first_overdue().is_some()
+    }
+
+    fn replace_and_take(
+        &mut self,
+        permissions: &Permissions,
+        bundle: &Bundle,
+        numbers: &[u32],
+        answer: &mut Answer,
+    ) -> Result<Option<Box<Live>>, Refusal> {
+        let Some(key) = &bundle.replaces else {
+            return self.take_instead((&[], &[]), permissions, bundle, numbers, answer).map(|()| None);
+        };
+        let old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
+        self.check_cancel_deadline(&old, u8::MAX)?;
+        let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
+        match self.partner(&old) {
+            Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
+            Some(replacement) => {
+                let both = only_in([old.holds(), replacement.holds()], []);
+                let added = only_in([replacement.holds()], [old.holds()]);
+                let counted =
+                    [self.counted(old.ordinal, old.holds()), self.counted(replacement.ordinal, &added)].concat();
+                self.take_instead((&both, &counted), permissions, bundle, numbers, answer)?;
+                self.set_state(&replacement, BookingState::Replaced, None);
+            }
+            None if stands && old.links >= HELD_REPLACEMENTS_MAX => return Err((Reason::TooComplex, None)),
+            None if stands => {
+                return self.take_beside(&old, permissions, bundle, numbers, answer).map(|()| Some(Box::new(old)));
+            }
+            None => {
+                let counted = self.counted(old.ordinal, old.holds());
+                self.take_instead((old.holds(), &counted), permissions, bundle, numbers, answer)?
+            }
+        }
+        self.set_state(&old, BookingState::Replaced, None);
+        Ok(None)
+    }
+
+    /// Gives back the `released` units and takes the bundle's, or does neither. Some of them `counted` against a cap.
+    fn take_instead(
+        &mut self,
+        (released, counted): (&[Held<Var>], &[Held<Var>]),
+        permissions: &Permissions,
+        bundle: &Bundle,
+        numbers: &[u32],
+        answer: &mut Answer,
+    ) -> Result<(), Refusal> {
+        let before = self.journals();
+        self.free(released);
+        let taken = self.take_allowed(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
+        let allowed = taken.and_then(|()| self.check_limits(permissions, counted, &answer.holds));
+        if let Err(refusal) = allowed.and_then(|()| self.draw_on_quotas(permissions, released, &answer.holds)) {
+            self.undo_to(before);
+            return Err(refusal);
+        }
+        self.end_claims(&answer.holds);
+        self.count(permissions.account, &answer.holds, u64::saturating_add);
+        self.count(permissions.account, counted, u64::saturating_sub);
+        Ok(())
+    }
+
+    /// Chooses the units that the bundle would get in place of `old`, and takes only those that `old` lacks.
+    fn take_beside(
+        &mut self,
+        old: &Live,
+        permissions: &Permissions,
+        bundle: &Bundle,
+        numbers: &[u32],
+        answer: &mut Answer,
+    ) -> Result<(), Refusal> {
+        let before = self.journals();
+        self.free(old.holds());
+        let chosen = self.take_allowed(bundle, numbers, answer);
+        self.undo_to(before);
+        chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
+        let added = only_in([&answer.holds[..]], [old.holds()]);
+        self.check_limits(permissions, &[], &added)?;
+        self.draw_on_quotas(permissions, &[], &added)?;
+        self.end_claims(&added);
+        added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
+        self.count(permissions.account, &added, u64::saturating_add);
+        Ok(())
+    }
+
+    /// The length of each side's journal.
+    pub fn journals(&self) -> [u64; LEDGERS_PER_PARTITION_MAX] {
+        let mut lengths = [0; LEDGERS_PER_PARTITION_MAX];
+        self.sides.iter().zip(&mut lengths).for_each(|(side, length)| *length = side.state.pools.mark().journal);
+        lengths
+    }
+
+    pub fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
+        self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
+    }
+
+    pub fn free(&mut self, holds: &[Held<Var>]) {
+        holds.iter().for_each(|held| self.pools(held.ledger).prefetch(held.pool.0 as u32));
+        holds.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Free, &held.units));
+    }
+}
+
+impl Market<'_> {
+    /// Fills `scratch`, and puts each pool's digest in its command.
+    pub fn prepare(&self, account: Var, commands: &mut [Command], scratch: &mut Scratch) {
+        let Scratch { numbers, probes, bytes, operations, .. } = scratch;
+        numbers.clear();
+        for_each_option(commands, |ledger, references| {
+            let pools = self.pools(ledger);
+            for reference in references {
+                let number = number_of(pools, reference);
+                if number != UNKNOWN_POOL {
+                    pools.prefetch(number);
+                }
+                numbers.push(number);
+            }
+        });
+        let referred = commands.iter().filter_map(|command| command.body.booking());
+        let keys = commands.iter().map(|command| &command.key).chain(referred);
+        probes.clear();
+        keys.for_each(|key| probes.push(self.book.records.probe(account, key)));
+        self.book.records.prefetch(probes);
+
+        for_each_option(commands, |ledger, references| {
+            let pools = self.pools(ledger);
+            for reference in references {
+                if let PoolRef::Number(number) = *reference {
+                    *reference = PoolRef::Digest(pools.digest(number));
+                }
+            }
+        });
+        Body::digest_each(commands.iter().map(|command| &command.body), bytes, operations);
+    }
+}

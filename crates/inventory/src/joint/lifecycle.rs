@@ -1,0 +1,197 @@
+//! How a booking is confirmed, and how it ends: by a cancellation, a replacement or its deadline.
+//!
+//! A booking stands while its replacement is only held. The units that the two share count once, and come free when
+//! both have ended. Whatever ends the booking ends that replacement too.
+
+use std::borrow::Cow;
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Key};
+use chimera_ops::{BookingState, Effect, Reason, Verdict};
+
+use crate::joint::{Market, Permissions};
+use crate::policy::expiry::EXPIRY_POOLS_MAX;
+use crate::records::format::{Head, Link, Name, Ordinal, Revocation, Role};
+use crate::records::live::{Live, NotLive, only_in, why_not_live};
+
+impl Market<'_> {
+    /// The booking under `key` if it is live.
+    ///
+    /// A hold that is overdue expires here, as does its partner, so a backlog of expiries changes no outcome.
+    pub fn live(&mut self, account: Var, key: &Key) -> Result<Live, NotLive> {
+        let live = Live::find(&self.book.records, Name { account, key: key.clone() }, Ordinal::MAX)?;
+        let partner = self.partner(&live);
+        let overdue = partner.iter().chain([&live]).find(|booking| booking.is_overdue(self.book.summary.time_ms));
+        match overdue {
+            Some(overdue) => {
+                self.end(overdue, BookingState::Expired);
+                self.live(account, key)
+            }
+            None => Ok(live),
+        }
+    }
+
+    pub fn partner(&self, booking: &Live) -> Option<Live> {
+        booking.partner(&self.book.records, Ordinal::MAX)
+    }
+
+    /// Ends a booking, and its open replacement.
+    pub fn end(&mut self, booking: &Live, state: BookingState) {
+        self.end_because(booking, state, None);
+    }
+
+    pub fn end_because(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
+        match self.partner(booking) {
+            Some(original) if booking.replaces(&original) => self.release(&[booking], Some(&original), state, why),
+            Some(replacement) => self.release(&[&replacement, booking], None, state, why),
+            None => self.release(&[booking], None, state, why),
+        }
+    }
+
+    /// Frees the units of the `ending` bookings, except those that the `staying` one has too.
+    fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState, why: Option<&Revocation>) {
+        let units = |counts: &dyn Fn(&&Live) -> bool| {
+            only_in(ending.iter().copied().filter(counts).map(Live::holds), staying.filter(counts).map(Live::holds))
+        };
+        let ended = match (ending, staying) {
+            ([alone], None) => Cow::Borrowed(alone.holds()),
+            _ => Cow::Owned(units(&|_| true)),
+        };
+        match *ending {
+            [replacement, original] => {
+                self.uncount(replacement, Some(original));
+                self.uncount(original, None);
+            }
+            _ => self.uncount(ending[0], staying),
+        }
+        let has_lapsed = |hold: &Live| self.sides.iter().any(|side| side.state.summary.lapses.contains(hold.ordinal));
+        if !ending.iter().copied().chain(staying).any(has_lapsed) {
+            self.free(&ended);
+        } else {
+            // On a side where a hold has lapsed, it has no units left.
+            for slot in 0..self.sides.len() {
+                let side = &self.sides[slot].state;
+                let mut freed = units(&|booking| !side.summary.lapses.contains(booking.ordinal));
+                freed.retain(|held| held.ledger == side.ledger);
+                self.free(&freed);
+            }
+        }
+        ending.iter().for_each(|booking| self.set_state(booking, state, why));
+    }
+
+    pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
+        let (name, role) = (booking.name.clone(), Role::Status(state, Var(booking.ordinal)));
+        self.book.note(&Head { name, height: Var(self.height), hold_until: booking.hold_until, role }, why);
+    }
+
+    /// Records that the booking just made under `name` is a held replacement of `original`.
+    pub fn link(&mut self, original: Live, name: Name) {
+        let link = Link { original: Var(original.ordinal), replacement: Var(self.book.records.len() - 1) };
+        [original.name, name].into_iter().for_each(|name| self.note(name, Role::Link(link)));
+    }
+
+    fn note(&mut self, name: Name, role: Role) {
+        self.book.note(&Head { name, height: Var(self.height), hold_until: Var(0), role }, None);
+    }
+
+    pub fn amend(&mut self, permissions: &Permissions, body: &Body, verdict: &mut Verdict) -> Role {
+        let Some(key) = body.booking() else { return Role::Amendment(None) };
+        let booking = self.live(permissions.account, key);
+        let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
+        let legs = match *body {
+            Body::Cancel(_) => u8::MAX,
+            Body::CancelLegs(_, legs) => legs,
+            _ => 0,
+        };
+        let result = match (body, booking) {
+            (_, Ok(live)) if let Err((reason, leg)) = self.check_cancel_deadline(&live, legs) => {
+                verdict.leg = leg;
+                Err(reason)
+            }
+            (Body::CancelLegs(..), Ok(live)) => self.cancel_legs(live, legs, &mut verdict.leg),
+            (Body::Cancel(_) | Body::CancelLegs(..), booking) => {
+                self.cancel(Name { account: permissions.account, key: key.clone() }, booking)
+            }
+            (_, Ok(live)) => self.confirm(permissions, &live),
+            (_, Err((state, _))) => Err(why_not_live(state)),
+        };
+        (verdict.effect, verdict.reason) = (result.ok(), result.err());
+        Role::Amendment(ordinal.map(Var))
+    }
+
+    fn confirm(&mut self, permissions: &Permissions, hold: &Live) -> Result<Effect, Reason> {
+        if hold.hold_until.0 == 0 {
+            return Ok(Effect::AlreadyConfirmed);
+        }
+        if permissions.barred == Some(Reason::AccountSuspended) {
+            return Err(Reason::AccountSuspended);
+        }
+        if self.book.summary.rules.retiring_bars_confirmation()
+            && hold.holds().iter().any(|held| self.pools(held.ledger).get(held.pool.0 as u32).is_retired())
+        {
+            return Err(Reason::Retired);
+        }
+        if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
+            self.check_cancel_deadline(&original, u8::MAX).map_err(|(reason, _)| reason)?;
+            self.release(&[&original], Some(hold), BookingState::Replaced, None);
+        }
+        self.set_state(hold, BookingState::Booked, None);
+        Ok(Effect::Confirmed)
+    }
+
+    /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.
+    fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
+        let permissions = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        let beyond = legs & !(permissions | booking.released);
+        if beyond != 0 {
+            *unknown = Some(beyond.trailing_zeros() as u8);
+            return Err(Reason::UnknownLeg);
+        }
+        if permissions & !legs == 0 {
+            self.end(&booking, BookingState::Cancelled);
+        } else if permissions & legs == 0 {
+            return Ok(Effect::AlreadyCancelled);
+        } else if self.partner(&booking).is_some() {
+            return Err(Reason::ReplacementOpen);
+        } else {
+            booking.answer.holds.retain(|held| legs >> held.leg & 1 == 1);
+            self.free(booking.holds());
+            self.uncount(&booking, None);
+            self.note(booking.name, Role::Legs(Var(booking.ordinal), legs | booking.released));
+        }
+        Ok(Effect::Released)
+    }
+
+    fn cancel(&mut self, name: Name, booking: Result<Live, NotLive>) -> Result<Effect, Reason> {
+        match booking {
+            Ok(live) => {
+                self.end(&live, BookingState::Cancelled);
+                Ok(Effect::Released)
+            }
+            Err((BookingState::Cancelled, _)) => Ok(Effect::AlreadyCancelled),
+            Err((BookingState::Refused, _)) => Ok(Effect::WasRefused),
+            Err((BookingState::Expired, _)) => Ok(Effect::AlreadyExpired),
+            Err((BookingState::Replaced, _)) => Ok(Effect::AlreadyReplaced),
+            Err((BookingState::Revoked, _)) => Ok(Effect::AlreadyRevoked),
+            Err((_, Some(_))) => Err(Reason::UnknownBooking),
+            Err((_, None)) => {
+                if !self.book.records.find(&name, Ordinal::MAX).preempted {
+                    self.note(name, Role::Preempted);
+                }
+                Ok(Effect::Preempted)
+            }
+        }
+    }
+
+    /// Ends the holds whose time has come, earliest first.
+    pub fn expire(&mut self) {
+        let mut pools = 0;
+        while pools < EXPIRY_POOLS_MAX
+            && let Some(ordinal) = self.book.first_overdue()
+            && let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX)
+        {
+            pools += hold.holds().len() + self.partner(&hold).map_or(0, |partner| partner.holds().len());
+            self.end(&hold, BookingState::Expired);
+        }
+    }
+}

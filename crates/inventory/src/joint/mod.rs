@@ -1,0 +1,66 @@
+//! What only joint blocks do, and a merge may void: booking, confirming, ending and pruning bookings.
+
+pub mod booking;
+pub mod caps;
+pub mod lapses;
+pub mod lifecycle;
+pub mod options;
+pub mod policies;
+pub mod quotas;
+pub mod revoking;
+pub mod search;
+pub mod snug;
+pub mod sweep;
+pub mod taking;
+
+use chimera_ops::codec::Var;
+use chimera_ops::{Author, Reason};
+use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
+
+use crate::pools::Pools;
+use crate::state::book::Book;
+use crate::state::side::Side;
+use crate::state::track::Track;
+
+/// Why a booking is refused, and the leg at fault.
+pub type Refusal = (Reason, Option<u8>);
+
+/// The state that a joint block gives its accounts' operations.
+pub struct Market<'a> {
+    pub book: &'a mut Book,
+    pub sides: &'a mut [Track<Side>],
+    pub ledgers: &'a [LedgerId],
+    pub height: Height,
+}
+
+/// What the partition's ledgers allow one account.
+pub struct Permissions<'a> {
+    pub author: &'a Author,
+    pub account: Var,
+    /// Why it can't book.
+    pub barred: Option<Reason>,
+    pub max_units: [Option<u32>; LEDGERS_PER_PARTITION_MAX],
+    /// See [`crate::policy::usage::Usage::room`].
+    pub basic_room: u64,
+}
+
+impl Market<'_> {
+    #[inline]
+    pub fn slot(&self, ledger: LedgerId) -> usize {
+        // The usual case has no branch to mispredict.
+        if let [first, _] = *self.ledgers {
+            return usize::from(first < ledger);
+        }
+        self.ledgers.iter().take_while(|&&other| other < ledger).count()
+    }
+
+    #[inline]
+    pub fn pools(&self, ledger: LedgerId) -> &Pools {
+        &self.sides[self.slot(ledger)].state.pools
+    }
+
+    #[inline]
+    pub fn pools_mut(&mut self, ledger: LedgerId) -> &mut Pools {
+        &mut self.sides[self.slot(ledger)].state.pools
+    }
+}

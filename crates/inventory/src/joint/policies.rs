@@ -1,0 +1,119 @@
+//! What a pool's closures, rules and claims allow a booking.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::Bundle;
+use chimera_ops::{Held, Reason, Units};
+use chimera_types::LedgerId;
+
+use crate::joint::Market;
+use crate::joint::options::{Offer, Refused, named, offers};
+use crate::policy::policies::Policy;
+use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::pools::work::RUNS_PER_WORK;
+use crate::records::format::Answer;
+use crate::records::live::Live;
+
+impl Market<'_> {
+    #[inline]
+    fn policy(&self, ledger: LedgerId, pool: u32) -> Option<&Policy> {
+        self.sides[self.slot(ledger)].state.summary.v2.policies.get(pool)
+    }
+
+    /// The first rule that an option breaks.
+    fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
+        let mut policies = numbers.iter().filter_map(|&pool| self.policy(choice.ledger, pool));
+        policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
+    }
+
+    /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule.
+    #[inline]
+    pub fn take_allowed(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+        let has_policy =
+            |offer: Offer| offer.numbers.iter().any(|&pool| self.policy(offer.choice.ledger, pool).is_some());
+        if self.sides.iter().all(|side| side.state.summary.v2.policies.bytes == 0)
+            || !offers(bundle, numbers).any(has_policy)
+        {
+            return self.take_legs(bundle, numbers, answer);
+        }
+        self.take_under_policies(bundle, numbers, answer)
+    }
+
+    /// Chooses the units on trial, with the closed and claimed ones taken and the barred options' pools made unknown.
+    fn take_under_policies(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+        let (before, mut allowed, mut broken) = (self.journals(), Vec::with_capacity(numbers.len()), Vec::new());
+        for offer @ Offer { choice, numbers } in offers(bundle, numbers) {
+            if let Some(rule) = self.broken_rule(bundle, offer) {
+                broken.push((rule, choice.leg));
+                allowed.extend(numbers.iter().map(|_| UNKNOWN_POOL));
+                continue;
+            }
+            allowed.extend(numbers);
+            for &pool in numbers {
+                let Some(closed) = self.policy(choice.ledger, pool).map(|policy| &policy.closed) else { continue };
+                let (hidden, looked_at) =
+                    (self.pools(choice.ledger).free(pool).intersection(closed), closed.runs().len());
+                let pools = self.pools_mut(choice.ledger);
+                pools.work += 1 + (looked_at + hidden.runs().len()) as u64;
+                pools.change(pool, Change::Take, &hidden);
+                let claimed = self.claimed_by_others(bundle, choice.ledger, pool);
+                let pools = self.pools_mut(choice.ledger);
+                pools.change(pool, Change::Take, &pools.free(pool).intersection(&claimed));
+            }
+        }
+        let fitted = self.fit_snugly(bundle, &allowed);
+        let chosen = self.take_legs(fitted.as_ref().unwrap_or(bundle), &allowed, answer);
+        self.undo_to(before);
+        chosen.map_err(|refused| match refused {
+            (Reason::UnknownPool, leg) => broken.into_iter().find(|(_, own)| *own == leg).unwrap_or(refused),
+            other => other,
+        })?;
+        answer.others.clear();
+        let all = offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers));
+        let mut taken: Vec<_> = answer.holds.iter().map(|held| (held.ledger, held.pool)).collect();
+        taken.sort_unstable();
+        answer.others.extend(all.filter(|pool| taken.binary_search(pool).is_err()));
+        for Held { leg, ledger, pool, units } in answer.holds.iter() {
+            self.pools_mut(*ledger).change(pool.0 as u32, Change::Take, units);
+            let deadline = self.policy(*ledger, pool.0 as u32).and_then(|policy| policy.rules.cancel_until_ms);
+            match (deadline, answer.trailer.cancel_until.last_mut().filter(|(last, _)| last == leg)) {
+                (Some(until_ms), Some((_, earlier))) => earlier.0 = earlier.0.min(until_ms),
+                (Some(until_ms), None) => answer.trailer.cancel_until.push((*leg, Var(until_ms))),
+                (None, _) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses to release any of these `legs` of a booking after the deadline that it was made under. A hold has none.
+    pub fn check_cancel_deadline(&self, booking: &Live, legs: u8) -> Result<(), (Reason, Option<u8>)> {
+        let is_late = |(leg, until_ms): &&(u8, Var)| {
+            (legs & !booking.released) >> leg & 1 == 1 && until_ms.0 <= self.book.summary.time_ms
+        };
+        let late = booking.answer.trailer.cancel_until.iter().find(is_late).filter(|_| booking.hold_until.0 == 0);
+        late.map_or(Ok(()), |&(leg, _)| Err((Reason::CancelUntilMs, Some(leg))))
+    }
+}
+
+impl Market<'_> {
+    /// The units of a pool that a booking leaves to those that have pulled them. One that can't pull leaves none.
+    pub fn claimed_by_others(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) -> Units {
+        let Some(advice) = bundle.advice.as_ref().filter(|advice| advice.may_pull) else { return Units::default() };
+        let side = &mut self.sides[self.slot(ledger)].state;
+        let (claimed, seen) = side.summary.v2.pulls.barred(pool, None, advice.seniority, side.pools.time_ms);
+        side.pools.work += (seen / RUNS_PER_WORK) as u64;
+        claimed
+    }
+
+    /// A booking has taken these units. Whatever their claims, they have not been pulled in vain.
+    #[inline]
+    pub fn end_claims(&mut self, holds: &[Held<Var>]) {
+        for side in self.sides.iter_mut().map(|side| &mut side.state) {
+            let pulls = &mut side.summary.v2.pulls;
+            if pulls.generations.iter().any(|generation| !generation.claims.is_empty()) {
+                for held in holds.iter().filter(|held| held.ledger == side.ledger) {
+                    held.units.iter().for_each(|unit| _ = pulls.remove((held.pool.0 as u32, unit)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Carries out operators' orders to revoke bookings, a step in each block.
+
+use chimera_ops::codec::Var;
+use chimera_ops::{BookingState, Held};
+use chimera_types::LedgerId;
+
+use crate::joint::Market;
+use crate::local::revoking::CHUNK_POOLS;
+use crate::policy::expiry::EXPIRY_POOLS_MAX;
+use crate::policy::orders::{Covered, Order, Progress};
+use crate::records::format::{Ordinal, Revocation};
+use crate::records::live::Live;
+
+impl Market<'_> {
+    /// At the end of a joint block: goes on with each side's orders.
+    pub fn carry_out_orders(&mut self) {
+        for slot in 0..self.sides.len() {
+            let orders = self.sides[slot].state.summary.v2.orders.clone();
+            let (mut progress, mut spent) = (self.book.summary.v2.revoking[slot], 0);
+            while spent < EXPIRY_POOLS_MAX
+                && let Some(order) = orders.queue.get(&progress.done)
+            {
+                let next = self.step(self.ledgers[slot], order, progress.next, &mut spent);
+                progress =
+                    next.map_or(Progress { done: progress.done + 1, next: 0 }, |next| Progress { next, ..progress });
+            }
+            self.book.summary.v2.revoking[slot] = progress;
+            let can_be_voided = self.sides.len() > 1;
+            let orders = &mut self.sides[slot].state.summary.v2.orders;
+            // A merge's child may have voided the block that is noted. Otherwise that is left to be settled first.
+            if orders.first == orders.carried_out.1 && orders.first < progress.done
+                || progress.done < orders.carried_out.1
+            {
+                orders.carried_out = (self.height, progress.done);
+            }
+            if !can_be_voided {
+                orders.settle(self.height);
+            }
+        }
+    }
+
+    /// Returns where to go on, unless the order is carried out. It is once no booking stands that it covers.
+    fn step(&mut self, ledger: LedgerId, order: &Order, start: Ordinal, spent: &mut usize) -> Option<Ordinal> {
+        let revocation = Revocation { ledger, reason: order.reason.clone() };
+        let (pools, units) = match &order.covered {
+            Covered::Units { pools, units } => (pools, units),
+            Covered::Booking { account, key } => {
+                let account = Var((*self.book.summary.accounts.get(account)?).into());
+                let booking = self.live(account, key).ok();
+                *spent += 1 + booking.map_or(0, |booking| self.revoke(&booking, &revocation));
+                return None;
+            }
+        };
+        *spent += 1 + pools.len() * units.runs().len().div_ceil(16);
+        let own = self.pools(ledger);
+        let is_booked = |&pool: &u32| own.free(pool).intersection(units) != own.present(pool).intersection(units);
+        pools.iter().find(|pool| is_booked(pool))?;
+        let covers = |holds: &[Held<Var>]| {
+            let on_pools = |held: &&Held<Var>| held.ledger == ledger && pools.contains(&(held.pool.0 as u32));
+            holds.iter().filter(on_pools).any(|held| !units.intersection(&held.units).is_empty())
+        };
+        let (mut found, mut planned) = (Vec::new(), *spent);
+        let end = self.book.records.len();
+        let next = self.book.records.visit_bookings(start..end, |ordinal, _, answer| {
+            if covers(&answer.holds) {
+                found.push(ordinal);
+                planned += answer.holds.len();
+            }
+            planned < EXPIRY_POOLS_MAX
+        });
+        *spent += CHUNK_POOLS * (next - start) as usize / crate::storage::CHUNK_ITEMS as usize;
+        for ordinal in found {
+            let booking = Live::at(&self.book.records, ordinal, Ordinal::MAX).filter(|live| covers(live.holds()));
+            *spent += 1 + booking.map_or(0, |booking| self.revoke(&booking, &revocation));
+        }
+        (next < end).then_some(next)
+    }
+
+    /// Returns how many pools the booking had.
+    fn revoke(&mut self, booking: &Live, revocation: &Revocation) -> usize {
+        self.end_because(booking, BookingState::Revoked, Some(revocation));
+        booking.holds().len()
+    }
+}

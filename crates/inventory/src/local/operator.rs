@@ -1,0 +1,246 @@
+//! What an operator does to its own side.
+
+use std::collections::BTreeSet;
+
+use chimera_ops::codec::Var;
+use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
+use chimera_ops::wire::{Body, Command, PoolDigest};
+use chimera_ops::{Author, Lot, Reason, Sent, Units};
+use chimera_types::PartitionId;
+
+use crate::channels::Item;
+use crate::local::{Local, Report, validators};
+use crate::policy::authority::{ACCOUNTS_MAX, Account};
+use crate::pools::change::{Change, PRUNED_POOL, UNKNOWN_POOL};
+use crate::records::format::{Answer, Head, Name, Ordinal, Role};
+use crate::records::receipts::{Leaves, Subject, abridged, repeated};
+use crate::records::scratch::Scratch;
+use crate::state::side::Side;
+
+/// Runs of units that enter or leave a pool in one unit of work.
+pub const EFFECTS_PER_WORK: u64 = 2;
+
+impl Local<'_> {
+    pub fn run(&mut self, author: &Author, commands: &[Command], scratch: &mut Scratch, leaves: &mut Leaves) {
+        let rules = self.side.summary.rules;
+        // Places in the journal differ among replicas, since a restored one starts at 0. Only distances may be rounded.
+        let start = self.side.pools.mark().journal;
+        let effects = |side: &Side| side.pools.mark().journal - start;
+        let work = |side: &Side| side.keys.work() + side.pools.work + effects(side) / EFFECTS_PER_WORK;
+        for Command { key, body } in commands {
+            let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
+            let before = work(self.side);
+            let is_spent = rules.meters_work() && scratch.meter.is_spent();
+            match if is_spent { Err(Reason::Busy) } else { self.answer(&subject, body, leaves.next_index()) } {
+                Ok((height, answer)) => leaves.push(&subject, height, &answer, |_, pool| self.side.pools.digest(pool)),
+                Err(reason) => leaves.put_off(&subject, self.height, reason),
+            }
+            scratch.meter.count(work(self.side) - before);
+        }
+        if rules.meters_work() {
+            self.side.keys.close_large_chunk(self.side.pools.time_ms);
+        }
+    }
+
+    /// The operation's answer and the height at which its key was first ordered, or why it is put off.
+    fn answer(&mut self, subject: &Subject, body: &Body, index: Var) -> Result<(Var, Answer), Reason> {
+        let name = Name { account: Var(0), key: subject.key.clone() };
+        let probe = self.side.keys.probe(name.account, &name.key);
+        let found = self.side.keys.find_at(probe, &name, Ordinal::MAX);
+        if let Some(first) = repeated(&self.side.keys, &found, &subject.operation) {
+            return Ok(first);
+        }
+        if self.side.unreached_by(body).is_some() {
+            return Err(Reason::Busy);
+        }
+        let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
+        let mut report = Report::default();
+        answer.verdict.reason = self.apply(body, &mut report).err();
+        if report.is_put_off {
+            return Err(Reason::Unsettled);
+        }
+        let side = &mut *self.side;
+        answer.verdict.business = Some(Box::new(report.business));
+        answer.holds.extend(report.holds);
+        answer.others.extend(side.named_pools(body).into_iter().map(|pool| (side.ledger, Var(pool.into()))));
+        if side.summary.rules.dates_outcomes() {
+            answer.trailer.remarks = report.remarks;
+            answer.date(side.pools.time_ms, side.summary.v2.pruned);
+        }
+        let role = match *body {
+            Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
+            Body::Withdraw { .. } => Role::Release(None),
+            _ => Role::Business,
+        };
+        let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
+        side.keys.append(probe, &head, Some(&answer), side.pools.time_ms);
+        Ok((head.height, answer))
+    }
+
+    fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {
+        match body {
+            Body::Stock { pools, units, to } => self.stock(pools, units, *to, report),
+            Body::Move { pools, amount, to } => self.release_listed(pools, amount, (*to, Item::Units), report),
+            Body::MoveAll { page, to } => self.move_all(*page, *to, report),
+            Body::Withdraw { pools, amount } => {
+                self.release_listed(pools, amount, (self.network.base_chain(self.side.ledger), Item::Withdrawn), report)
+            }
+            Body::Retire { pools } => self.retire(pools, report),
+            Body::AdmitAccount { account, identities } => {
+                self.edit_account(account, true, report, |account| account.identities = identities.clone())
+            }
+            Body::LimitAccount { account, max_units } => {
+                self.edit_account(account, false, report, |account| account.max_units = *max_units)
+            }
+            Body::SuspendAccount { account, suspended } => {
+                self.edit_account(account, false, report, |account| account.suspended = *suspended)
+            }
+            Body::RotateOperator { identities } => {
+                self.broadcast(Item::Operators(identities.clone()), report);
+                Ok(())
+            }
+            Body::SetValidators { changes, min_margin, require_overlap } => {
+                let next = validators::successor(&self.side.summary.set, self.next_set);
+                let next = validators::changed(next, changes, *min_margin, *require_overlap, self.network.scheme());
+                let next = next.filter(|set| validators::is_allowed(set, self.side.summary.rules));
+                report.business.epoch = Some(self.next_set.insert(next.ok_or(Reason::InvalidValidators)?).id.epoch);
+                Ok(())
+            }
+            Body::Approve(approval) => self.side.approve(approval),
+            Body::Upgrade { rules } => {
+                self.broadcast(Item::Rules(*rules), report);
+                Ok(())
+            }
+            Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
+            Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
+            Body::CreateWithRules { pools, rules } => {
+                pools.iter().for_each(|name| _ = self.side.pool_for(name));
+                self.set_rules(&Vec::from_iter(pools.iter().map(|name| PoolDigest::of(name))), *rules, report)
+            }
+            Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
+            Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
+            // No valid batch of an operator has these.
+            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
+                Err(Reason::UnknownAccount)
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, to: PartitionId, item: Item, report: &mut Report) {
+        if to == self.partition {
+            return self.side.receive(item);
+        }
+        let count = match item {
+            Item::Units(lot) if let Some(pool) = self.side.pools.find(&PoolDigest::of(&lot.pool)) => {
+                self.side.send_units(to, pool, lot)
+            }
+            item => self.side.send(to, &item),
+        };
+        let sent = &mut report.business.sent;
+        sent.retain(|sent| sent.to != to);
+        sent.push(Sent { to, count });
+    }
+
+    /// Delivers an item to every partition of the ledger.
+    pub fn broadcast(&mut self, item: Item, report: &mut Report) {
+        self.side.peers().into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
+    }
+
+    /// Delivers an item to every partition that may know of the pool.
+    pub fn announce(&mut self, pool: u32, item: Item, report: &mut Report) {
+        if self.side.is_private(pool) { self.side.receive(item) } else { self.broadcast(item, report) }
+    }
+
+    fn retire(&mut self, digests: &[PoolDigest], report: &mut Report) -> Result<(), Reason> {
+        let (mut pools, prunes) = (Vec::new(), self.side.summary.rules.prunes_pools());
+        for digest in digests {
+            match self.side.pools.find(digest) {
+                Some(pool) => pools.push(pool),
+                None if self.side.look_for_tombstone(digest) => {}
+                None => return Err(Reason::UnknownPool),
+            }
+        }
+        pools.into_iter().for_each(|pool| self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report));
+        if prunes && !report.business.sent.is_empty() {
+            let fence = self.side.summary.v2.fences.next();
+            self.broadcast(fence, report);
+        }
+        Ok(())
+    }
+
+    fn edit_account(
+        &mut self,
+        name: &str,
+        may_create: bool,
+        report: &mut Report,
+        edit: impl FnOnce(&mut Account),
+    ) -> Result<(), Reason> {
+        let accounts = &self.side.summary.authority.accounts;
+        let mut account = match accounts.get(name) {
+            Some(account) => account.clone(),
+            None if !may_create => return Err(Reason::UnknownAccount),
+            None if accounts.len() >= ACCOUNTS_MAX => return Err(Reason::TooManyAccounts),
+            None => Account::default(),
+        };
+        edit(&mut account);
+        if !accounts.contains_key(name) && self.side.summary.rules.discloses_on_need() {
+            self.side.seal_from_now_on(name, &account);
+        }
+        let item = self.side.account_item(name, &account);
+        self.side.peers().into_iter().for_each(|to| self.deliver(to, item.clone(), report));
+        self.side.receive(Item::Account(name.into(), account));
+        Ok(())
+    }
+
+    fn stock(&mut self, names: &[String], units: &Units, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
+        let mut seen = BTreeSet::new();
+        for name in names {
+            let (side, digest) = (&mut *self.side, PoolDigest::of(name));
+            let pool = side.pools.find(&digest);
+            let is_pruned = pool.is_none() && side.look_for_tombstone(&digest);
+            if is_pruned || pool.is_some_and(|pool| side.pools.get(pool).is_retired()) {
+                return Err(Reason::Retired);
+            }
+            let issued = pool.and_then(|pool| side.pools.issued(pool));
+            if !seen.insert(name) || issued.is_some_and(|issued| issued.intersects(units)) {
+                return Err(Reason::AlreadyStocked);
+            }
+        }
+        for name in names {
+            let is_new = self.side.pools.find(&PoolDigest::of(name)).is_none();
+            let pool = self.side.pools.find_or_create(name);
+            if is_new && self.side.summary.rules.discloses_on_need() {
+                self.side.summary.v2.private_pools.set(pool, to == self.partition);
+            }
+            self.side.pools.change(pool, Change::Issue, units);
+            self.deliver(to, Item::Units(Lot { pool: name.clone(), units: units.clone() }), report);
+        }
+        Ok(())
+    }
+}
+
+impl Side {
+    /// The pools until whose retirement the operation's key is kept.
+    pub fn named_pools(&self, body: &Body) -> Vec<u32> {
+        let lacking = |digest: &PoolDigest| if self.has_tombstone(digest) { PRUNED_POOL } else { UNKNOWN_POOL };
+        let number = |digest: &PoolDigest| self.pools.find(digest).unwrap_or_else(|| lacking(digest));
+        match body {
+            Body::Stock { pools: names, .. } | Body::CreateWithRules { pools: names, .. } => {
+                names.iter().map(|name| number(&PoolDigest::of(name))).collect()
+            }
+            Body::Move { pools: digests, .. }
+            | Body::Withdraw { pools: digests, .. }
+            | Body::Close { pools: digests, .. }
+            | Body::SetRules { pools: digests, .. }
+            | Body::RevokePools { pools: digests, .. }
+            | Body::Retire { pools: digests } => digests.iter().map(number).collect(),
+            Body::MoveAll { page, .. } => {
+                let page = self.page(*page);
+                let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
+                let first = page.start;
+                page.filter(|&pool| pool == first || !self.pools.is_pruned(pool)).chain(yet_to_come).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The source's part of a pull.
+
+use std::collections::BTreeMap;
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Command};
+use chimera_ops::{Ask, Author, Held, Need, Pull, Reason, Seniority, Units};
+use chimera_types::Hash;
+
+use crate::channels::Item;
+use crate::local::{Local, Report};
+use crate::policy::claims::{PULL_LIFE_MS, Puller, puller};
+use crate::pools::change::Change;
+use crate::pools::work::{RUNS_PER_WORK, lookup_work};
+use crate::records::format::Answer;
+use crate::records::receipts::{Leaves, Subject};
+use crate::records::scratch::Scratch;
+use crate::state::book::BookSummary;
+use crate::state::side::Side;
+
+impl Local<'_> {
+    /// Runs an account's batch of pulls. One that brings nothing is put off, and its gateway decides what to do next.
+    /// `book` is that of the side's last joint block.
+    pub fn serve(
+        &mut self,
+        (author, commands): (&Author, &[Command]),
+        book: &BookSummary,
+        scratch: &mut Scratch,
+        leaves: &mut Leaves,
+    ) {
+        for Command { key, body } in commands {
+            let (Body::Pull(pull), Author::Account(account)) = (body, author) else { continue };
+            let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
+            let (before, mut report) = (self.side.pools.work, Report::default());
+            let served = match scratch.meter.is_spent() {
+                true => Err(Reason::Busy),
+                false => self.pull((&subject, account, pull), book, &mut report),
+            };
+            match served {
+                Ok(()) => {
+                    let (index, holds) = (leaves.next_index(), report.holds.into_iter().collect());
+                    let answer = Answer { index, holds, time_ms: Var(self.side.pools.time_ms), ..Answer::default() };
+                    leaves.push(&subject, Var(self.height), &answer, |_, pool| self.side.pools.digest(pool));
+                }
+                Err(reason) => leaves.put_off(&subject, self.height, reason),
+            }
+            scratch.meter.count(self.side.pools.work - before);
+        }
+    }
+
+    fn pull(
+        &mut self,
+        (subject, account, pull): (&Subject, &str, &Pull),
+        book: &BookSummary,
+        report: &mut Report,
+    ) -> Result<(), Reason> {
+        let (now_ms, summary) = (self.side.pools.time_ms, &mut self.side.summary);
+        let (key, puller) = (Hash::of("chimera/2/pull", &(subject.author, subject.key)), puller(subject.author));
+        let most = match &pull.ask {
+            Ask::Units(needs) => needs.iter().map(|need| need.pools.len() * usize::from(need.count)).sum(),
+            Ask::Quota(pools) => pools.len(),
+        } as u64;
+        summary.v2.pulls.age(now_ms);
+        let first_hop = if matches!(pull.ask, Ask::Units(_)) { pull.to } else { self.network.base_chain(pull.ledger) };
+        let is_suspended = summary.authority.accounts.get(account).is_none_or(|account| account.suspended);
+        let refusals = [
+            (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
+            (summary.v2.pulls.has_served(&key), Reason::KeyReused),
+            (is_suspended, Reason::AccountSuspended),
+            (!summary.v2.pulls.can_afford(puller, most), Reason::AccountLimit),
+            (first_hop != self.partition && !summary.reaches(first_hop), Reason::Busy),
+            // What the ledger sends there now might not arrive for long, and an operator's moves need the room.
+            (summary.channels.get(&first_hop).is_some_and(|channel| channel.is_slow()), Reason::Busy),
+        ];
+        refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))?;
+        match &pull.ask {
+            Ask::Units(needs) => self.send_units(pull, needs, puller, report)?,
+            Ask::Quota(pools) => {
+                let slot = self.network.ledgers_of(self.partition).partition_point(|&other| other < pull.ledger);
+                self.side.return_quota((account, pull.to), pools, (book, slot), self.awaited.start)?
+            }
+        }
+        self.side.summary.v2.pulls.note_served(key, puller, most);
+        Ok(())
+    }
+
+    fn send_units(&mut self, pull: &Pull, needs: &[Need], puller: Puller, report: &mut Report) -> Result<(), Reason> {
+        let (claimant, journal) = ((puller, pull.seniority), self.side.pools.mark().journal);
+        for need in needs {
+            let Some(chosen) = self.side.choose(need, claimant, self.awaited.start) else {
+                self.side.pools.undo_to(journal);
+                return Err(Reason::SoldOut);
+            };
+            for (pool, units) in chosen {
+                self.side.pools.change(pool, Change::Leave, &units);
+                report.holds.push(Held { leg: 0, ledger: pull.ledger, pool: Var(pool.into()), units });
+            }
+        }
+        for held in &report.holds {
+            let (pool, lot) = (held.pool.0 as u32, self.side.lot(held));
+            self.side.send_units(pull.to, pool, lot);
+            for unit in held.units.iter() {
+                let claim = self.side.summary.v2.pulls.claim_leaving((pool, unit), claimant);
+                self.side.send(pull.to, &Item::Claim(self.side.pools.digest(pool), unit, claim));
+            }
+        }
+        self.side.summary.v2.pulls.urgent_sends += 1;
+        Ok(())
+    }
+}
+
+impl Side {
+    /// What meets a need, by pool. The blocks that aren't settled start at `unsettled` in the journal.
+    fn choose(&mut self, need: &Need, claimant: (Puller, Seniority), unsettled: u64) -> Option<BTreeMap<u32, Units>> {
+        let mut offered = Vec::new();
+        for digest in &need.pools {
+            let pool = self.pools.find(digest);
+            offered.push(pool.map(|pool| (pool, self.pullable(pool, claimant, unsettled))).unwrap_or_default());
+        }
+        let (mut chosen, mut taken) = (BTreeMap::<u32, Units>::new(), Units::default());
+        for candidates in &need.candidates {
+            let open = candidates.units.without(&taken);
+            let units = candidates.lacking().fold(open, |units, at| offered[at].1.intersection(&units));
+            for run in units.lowest(usize::from(need.count) - taken.len()).runs() {
+                candidates.lacking().for_each(|at| chosen.entry(offered[at].0).or_default().insert(*run));
+                taken.insert(*run);
+            }
+        }
+        (taken.len() == usize::from(need.count)).then_some(chosen)
+    }
+
+    fn pullable(&mut self, pool: u32, claimant: (Puller, Seniority), unsettled: u64) -> Units {
+        let Some(free) = self.shared_units(pool) else { return Units::default() };
+        let (releases, effects) = self.pools.releases(pool, unsettled);
+        let (barred, claims) =
+            self.summary.v2.pulls.barred(pool, Some(claimant.0), Some(claimant.1), self.pools.time_ms);
+        let runs = free.runs().len();
+        self.pools.work += lookup_work(runs) + ((runs + effects + claims) / RUNS_PER_WORK) as u64;
+        free.without(&releases.into_iter().map(|(_, run)| run).collect()).without(&barred)
+    }
+}

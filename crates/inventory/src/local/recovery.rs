@@ -1,0 +1,153 @@
+//! The entry that begins a new epoch after a ledger has lost disks, and brings one of its sides in line with the others.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Lot, Units};
+use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode};
+
+use crate::channels::Item;
+use crate::channels::introduction::Introduction;
+use crate::pools::change::Change;
+use crate::state::side::Side;
+
+pub const RECOVERY_TAG: u8 = 4;
+
+/// What one side must change. [`reconcile`] works it out from all of the ledger's sides.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Repair {
+    /// The channels whose outbox is dropped, with the number of the next transfer to send.
+    pub sent: Vec<(PartitionId, u64)>,
+    /// The same for their other ends.
+    pub received: Vec<(PartitionId, u64)>,
+    /// Free units that are elsewhere too, or that the base chain doesn't know.
+    pub strike: Vec<Lot>,
+    /// Every other free unit is withdrawn, since a lost block may have sold it.
+    pub withdraw_all: bool,
+    /// On the base chain: units that exist though it doesn't know them, and the other way round.
+    pub issue: Vec<Lot>,
+    pub revoke: Vec<Lot>,
+    pub retire: Vec<String>,
+    /// Pools with a unit that two partitions have booked. They take no more bookings.
+    pub withhold: Vec<String>,
+    /// The partitions to which the side has no open channel, since it or they were added too recently.
+    pub open: Vec<Introduction>,
+    /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
+    pub approved: Option<(PartitionId, Hash)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub ledger: LedgerId,
+    /// The only block that this may follow.
+    pub parent: Hash,
+    /// A digest of the whole plan.
+    pub plan: Hash,
+    pub repair: Repair,
+    /// The same validators again, or in a partition that has missed a change of them, the base chain's next set.
+    pub next_set: Arc<ValidatorSet>,
+}
+
+/// A recovery with its operator's signature. It takes a quorum's decision of its block to have any effect.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Approved {
+    pub recovery: Recovery,
+    pub operator: Identity,
+    pub signature: Signature,
+}
+
+impl Recovery {
+    /// What the operator signs.
+    pub fn digest(&self, network: &Network) -> Hash {
+        Hash::of("chimera/1/recovery", &(network.id(), self))
+    }
+}
+
+impl Approved {
+    pub fn entry(&self) -> Entry {
+        Entry::Application(encode(&(RECOVERY_TAG, self)).into())
+    }
+}
+
+impl Side {
+    pub fn accepts(&self, network: &Network, Approved { recovery, operator, signature }: &Approved) -> bool {
+        let operators = &self.summary.authority.operators;
+        (operators.contains(operator) || (operators.is_empty() && self.partition != self.base))
+            && network.scheme().signed(operator, &recovery.digest(network), signature)
+    }
+
+    /// The free units that no unsettled block has freed, and so may leave.
+    pub fn removable(&self, pool: u32) -> Units {
+        let start = self.summary.unsettled_above(0).unwrap_or(u64::MAX);
+        let unsettled: Units = self.pools.releases(pool, start).0.into_iter().map(|(_, run)| run).collect();
+        self.pools.free(pool).to_units().without(&unsettled)
+    }
+
+    pub(crate) fn recover(&mut self, network: &Network, draft: &Draft, approved: &Approved) -> Result<(), String> {
+        let recovery = &approved.recovery;
+        if !(matches!(draft.links[..], [link] if link.parent == recovery.parent) && self.accepts(network, approved)) {
+            return Err("the recovery is not for this block, or not signed by the ledger's operator".into());
+        }
+        if recovery.next_set.id != self.summary.set.id.next() {
+            return Err("the recovery's set is not the next one".into());
+        }
+        recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
+        let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
+        repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        self.renumber_channels(repair);
+        for Lot { pool, units } in &repair.strike {
+            if let Some(pool) = self.pools.find(&PoolDigest::of(pool)) {
+                self.pools.change(pool, Change::Leave, &self.removable(pool).intersection(units));
+            }
+        }
+        for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
+            let Some(pool) = self.pool_for(pool) else { continue };
+            let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
+            self.pools.change(pool, Change::Issue, &units.without(&known));
+        }
+        repair.revoke.iter().for_each(|lot| self.receive(Item::Withdrawn(lot.clone())));
+        repair.retire.iter().for_each(|name| self.receive(Item::Retire(name.clone())));
+        for name in &repair.withhold {
+            let Some(pool) = self.pool_for(name) else { continue };
+            Arc::make_mut(&mut self.summary.v2.withheld).insert(pool);
+        }
+        if repair.withdraw_all {
+            self.withdraw_all((draft.partition != base).then_some(base));
+        }
+        if draft.partition == base {
+            self.summary.v2.approved = repair.approved.or(self.summary.v2.approved);
+            // The transfers that told the other partitions may have been dropped, and so may those in which a pool first left.
+            self.summary.v2.private_pools = Default::default();
+            self.restart_caps();
+            self.tell_policy(&self.peers());
+        }
+        Ok(())
+    }
+
+    fn renumber_channels(&mut self, repair: &Repair) {
+        for (peer, channel) in &mut self.summary.channels {
+            if let Some(&(_, next)) = repair.sent.iter().find(|(to, _)| to == peer) {
+                // Half of the numbers are left, so that none can overflow.
+                (channel.head.sent, channel.outbox) = (next.min(u64::MAX / 2).max(channel.head.sent), Arc::default());
+            }
+            if let Some(&(_, next)) = repair.received.iter().find(|(from, _)| from == peer) {
+                channel.head.received = next.min(u64::MAX / 2).max(channel.head.received);
+            }
+        }
+    }
+
+    fn withdraw_all(&mut self, base: Option<PartitionId>) {
+        for pool in 0..self.pools.mark().count {
+            let units = self.removable(pool);
+            if !units.is_empty() && !self.pools.get(pool).is_retired() {
+                self.pools.change(pool, Change::Leave, &units);
+                let item = Item::Withdrawn(Lot { pool: self.pools.name_text(pool), units });
+                match base {
+                    Some(base) => drop(self.send(base, &item)),
+                    None => self.receive(item),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Takes an operator's order to revoke bookings, which joint blocks then carry out.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Key, PoolDigest};
+use chimera_ops::{Reason, Units};
+
+use crate::channels::Item;
+use crate::local::{Local, Report};
+use crate::policy::expiry::EXPIRY_POOLS_MAX;
+use crate::policy::orders::{Covered, Order};
+use crate::records::format::{Name, Ordinal};
+use crate::records::live::{Live, why_not_live};
+
+/// What looking at one chunk of records costs, in the pools that a block may release.
+pub const CHUNK_POOLS: usize = EXPIRY_POOLS_MAX / 2;
+
+impl Local<'_> {
+    pub fn revoke_pools(
+        &mut self,
+        pools: &[PoolDigest],
+        units: &Units,
+        reason: &str,
+        report: &mut Report,
+    ) -> Result<(), Reason> {
+        let numbers = self.known_pools(pools)?.into_iter();
+        let known: Vec<_> =
+            numbers.zip(pools).filter(|(pool, _)| !self.side.is_private(*pool)).map(|(_, digest)| *digest).collect();
+        for to in self.side.peers().into_iter().filter(|_| !known.is_empty()) {
+            self.deliver(to, Item::Revoke(known.clone(), units.clone(), reason.into()), report);
+        }
+        self.side.order_revocation(pools, units.clone(), reason.into());
+        Ok(())
+    }
+
+    /// It is put off in a solo block, and when a refusal would rest on a block that may yet be voided.
+    pub fn revoke_booking(
+        &mut self,
+        account: &str,
+        key: &Key,
+        reason: &str,
+        report: &mut Report,
+    ) -> Result<(), Reason> {
+        let Some(book) = self.book else {
+            report.is_put_off = true;
+            return Err(Reason::Unsettled);
+        };
+        let number = book.summary.accounts.get(account).ok_or(Reason::UnknownBooking)?;
+        let name = Name { account: Var((*number).into()), key: key.clone() };
+        let refusal = match Live::find(&book.records, name.clone(), Ordinal::MAX) {
+            Ok(live) if live.holds().iter().any(|held| held.ledger == self.side.ledger) => {
+                let covered = Covered::Booking { account: account.into(), key: key.clone() };
+                self.side.summary.v2.orders.push(Order { covered, reason: reason.into() });
+                return Ok(());
+            }
+            Ok(_) => Reason::Cancelled,
+            Err((state, _)) => why_not_live(state),
+        };
+        let newest = book.records.find(&name, Ordinal::MAX).newest.and_then(|newest| book.records.head(newest));
+        let can_be_voided = self.network.ledgers_of(self.partition).len() > 1;
+        report.is_put_off = can_be_voided && newest.is_some_and(|head| head.height.0 > self.side.summary.settled);
+        Err(refusal)
+    }
+}

@@ -1,0 +1,33 @@
+//! Who may act on a ledger's items.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::Identity;
+
+pub const ACCOUNTS_MAX: usize = 4_096;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub identities: Vec<Identity>,
+    pub max_units: Option<u32>,
+    pub suspended: bool,
+}
+
+/// Who may act on the ledger's items. The base chain decides this, and tells the other partitions.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Authority {
+    pub operators: Vec<Identity>,
+    pub accounts: BTreeMap<String, Account>,
+}
+
+impl Authority {
+    pub fn admits(&self, account: &str, signer: &Identity) -> bool {
+        self.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
+    }
+
+    pub fn drop_weak_keys(&mut self) {
+        let lists = self.accounts.values_mut().map(|account| &mut account.identities).chain([&mut self.operators]);
+        lists.for_each(|keys| keys.retain(|key| !key.is_weak()));
+    }
+}

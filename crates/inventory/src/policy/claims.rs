@@ -1,0 +1,123 @@
+//! What a side remembers of recent pulls: their keys, each account's spending, and the claims on units that arrived.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::{Author, Seniority, Units};
+use chimera_types::Hash;
+
+use crate::storage::Tree;
+
+/// A pull counts only in a block whose time is this close to its booking's.
+pub const PULL_LIFE_MS: u64 = 30_000;
+/// Everything is remembered for one or two of these, so a key outlives its pull.
+const GENERATION_MS: u64 = 2 * PULL_LIFE_MS;
+/// The units that one account may pull from a side in a generation.
+const BUDGET_UNITS: u64 = 1 << 18;
+/// How long a unit waits for its booking, which a far gateway sends one round trip after the unit's arrival.
+const CLAIM_MS: u64 = 1_000;
+/// How often one account may pull a unit that nobody books in between.
+const PULLS_IN_VAIN_MAX: usize = 3;
+const PULLERS_MAX: usize = 8 * PULLS_IN_VAIN_MAX;
+const ITEM_BYTES: u64 = 128;
+
+/// An account, by a digest of its name.
+pub type Puller = u64;
+
+pub fn puller(author: &Author) -> Puller {
+    let digest = Hash::of("chimera/2/puller", author);
+    u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
+}
+
+/// Travels with a pulled unit, and ends when the unit is booked.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    seniority: Seniority,
+    /// Whoever has pulled the unit since it was last booked, oldest first.
+    pullers: Vec<Puller>,
+}
+
+impl Claim {
+    pub fn is_valid(&self) -> bool {
+        self.pullers.len() <= PULLERS_MAX
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    keys: Tree<Hash, ()>,
+    spent: Tree<Puller, u64>,
+    /// By pool and unit, each with the time of its arrival.
+    pub claims: Tree<(u32, u16), (Claim, u64)>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Pulls {
+    begun_ms: u64,
+    /// The newer first.
+    pub generations: [Generation; 2],
+    /// Grows whenever the side sends something that a booking waits for.
+    pub urgent_sends: u64,
+}
+
+impl Pulls {
+    /// Forgets what is old. Whoever adds something calls it first.
+    pub fn age(&mut self, now_ms: u64) {
+        let passed = now_ms.saturating_sub(self.begun_ms) / GENERATION_MS;
+        if passed > 0 {
+            let [newer, _] = std::mem::take(&mut self.generations);
+            self.generations[1] = if passed == 1 { newer } else { Generation::default() };
+            self.begun_ms += passed * GENERATION_MS;
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.generations.iter().map(|own| (own.keys.size() + own.claims.size()) as u64 * ITEM_BYTES).sum()
+    }
+
+    pub fn has_served(&self, key: &Hash) -> bool {
+        self.generations.iter().any(|generation| generation.keys.contains_key(key))
+    }
+
+    pub fn can_afford(&self, puller: Puller, units: u64) -> bool {
+        self.generations[0].spent.get(&puller).unwrap_or(&0) + units <= BUDGET_UNITS
+    }
+
+    pub fn note_served(&mut self, key: Hash, puller: Puller, units: u64) {
+        let Generation { keys, spent, .. } = &mut self.generations[0];
+        let total = spent.get(&puller).unwrap_or(&0) + units;
+        keys.insert_mut(key, ());
+        spent.insert_mut(puller, total);
+    }
+
+    /// The units of a pool that await a booking senior to this one, or that `puller` has pulled in vain too often. Also how
+    /// many claims it looked at.
+    pub fn barred(&self, pool: u32, puller: Option<Puller>, own: Option<Seniority>, now_ms: u64) -> (Units, usize) {
+        let claims = || self.generations.iter().flat_map(|own| own.claims.range((pool, 0)..=(pool, u16::MAX)));
+        let bars = |(claim, arrived_ms): &(Claim, u64)| {
+            (own.is_none_or(|own| claim.seniority < own) && now_ms < arrived_ms.saturating_add(CLAIM_MS))
+                || claim.pullers.iter().filter(|&&other| Some(other) == puller).count() >= PULLS_IN_VAIN_MAX
+        };
+        (claims().filter(|(_, claim)| bars(claim)).map(|(&(_, unit), _)| unit).collect(), claims().count())
+    }
+
+    /// The claim with which a unit leaves.
+    pub fn claim_leaving(&mut self, place: (u32, u16), (puller, seniority): (Puller, Seniority)) -> Claim {
+        let mut pullers = self.remove(place).map(|claim| claim.pullers).unwrap_or_default();
+        pullers.push(puller);
+        pullers.drain(..pullers.len().saturating_sub(PULLERS_MAX));
+        Claim { seniority, pullers }
+    }
+
+    pub fn note_arrival(&mut self, place: (u32, u16), claim: Claim, now_ms: u64) {
+        self.age(now_ms);
+        self.remove(place);
+        self.generations[0].claims.insert_mut(place, (claim, now_ms));
+    }
+
+    pub fn remove(&mut self, place: (u32, u16)) -> Option<Claim> {
+        self.generations.iter_mut().find_map(|Generation { claims, .. }| {
+            let (claim, _) = claims.get(&place)?.clone();
+            claims.remove_mut(&place);
+            Some(claim)
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! When holds run out: in a joint block, on a solo ledger, and for a reader.
+
+use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Height};
+use rpds::RedBlackTreeSetSync;
+
+use crate::records::format::Ordinal;
+
+/// How long after its deadline a hold lapses. The block's time may be ahead of one correct clock by the tolerance, and
+/// that clock ahead of a reader's by as much. By then no ledger's reader shows the hold as live.
+pub const LAPSE_WAIT_MS: u64 = 2 * CLOCK_TOLERANCE_MS + OVERDUE_GRACE_MS;
+/// Solo blocks use up a quota. So those made only for holds are this far apart, or this share of the time since
+/// the last joint block. That makes about 800 in the day that the longest hold lasts.
+pub const GAP_MS_MIN: u64 = 1_000;
+pub const GAP_DIVISOR: u64 = 100;
+/// About what a side keeps for each hold that has lapsed.
+pub const LAPSE_BYTES: u64 = 128;
+/// One block expires holds until it has released units of this many pools. The rest wait for the next.
+pub const EXPIRY_POOLS_MAX: usize = 20_000;
+/// The longest that a hold's units read as booked after its deadline. An expiry commits in well under half of it.
+pub const OVERDUE_GRACE_MS: u64 = 1_000;
+pub const STEP_MS: u64 = OVERDUE_GRACE_MS / 2;
+
+/// When a hold ends, and its ordinal.
+pub type Deadline = (u64, Ordinal);
+
+/// The holds that have lapsed on one side. A snapshot needs none of this, since its block has ended them for good.
+#[derive(Clone, Default)]
+pub struct Lapses {
+    /// Every solo block keeps a copy, so the copies share their nodes.
+    pub holds: RedBlackTreeSetSync<Ordinal>,
+    /// The height of the merge's child that ended them all. It may yet be voided, so they stay until it is settled.
+    ended_at: Option<Height>,
+    /// The last hold that was looked at, and the side's joint block and settled height at the time.
+    pub scanned: Option<((Hash, Height), Deadline)>,
+    pub due_ms: Option<u64>,
+}
+
+impl Lapses {
+    pub fn contains(&self, hold: Ordinal) -> bool {
+        self.holds.contains(&hold)
+    }
+
+    /// Those that an earlier state of the same side lacks.
+    pub fn beyond<'a>(&'a self, earlier: &'a Lapses) -> impl Iterator<Item = Ordinal> {
+        let any = self.count() != earlier.count() || earlier.ended_at.is_some();
+        self.holds.iter().take_while(move |_| any).copied().filter(|&hold| !earlier.contains(hold))
+    }
+
+    pub fn insert(&mut self, hold: Ordinal) {
+        self.holds.insert_mut(hold);
+        self.ended_at = None;
+    }
+
+    /// The merge's child at this height ends them all.
+    pub fn end_at(&mut self, height: Height) {
+        (self.ended_at, self.due_ms) = (Some(height), None);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.holds.size() as u64
+    }
+
+    /// When another solo block should come for the holds' sake.
+    pub fn due_ms(&self) -> Option<u64> {
+        self.due_ms
+    }
+
+    pub fn settle(&mut self, height: Height) {
+        if self.ended_at.is_some_and(|ended_at| ended_at <= height) {
+            *self = Lapses::default();
+        }
+    }
+}
+
+/// The holds with deadlines up to this time are overdue by a reader's clock.
+pub fn until_ms(now_ms: u64) -> u64 {
+    now_ms.saturating_sub(STEP_MS) / STEP_MS * STEP_MS
+}

@@ -1,0 +1,65 @@
+//! Tells a shared partition when no unit of a retired pool can reach it any more.
+//!
+//! Only a base chain keeps tombstones, and units can pass between two other partitions. So the base chain sends a
+//! numbered *fence* after its retirements, and each partition passes that on to the others. A channel keeps its order, so
+//! once a fence has come from every peer, nothing that was sent before they knew of those retirements is still on its way.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::PoolDigest;
+use chimera_types::PartitionId;
+
+use crate::storage::Tree;
+
+/// While a peer is silent, later retirements join the last group.
+const GROUPS_MAX: usize = 16;
+const DIGEST_BYTES: u64 = 96;
+
+/// Retirements that wait for one fence.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Group {
+    /// When the first of them came.
+    since_ms: u64,
+    /// `None` until it has come from the base chain.
+    pub fence: Option<u64>,
+    /// Those of pools that this partition doesn't have.
+    absent: Tree<[u8; 16], ()>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Fences {
+    /// On a base chain, how many it has sent.
+    pub sent: u64,
+    /// The last that each peer has passed on.
+    pub heard: BTreeMap<PartitionId, u64>,
+    /// Oldest first.
+    pub groups: Vec<Group>,
+}
+
+impl Fences {
+    /// Notes a retirement in a shared partition, with the pool's digest if it is `absent` there.
+    pub fn note(&mut self, now_ms: u64, absent: Option<PoolDigest>) {
+        if self.groups.len() < GROUPS_MAX && self.groups.last().is_none_or(|last| last.fence.is_some()) {
+            self.groups.push(Group { since_ms: now_ms, ..Group::default() });
+        }
+        if let Some(last) = self.groups.last_mut() {
+            last.fence = None;
+            absent.into_iter().for_each(|digest| last.absent.insert_mut(digest.0, ()));
+        }
+    }
+
+    /// Whether a pool that the partition doesn't have was retired, and may yet get units.
+    pub fn awaits(&self, digest: &PoolDigest) -> bool {
+        self.groups.iter().any(|group| group.absent.contains_key(&digest.0))
+    }
+
+    /// No unit can arrive of a pool that was retired before this time.
+    pub fn passed_ms(&self) -> u64 {
+        self.groups.iter().map(|group| group.since_ms).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.groups.iter().map(|group| group.absent.size() as u64 * DIGEST_BYTES).sum()
+    }
+}

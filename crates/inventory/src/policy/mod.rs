@@ -1,0 +1,17 @@
+//! What a side and the book remember besides pools and records: who may act, and under which rules and limits.
+//!
+//! These are values that every block copies. What changes them is in `state`, `local` and `joint`.
+
+pub mod authority;
+pub mod claims;
+pub mod departures;
+pub mod expiry;
+pub mod fences;
+pub mod orders;
+pub mod owners;
+pub mod policies;
+pub mod quotas;
+pub mod recount;
+pub mod retention;
+pub mod sealed;
+pub mod usage;

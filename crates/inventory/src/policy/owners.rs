@@ -1,0 +1,44 @@
+//! Which account has booked each unit of a capped pool. It is a part of the book, and so is voided with the bookings.
+//!
+//! Bookings have no index by pool. So when a pool that has bookings gets a cap, a pass goes over the records, one chunk in
+//! a block, and finds out whose they are.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
+use chimera_types::LEDGERS_PER_PARTITION_MAX;
+
+use crate::policy::quotas::{Cap, Round};
+use crate::records::format::Ordinal;
+use crate::storage::Tree;
+
+/// Each block looks at this many pools, to forget those whose cap is gone.
+pub const TIDIED_PER_BLOCK: usize = 16;
+
+/// A side's position in the partition, and a pool.
+type Place = (usize, u32);
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Pass {
+    /// The owners are known for the caps up to this round.
+    pub done: Round,
+    /// They will be up to this one, once the records from `next` on have been read.
+    pub begun: Round,
+    pub next: Ordinal,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Owners {
+    /// By account, the units that it was the last to book in this round. Some may have come free since.
+    pub pools: Tree<Place, (Round, Vec<(u32, Units)>)>,
+    pub passes: [Pass; LEDGERS_PER_PARTITION_MAX],
+    pub next_to_tidy: Place,
+}
+
+impl Owners {
+    /// Nothing while the owners of some units are unknown.
+    pub fn units_of(&self, place: Place, cap: &Cap, account: Option<u32>) -> Option<Units> {
+        let all = self.pools.get(&place).filter(|(round, _)| *round == cap.round).map_or(&[][..], |(_, all)| all);
+        let own = all.iter().find(|(owner, _)| Some(*owner) == account).map(|(_, units)| units.clone());
+        (!cap.has_older_bookings || self.passes[place.0].done >= cap.round).then(|| own.unwrap_or_default())
+    }
+}

@@ -1,0 +1,140 @@
+//! What an operator has laid down for single pools: which units are closed, and the rules of sale.
+//!
+//! A closed unit stays among the pool's free ones, so moves, cancellations and merges need not know of closures. Only
+//! bookings and reads look here, and they don't while no pool has a policy.
+
+use std::sync::Arc;
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::limits::CLOSED_RANGES;
+use chimera_ops::wire::{Bundle, Choice};
+use chimera_ops::{PoolRules, Reason, Units};
+use rpds::HashTrieMapSync;
+
+/// About what a pool's policy takes besides its runs, and what changing one copies.
+const POLICY_BYTES: u64 = 192;
+const CHANGE_BYTES: u64 = 1_024;
+
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Policy {
+    /// Whether or not they are in this partition.
+    pub closed: Units,
+    pub rules: PoolRules,
+}
+
+/// One side's policies, by pool. Every block keeps a copy, so the copies share their nodes.
+#[derive(Clone, Default)]
+pub struct Policies {
+    by_pool: HashTrieMapSync<u32, Policy>,
+    pub bytes: u64,
+    /// How many have a cap for each account.
+    caps: usize,
+    /// The pools whose policies this block has set.
+    changed: Arc<Vec<u32>>,
+}
+
+impl Policy {
+    fn bytes(&self) -> u64 {
+        POLICY_BYTES + size_of_val(self.closed.runs()) as u64
+    }
+
+    /// The first of its rules that an option breaks, at this time.
+    pub fn broken_rule(&self, bundle: &Bundle, choice: &Choice, now_ms: u64) -> Option<Reason> {
+        let verdicts = [
+            (self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms), Reason::SellUntilMs),
+            (self.rules.min_pools.is_some_and(|least| choice.pools < least), Reason::MinPools),
+            (self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
+        ];
+        verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))
+    }
+
+    fn caps(&self) -> usize {
+        self.rules.max_per_account.is_some().into()
+    }
+
+    /// The closed units after a close or a reopen, unless they would be too scattered.
+    pub fn closed_after(&self, units: &Units, closes: bool) -> Option<Units> {
+        let every = Units::every();
+        let closed = if closes {
+            every.without(&every.without(&self.closed).without(units))
+        } else {
+            self.closed.without(units)
+        };
+        CLOSED_RANGES.allows(closed.runs().len()).then_some(closed)
+    }
+}
+
+impl Policies {
+    #[inline]
+    pub fn get(&self, pool: u32) -> Option<&Policy> {
+        if self.by_pool.is_empty() { None } else { self.by_pool.get(&pool) }
+    }
+
+    pub fn in_order(&self) -> Vec<(&u32, &Policy)> {
+        let mut all: Vec<_> = self.by_pool.iter().collect();
+        all.sort_unstable_by_key(|(pool, _)| **pool);
+        all
+    }
+
+    pub fn get_or_default(&self, pool: u32) -> Policy {
+        self.get(pool).cloned().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, pool: u32, policy: Policy) {
+        if self.get(pool).map_or(policy == Policy::default(), |old| *old == policy) {
+            return;
+        }
+        self.bytes -= self.get(pool).map_or(0, Policy::bytes);
+        self.caps = self.caps + policy.caps() - self.get(pool).map_or(0, Policy::caps);
+        Arc::make_mut(&mut self.changed).push(pool);
+        if policy == Policy::default() {
+            self.by_pool.remove_mut(&pool);
+        } else {
+            self.bytes += policy.bytes();
+            self.by_pool.insert_mut(pool, policy);
+        }
+    }
+
+    /// What this block has set, in order of pool.
+    pub fn changes(&self) -> Vec<(u32, Policy)> {
+        let pools = std::collections::BTreeSet::from_iter(self.changed.iter().copied());
+        pools.into_iter().map(|pool| (pool, self.get_or_default(pool))).collect()
+    }
+
+    pub fn begin_block(&mut self) {
+        if !self.changed.is_empty() {
+            self.changed = Arc::default();
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn has_caps(&self) -> bool {
+        self.caps > 0
+    }
+
+    /// What this block's copy doesn't share with its parent's.
+    pub fn copied_bytes(&self) -> u64 {
+        self.changed.len() as u64 * CHANGE_BYTES
+    }
+}
+
+/// As a list, in order of pool.
+impl BorshSerialize for Policies {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.in_order().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Policies {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Policies> {
+        let mut policies = Policies::default();
+        Vec::deserialize_reader(reader)?.into_iter().for_each(|(pool, policy)| policies.set(pool, policy));
+        policies.begin_block();
+        Ok(policies)
+    }
+}

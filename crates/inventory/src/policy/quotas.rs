@@ -1,0 +1,127 @@
+//! `max_per_account` across partitions. See journal/caps-across-partitions.md.
+//!
+//! A partition books an account's units of a capped pool out of a *quota*. The base chain keeps the *remainder*: the cap,
+//! less what it has charged to all partitions. A partition's charge is never less than its quota and the account's units
+//! there together, so no two partitions can both use the last of a cap. Quotas, charges and remainders are the ledger's own
+//! business and are never voided. Units that come free return to the remainder when the account's gateway asks for more.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::limits::KEY;
+use chimera_types::PartitionId;
+
+use crate::storage::Tree;
+
+const ITEM_BYTES: u64 = 192;
+/// For this long, what was sent may be on its way, where no partition can give it up.
+pub const TRANSIT_MS: u64 = 1_000;
+
+/// Numbers the changes of caps. It is a time, so that it goes on growing after a recovery.
+pub type Round = u64;
+
+/// What partitions and their base chain tell each other of one pool.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum News {
+    /// The cap has changed, and every quota is void.
+    Begin,
+    /// This many units may be booked in that partition. Whose they are isn't known yet, so every account is charged.
+    Report(PartitionId, u32),
+    /// Every account's first quota.
+    Open(u32),
+    /// An account is charged this much less, and wants its remainder in that partition.
+    Return(String, u32, PartitionId),
+    Grant(String, u32),
+}
+
+impl News {
+    pub fn is_valid(&self) -> bool {
+        !matches!(self, News::Return(account, ..) | News::Grant(account, _) if !KEY.allows(account.len()))
+    }
+
+    pub fn is_for_base(&self) -> bool {
+        matches!(self, News::Report(..) | News::Return(..))
+    }
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    pub quota: u32,
+    pub charged: u32,
+    /// When this partition last sent some of the account's cap elsewhere.
+    pub sent_ms: u64,
+}
+
+impl Share {
+    pub fn grown(self, by: u32) -> Share {
+        Share { quota: self.quota.saturating_add(by), charged: self.charged.saturating_add(by), ..self }
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Cap {
+    /// News of another round is ignored.
+    pub round: Round,
+    /// Some units were booked here when the round began.
+    pub has_older_bookings: bool,
+    pub is_open: bool,
+    /// That of each account which has none of its own.
+    pub first: Share,
+    pub shares: Tree<String, Share>,
+    /// On the base chain: the partitions that have yet to report, and the remainders in the same form as the shares.
+    pub awaited: BTreeSet<PartitionId>,
+    pub first_remainder: i64,
+    pub remainders: Tree<String, i64>,
+}
+
+impl Cap {
+    pub fn share(&self, account: &str) -> Share {
+        self.shares.get(account).copied().unwrap_or(self.first)
+    }
+
+    pub fn remainder(&self, account: &str) -> i64 {
+        self.remainders.get(account).copied().unwrap_or(self.first_remainder)
+    }
+
+    fn items(&self) -> u64 {
+        1 + (self.shares.size() + self.remainders.size()) as u64
+    }
+}
+
+/// One side's capped pools.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Quotas {
+    pub caps: Tree<u32, Cap>,
+    pub newest_round: Round,
+    /// The newest round that began with older bookings.
+    pub round_to_scan: Round,
+    /// How many caps, shares and remainders there are.
+    items: u64,
+}
+
+impl Quotas {
+    pub fn bytes(&self) -> u64 {
+        self.items * ITEM_BYTES
+    }
+
+    pub fn round(&self, pool: u32) -> Option<Round> {
+        self.caps.get(&pool).map(|cap| cap.round)
+    }
+
+    pub fn lift(&mut self, pool: u32) {
+        self.items -= self.caps.get(&pool).map_or(0, Cap::items);
+        self.caps.remove_mut(&pool);
+    }
+
+    pub fn set(&mut self, pool: u32, cap: Cap) {
+        self.items = self.items + cap.items() - self.caps.get(&pool).map_or(0, Cap::items);
+        self.caps.insert_mut(pool, cap);
+    }
+
+    pub fn set_share(&mut self, pool: u32, account: &str, share: Share) {
+        if let Some(mut cap) = self.caps.get(&pool).cloned() {
+            cap.shares.insert_mut(account.into(), share);
+            self.set(pool, cap);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a base chain has kept from the ledger's shared partitions, and what they hold of it sealed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_types::Hash;
+
+use crate::storage::Tree;
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Sealed {
+    /// See [`id_of`].
+    pub id: Hash,
+    pub tags: Vec<Hash>,
+    pub nonce: Hash,
+    pub ciphertext: Bytes,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Seals {
+    /// On a base chain, by account. Those of the genesis have none, and nor do those that older rules made known.
+    pub keys: Tree<String, Hash>,
+    /// Elsewhere, by id: the latest of each account that is still unknown, and the keys of the others.
+    pub closed: Tree<Hash, Sealed>,
+    pub revealed: Tree<Hash, Hash>,
+}
+
+/// A bitmap by pool number. Only a base chain has any.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct PrivatePools(Tree<u32, u128>);
+
+impl PrivatePools {
+    pub fn contains(&self, pool: u32) -> bool {
+        self.word(pool) >> (pool % u128::BITS) & 1 == 1
+    }
+
+    pub fn set(&mut self, pool: u32, is_private: bool) {
+        if self.contains(pool) != is_private {
+            match self.word(pool) ^ 1 << (pool % u128::BITS) {
+                0 => drop(self.0.remove_mut(&(pool / u128::BITS))),
+                word => self.0.insert_mut(pool / u128::BITS, word),
+            }
+        }
+    }
+
+    fn word(&self, pool: u32) -> u128 {
+        self.0.get(&(pool / u128::BITS)).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,62 @@
+//! Counts the work that depends on the state, and not on an operation's size. See journal/work.md.
+
+use chimera_ops::Author;
+use chimera_types::BLOCK_WORK_MAX;
+
+use crate::pools::unit_set::LISTED_RUNS_MAX;
+
+/// Runs of units that are copied or compared in one unit of work.
+pub const RUNS_PER_WORK: usize = 8;
+/// A pass over a whole bitmap.
+const BITMAP_WORK: usize = 4;
+
+/// The work of finding a few free units in a pool, beyond the usual.
+#[inline]
+pub fn lookup_work(fragments: usize) -> u64 {
+    (fragments.min(LISTED_RUNS_MAX) * BITMAP_WORK / LISTED_RUNS_MAX) as u64
+}
+
+/// Counts one block's work beyond what its operations' sizes paid for.
+#[derive(Default)]
+pub struct Meter {
+    extra: u64,
+    /// The last is that of the batch being executed.
+    shares: Vec<Share>,
+}
+
+struct Share {
+    author: Author,
+    paid: u64,
+    extra: u64,
+}
+
+impl Meter {
+    pub fn begin_block(&mut self) {
+        self.extra = 0;
+        self.shares.clear();
+    }
+
+    pub fn begin_batch(&mut self, author: &Author, paid: u64) {
+        let known = self.shares.iter().rposition(|share| share.author == *author).map(|at| self.shares.swap_remove(at));
+        let mut share = known.unwrap_or_else(|| Share { author: author.clone(), paid: 0, extra: 0 });
+        share.paid += paid;
+        self.shares.push(share);
+    }
+
+    pub fn extra(&self) -> u64 {
+        self.extra
+    }
+
+    #[inline]
+    pub fn count(&mut self, extra: u64) {
+        self.extra += extra;
+        self.shares.last_mut().into_iter().for_each(|share| share.extra += extra);
+    }
+
+    /// Whether the author's further operations must wait for another block. That takes a block beyond its budget, and
+    /// an author that has cost twice what it paid, so nobody's ordinary operations wait because of another's.
+    #[inline]
+    pub fn is_spent(&self) -> bool {
+        self.extra > BLOCK_WORK_MAX && self.shares.last().is_some_and(|share| share.extra > share.paid)
+    }
+}

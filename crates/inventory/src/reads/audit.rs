@@ -1,0 +1,292 @@
+//! Compares a ledger's sides, each at the last block that is kept, and works out what each must change.
+//!
+//! A side that has forgotten sending units still has them, so they exist twice. One that has forgotten receiving them has
+//! lost them, once their transfer was acknowledged. Afterwards every unit is in one place, or else withdrawn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use chimera_ops::{Lot, Units};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet};
+
+use crate::channels::introduction::Introduction;
+use crate::channels::{Channel, Item};
+use crate::inventory::Inventory;
+use crate::local::recovery::{Approved, Repair};
+
+/// One side's state at one block.
+pub struct Census {
+    pub set: Arc<ValidatorSet>,
+    introduction: Introduction,
+    approved: Option<(PartitionId, Hash)>,
+    channels: BTreeMap<PartitionId, Channel>,
+    pools: BTreeMap<String, Holding>,
+}
+
+#[derive(Default)]
+struct Holding {
+    removable: Units,
+    /// Booked, or awaiting a verdict.
+    bound: Units,
+    issued: Units,
+    retired: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Audit {
+    pub repairs: BTreeMap<PartitionId, Repair>,
+    /// The units that will be withdrawn, with the partition in which each was last seen.
+    pub off_sale: Vec<(PartitionId, Lot)>,
+    /// Units that two partitions have booked.
+    pub booked_twice: Vec<Lot>,
+}
+
+impl Census {
+    /// The set that each of the ledger's other partitions is known here to have reached.
+    pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
+        self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
+    }
+
+    fn open_channel(&self, peer: PartitionId) -> Option<&Channel> {
+        self.channels.get(&peer).filter(|channel| channel.is_open)
+    }
+}
+
+impl Inventory {
+    /// The block must have been executed, and not pruned. `sets` are this partition's.
+    pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
+        let slot = self.slot(ledger)?;
+        let track = &mut self.sides[slot];
+        let census = track.seek(block).then(|| {
+            let side = &track.state;
+            let holding = |pool| {
+                let (removable, retired) = (side.removable(pool), side.pools.get(pool).is_retired());
+                let bound = side.pools.present(pool).to_units().without(&removable);
+                let issued = side.pools.issued(pool).map(|issued| issued.to_units()).unwrap_or_default();
+                (side.pools.name_text(pool), Holding { removable, bound, issued, retired })
+            };
+            Census {
+                set: side.summary.set.clone(),
+                introduction: Introduction::of(sets),
+                approved: side.summary.v2.approved,
+                channels: side.summary.channels.clone(),
+                pools: side.pools.numbers().map(holding).collect(),
+            }
+        });
+        track.rest();
+        census
+    }
+}
+
+/// A pool's units that channels will still deliver.
+#[derive(Default)]
+struct Transit {
+    arriving: Vec<Units>,
+    withdrawn: Units,
+    /// Withdrawn by the operator, though the base chain will never hear of it.
+    forgotten: Units,
+}
+
+fn add(to: &mut Units, more: &Units) {
+    more.runs().iter().for_each(|&run| to.insert(run));
+}
+
+fn lot(pool: &str, units: Units) -> Option<Lot> {
+    (!units.is_empty()).then(|| Lot { pool: pool.into(), units })
+}
+
+/// `doubtful` are the partitions in which a lost block may have sold anything that is free.
+pub fn reconcile(
+    network: &Network,
+    sides: &BTreeMap<PartitionId, Census>,
+    base: PartitionId,
+    doubtful: &BTreeSet<PartitionId>,
+) -> Audit {
+    let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
+    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), ..Audit::default() };
+    let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
+    // A later approval awaits those of other ledgers.
+    let is_forgotten = |last: &(PartitionId, Hash)| {
+        sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
+    };
+    audit.repair(base).approved = last.filter(is_forgotten);
+    let mut transits = audit.join_channels(sides, doubtful);
+    let names: BTreeSet<_> =
+        sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
+    for name in names {
+        let holdings: Vec<_> = sides.iter().filter_map(|(&at, side)| Some((at, side.pools.get(&name)?))).collect();
+        audit.place_units(&name, holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
+    }
+    audit
+}
+
+impl Audit {
+    fn repair(&mut self, partition: PartitionId) -> &mut Repair {
+        self.repairs.entry(partition).or_default()
+    }
+
+    fn renumber(&mut self, from: PartitionId, to: PartitionId, next: u64) {
+        if next > 0 {
+            self.repair(from).sent.push((to, next));
+            self.repair(to).received.push((from, next));
+        }
+    }
+
+    /// Makes both ends of each channel open and agree. What can't be delivered, or may have been sold on arrival, is dropped.
+    fn join_channels(
+        &mut self,
+        sides: &BTreeMap<PartitionId, Census>,
+        doubtful: &BTreeSet<PartitionId>,
+    ) -> BTreeMap<String, Transit> {
+        let mut transits = BTreeMap::<String, Transit>::new();
+        for (&from, side) in sides {
+            for (&to, peer) in sides.iter().filter(|(to, _)| **to != from) {
+                let received = peer.open_channel(from).map_or(0, |end| end.head.received);
+                let Some(channel) = side.open_channel(to) else {
+                    self.repair(from).open.push(peer.introduction.clone());
+                    // A greeting may still be on its way, so its number isn't used again.
+                    let greetings = side.channels.get(&to).map_or(0, |closed| closed.head.sent);
+                    self.renumber(from, to, greetings.max(received));
+                    continue;
+                };
+                let sent = channel.head.sent;
+                let is_whole = (channel.acknowledged()..=sent).contains(&received);
+                let is_kept = is_whole && (received == sent || !doubtful.contains(&to));
+                if !is_kept {
+                    self.renumber(from, to, sent.max(received));
+                }
+                for transfer in channel.outbox.iter().skip(received.saturating_sub(channel.acknowledged()) as usize) {
+                    let mut rest = &transfer.bytes[..];
+                    while let Ok(item) = Item::deserialize(&mut rest) {
+                        match item {
+                            Item::Units(lot) if is_kept => {
+                                transits.entry(lot.pool).or_default().arriving.push(lot.units)
+                            }
+                            Item::Withdrawn(lot) => {
+                                let transit = transits.entry(lot.pool).or_default();
+                                add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+            }
+        }
+        transits
+    }
+
+    fn place_units(
+        &mut self,
+        name: &str,
+        mut holdings: Vec<(PartitionId, &Holding)>,
+        transit: Transit,
+        base: PartitionId,
+        doubtful: &BTreeSet<PartitionId>,
+    ) {
+        if holdings.iter().any(|(_, holding)| holding.retired) {
+            let open = holdings.iter().filter(|(_, holding)| !holding.retired).map(|&(partition, _)| partition);
+            let mut open: BTreeSet<_> = open.collect();
+            if !transit.arriving.is_empty() {
+                open.extend(self.repairs.keys().filter(|&&at| holdings.iter().all(|&(known, _)| known != at)));
+            }
+            return open.into_iter().for_each(|partition| self.repair(partition).retire.push(name.into()));
+        }
+        let issued =
+            holdings.iter().find(|(at, _)| *at == base).map(|(_, holding)| holding.issued.clone()).unwrap_or_default();
+        // A copy that can't be removed stands, and any other goes.
+        let (mut kept, mut twice) = (Units::default(), Units::default());
+        for units in holdings.iter().map(|(_, holding)| &holding.bound).chain(&transit.arriving) {
+            add(&mut twice, &kept.intersection(units));
+            add(&mut kept, units);
+        }
+        if let Some(lot) = lot(name, twice) {
+            self.repairs.values_mut().for_each(|repair| repair.withhold.push(name.into()));
+            self.booked_twice.push(lot);
+        }
+        let mut listed = Units::default();
+        // Of two free copies, that in a partition which has forgotten nothing is the later.
+        holdings.sort_by_key(|(partition, _)| doubtful.contains(partition));
+        for (partition, Holding { removable, .. }) in holdings {
+            let sole = removable.without(&kept).without(&listed);
+            let (stays, unknown) = (sole.intersection(&issued).without(&transit.withdrawn), sole.without(&issued));
+            self.repair(partition).strike.extend(lot(name, removable.without(&stays)));
+            let going = if doubtful.contains(&partition) { sole } else { unknown };
+            add(&mut listed, &going);
+            add(&mut kept, &stays);
+            self.off_sale.extend(lot(name, going).map(|lot| (partition, lot)));
+        }
+        let vanished = issued.without(&kept).without(&transit.withdrawn);
+        self.off_sale.extend(lot(name, vanished.without(&transit.forgotten).without(&listed)).map(|lot| (base, lot)));
+        self.repair(base).revoke.extend(lot(name, vanished));
+        self.repair(base).issue.extend(lot(name, kept.without(&issued)));
+    }
+}
+
+impl Inventory {
+    /// The keys of the ledger's operator as of a block, which must have been executed, and not pruned.
+    pub fn operators(&self, ledger: LedgerId, block: Hash) -> Option<Vec<Identity>> {
+        Some(self.side(ledger)?.mark(&block)?.summary.authority.operators.clone())
+    }
+
+    /// Whether the ledger's operator, as of the recovery's parent, has signed it.
+    ///
+    /// An added partition knows no operator until it has heard from the base chain. It takes any key's signature, and the
+    /// validators, whose quorum must sign too, look that key up on the base chain.
+    pub fn is_approved(&mut self, approved: &Approved) -> bool {
+        let Some(track) = self.slot(approved.recovery.ledger).map(|slot| &mut self.sides[slot]) else { return false };
+        let is_approved = track.seek(approved.recovery.parent) && track.state.accepts(&self.network, approved);
+        track.rest();
+        is_approved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn units(text: &str) -> Units {
+        if text.is_empty() { Units::default() } else { text.parse().unwrap() }
+    }
+
+    fn place(issued: &str, sides: [(&str, &str); 3], transit: Transit, doubtful: &[PartitionId]) -> Audit {
+        let holding = |(free, bound)| Holding {
+            removable: units(free),
+            bound: units(bound),
+            issued: units(issued),
+            retired: false,
+        };
+        let (holdings, mut audit) = (sides.map(holding), Audit::default());
+        audit.place_units("p", (0..).zip(&holdings).collect(), transit, 0, &doubtful.iter().copied().collect());
+        audit
+    }
+
+    fn all(lots: &[Lot]) -> String {
+        lots.iter().flat_map(|lot| lot.units.runs()).copied().collect::<Units>().to_string()
+    }
+
+    fn off_sale(audit: &Audit) -> Vec<(PartitionId, String)> {
+        audit.off_sale.iter().map(|(partition, lot)| (*partition, lot.units.to_string())).collect()
+    }
+
+    #[test]
+    fn units_on_their_way_stand_and_a_free_copy_of_them_goes() {
+        let transit = Transit { arriving: vec![units("4-5")], withdrawn: units("6"), forgotten: units("7") };
+        let audit = place("0-9", [("0-1", ""), ("1-4", ""), ("", "2")], transit, &[]);
+        assert_eq!(
+            [0, 1].map(|side| all(&audit.repairs[&side].strike)),
+            [Units::default().to_string(), units("1-2,4").to_string()]
+        );
+        assert_eq!(all(&audit.repairs[&0].revoke), units("7-9").to_string());
+        assert_eq!(off_sale(&audit), [(0, units("8-9").to_string())]);
+        assert!(audit.booked_twice.is_empty());
+    }
+
+    #[test]
+    fn a_base_chain_that_forgot_its_stock_learns_of_what_is_booked_and_the_rest_goes_off_sale() {
+        let audit = place("0-1", [("0-1", ""), ("1-4", "5"), ("4", "")], Transit::default(), &[0]);
+        assert_eq!(all(&audit.repairs[&0].issue), units("5").to_string());
+        assert_eq!(all(&audit.repairs[&0].strike), units("1").to_string());
+        assert_eq!(off_sale(&audit), [(1, units("2-4").to_string()), (0, units("0").to_string())]);
+    }
+}

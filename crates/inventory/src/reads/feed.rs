@@ -1,0 +1,188 @@
+//! The feed: what happened to an account's bookings or to a ledger's items, read from the records.
+
+use std::collections::BTreeMap;
+
+use chimera_ops::codec::Var;
+use chimera_ops::{BookingState, Bookmark, Change, FeedCursor, Movement};
+use chimera_types::LedgerId;
+
+use crate::inventory::Inventory;
+use crate::reads::{PAGE_SCAN_MAX, View};
+use crate::records::Records;
+use crate::records::format::{Head, Ordinal, Pruned, Role, first_state};
+use crate::state::side::Side;
+
+/// A page ends once its records have taken this much extra work, which is a few milliseconds.
+const PAGE_WORK_MAX: u64 = 20_000;
+
+/// Whose changes a feed shows.
+#[derive(Debug, Clone, Copy)]
+pub enum Audience<'a> {
+    Account(&'a str),
+    /// Every account's, with only this ledger's holds, and its operator's moves.
+    Ledger(LedgerId),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FeedPage {
+    pub changes: Vec<Change>,
+    pub moves: Vec<Movement>,
+    /// The next page's `start`, on any replica.
+    pub next: FeedCursor,
+    pub more: bool,
+    /// If the page is among pruned records: changes up to this time may be missing.
+    pub pruned_ms: Option<u64>,
+    /// Records were pruned that the cursor's reader has not seen, and does not know to be missing. The page is empty.
+    pub is_cursor_pruned: bool,
+}
+
+impl FeedPage {
+    /// Notes the gaps that lie beyond a bookmark.
+    fn face(&mut self, bookmark: Bookmark, pruned: Pruned) {
+        if bookmark.next < pruned.end {
+            self.pruned_ms = self.pruned_ms.max(Some(pruned.time_ms));
+            self.is_cursor_pruned |= bookmark.gaps_end < pruned.end;
+        }
+    }
+}
+
+/// Advances a bookmark toward `end`, for as long as `take` has room for another record. Returns whether some are left.
+fn scan(
+    (records, end, pruned): (&Records, Ordinal, Pruned),
+    Bookmark { next, gaps_end }: &mut Bookmark,
+    mut take: impl FnMut(Ordinal, Head) -> bool,
+) -> bool {
+    if *next == Bookmark::END {
+        *next = end;
+    }
+    let work_max = records.work() + PAGE_WORK_MAX;
+    for ordinal in (*next..end).take(PAGE_SCAN_MAX) {
+        *next = ordinal + 1;
+        if records.head(ordinal).is_some_and(|head| !take(ordinal, head)) || records.work() > work_max {
+            break;
+        }
+    }
+    if *gaps_end == Bookmark::END {
+        *gaps_end = pruned.end;
+    }
+    if *gaps_end <= *next {
+        *gaps_end = 0;
+    }
+    *next < end
+}
+
+impl Inventory {
+    /// Up to `limit` committed changes from `start` on, and moves until they have that many pools. Refusals change
+    /// nothing, and are among neither.
+    pub fn feed(&self, audience: Audience, start: FeedCursor, limit: usize) -> FeedPage {
+        self.feed_in(View::Decided, audience, start, limit)
+    }
+
+    /// The same, through the last block that stands in `view`.
+    pub fn feed_in(&self, view: View, audience: Audience, start: FeedCursor, limit: usize) -> FeedPage {
+        let (committed, _) = self.last_standing(view);
+        let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
+        let accounts: BTreeMap<Var, &str> =
+            numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
+        let mut page = FeedPage { next: start, ..FeedPage::default() };
+        let side = if let Audience::Ledger(ledger) = audience { self.side(ledger) } else { None };
+        // Pruning shows in the records as soon as its block is executed, so the latest state says how far it went.
+        let book = &self.book.state;
+        page.face(start.changes, book.summary.v2.pruned);
+        side.into_iter().for_each(|side| page.face(start.moves, side.state.summary.v2.pruned));
+        if page.is_cursor_pruned {
+            return page;
+        }
+        let records = (&book.records, committed.records.end, book.summary.v2.pruned);
+        page.more = scan(records, &mut page.next.changes, |ordinal, head| {
+            let account = accounts.get(&head.name.account);
+            page.changes.extend(account.and_then(|account| self.change(ordinal, &head, account, audience)));
+            page.changes.len() < limit
+        });
+        let Some(side) = side else {
+            page.next.moves = Bookmark::default();
+            return page;
+        };
+        let (records, mut pools) = ((&side.state.keys, side.decided().keys.end, side.state.summary.v2.pruned), 0);
+        page.more |= scan(records, &mut page.next.moves, |ordinal, head| {
+            if let Some(movement) = self.movement(&side.state, ordinal, &head) {
+                pools += movement.moved.len();
+                page.moves.push(movement);
+            }
+            pools < limit
+        });
+        page
+    }
+
+    /// The time up to which accounts' records may have been pruned, if any were.
+    pub fn pruned_ms(&self) -> Option<u64> {
+        Some(self.book.state.summary.v2.pruned.time_ms).filter(|&time_ms| time_ms > 0)
+    }
+
+    fn movement(&self, side: &Side, ordinal: Ordinal, head: &Head) -> Option<Movement> {
+        let Role::Release(to) = head.role else { return None };
+        let answer = side.keys.answer(ordinal).filter(|answer| answer.verdict.reason.is_none())?;
+        Some(Movement {
+            height: head.height.0,
+            key: head.name.key.to_string(),
+            to: to.map(|to| self.network.partition_name(to).into()),
+            moved: answer.holds.iter().map(|held| side.lot(held)).chain(answer.verdict.business?.moved).collect(),
+        })
+    }
+
+    fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
+        let records = &self.book.state.records;
+        let (answer, state, releasing) = match head.role {
+            Role::Booking => {
+                let answer = records.answer(ordinal)?;
+                let state = first_state(&answer);
+                (answer, state, 0)
+            }
+            // The booking as it was just before this record, with the legs that it still had.
+            Role::Status(_, booking) | Role::Legs(booking, _) => {
+                let found = records.find(&head.name, ordinal);
+                let (_, _, answer, before) = found.booking(records).filter(|found| found.0 == booking.0)?;
+                match head.role {
+                    Role::Status(state, _) => (answer, state, 0),
+                    Role::Legs(_, legs) => (answer, before, legs),
+                    _ => return None,
+                }
+            }
+            _ => return None,
+        };
+        let shown = |is_released: bool| -> Vec<_> {
+            let own =
+                answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
+            own.filter(|held| (releasing >> held.leg & 1 == 1) == is_released).map(|held| self.hold(held)).collect()
+        };
+        let (holds, released) = (shown(false), shown(true));
+        // A ledger hears nothing of others' legs, nor of a booking once its own are gone.
+        if if releasing == 0 { holds.is_empty() } else { released.is_empty() } {
+            return None;
+        }
+        let (time_ms, revocation) =
+            if head.role == Role::Booking { (answer.time_ms.0, None) } else { records.note(ordinal) };
+        let (revoked_by, reason) =
+            revocation.map(|by| (self.network.ledger(by.ledger).name.clone(), by.reason)).unzip();
+        Some(Change {
+            height: head.height.0,
+            account: account.into(),
+            booking: head.name.key.to_string(),
+            state,
+            holds,
+            time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
+            released,
+            revoked_by,
+            reason,
+            replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal)).flatten(),
+            terms: answer.trailer.remarks.terms,
+        })
+    }
+}
+
+/// A booking's own record, or that of its confirmation, comes right after those of the one or two that it replaces.
+fn replacer(records: &Records, replaced: Ordinal) -> Option<String> {
+    let mut following = (replaced + 1..records.len().min(replaced + 3)).map_while(|ordinal| records.head(ordinal));
+    let replacer = following.find(|head| !matches!(head.role, Role::Status(BookingState::Replaced, _)))?;
+    Some(replacer.name.key.to_string())
+}

@@ -1,0 +1,300 @@
+//! Reads of decided state: a side as its ledger has decided it, and bookings as all ledgers have.
+//!
+//! The tracks are usually some blocks ahead of that. A read steps back over the later effects on its own pool only.
+
+pub mod audit;
+pub mod bookings;
+pub mod feed;
+pub mod plan;
+pub mod supply;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use chimera_ops::limits::PAGE_DEFAULT;
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Author, Place, PoolCounts, Search, Units};
+use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
+use memchr::memmem::Finder;
+
+use crate::inventory::Inventory;
+use crate::local::validators;
+use crate::policy::policies::Policy;
+use crate::pools::PoolView;
+use crate::records::receipts::Receipts;
+use crate::state::book::BookMark;
+use crate::state::side::{Side, SideMark, SideSummary};
+use crate::state::track::Track;
+
+/// One page of a search or a feed looks at no more pools or records than this, and so may be short.
+/// A page of a search for a text looks at this many names, which takes a few milliseconds.
+const NAMES_SCAN_MAX: u32 = 1 << 18;
+pub const PAGE_SCAN_MAX: usize = 16_384;
+/// A page of a search also ends once its pools have had this many runs of units, which take a few milliseconds to count.
+const PAGE_RUNS_MAX: usize = 1 << 18;
+
+impl Inventory {
+    /// Whether `signer` speaks for `author` on every side that the author can touch, in the chosen state of each.
+    pub(crate) fn sides_allow(
+        &self,
+        state: fn(&Track<Side>) -> &SideSummary,
+        author: &Author,
+        signer: &Identity,
+    ) -> bool {
+        match author {
+            Author::Account(name) => self.sides.iter().all(|side| state(side).admits(name, signer)),
+            Author::Operator(ledger) => {
+                self.side(*ledger).is_some_and(|side| state(side).authority.operators.contains(signer))
+            }
+        }
+    }
+}
+
+/// The block as of which a side is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum View {
+    /// The last that its own ledger decided.
+    Decided,
+    /// The last that every ledger decided, where nothing is pending. It serves when a busy pool always has pending
+    /// units, because one ledger keeps deciding a little before another.
+    Committed,
+    /// Like `Decided`, but this joint block, which has overlap assurance, counts as committed.
+    Assured(Hash),
+}
+
+/// A view, and the reader's clock. A hold that is overdue by that clock reads as pending until a block has ended it.
+#[derive(Debug, Clone, Copy)]
+pub struct Moment {
+    pub(crate) view: View,
+    pub(crate) now_ms: u64,
+}
+
+impl View {
+    pub fn at(self, now_ms: u64) -> Moment {
+        Moment { view: self, now_ms }
+    }
+}
+
+/// With no clock, a read shows just what the blocks say.
+impl From<View> for Moment {
+    fn from(view: View) -> Moment {
+        view.at(0)
+    }
+}
+
+/// A bare clock reads what is decided.
+impl From<u64> for Moment {
+    fn from(now_ms: u64) -> Moment {
+        View::Decided.at(now_ms)
+    }
+}
+
+/// One end of a channel, in transfers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub sent: u64,
+    pub received: u64,
+    /// Sent, and not yet known here to have arrived.
+    pub unacknowledged: u64,
+    /// The ledger's epoch in the other partition, as recorded here. Earlier sets can prove nothing new to this one.
+    pub peer_epoch: Epoch,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SearchPage {
+    pub pools: Vec<PoolCounts>,
+    pub next: Option<String>,
+}
+
+impl Inventory {
+    /// The era for which an account signs its batches.
+    pub fn era(&self) -> Height {
+        self.book.decided().summary.era
+    }
+
+    /// The height that a ledger has decided, or for `None` that of the last committed block.
+    pub fn height(&self, ledger: Option<LedgerId>) -> Height {
+        match ledger {
+            Some(ledger) => self.side(ledger).map_or(0, Track::decided_height),
+            None => self.book.decided_height(),
+        }
+    }
+
+    /// Whether reads include that block, or know that it is void. A place in another partition doesn't matter.
+    pub fn has_reached(&self, place: &Place) -> bool {
+        place.partition != self.partition || self.height(place.ledger) >= place.height
+    }
+
+    /// Kept only if [`crate::config::Config::keep_receipts`] is set, and until the block is pruned or discarded.
+    pub fn receipts(&self, block: &Hash) -> Option<Arc<Receipts>> {
+        self.blocks.get(block)?.receipts.clone()
+    }
+
+    pub fn pool_number(&self, ledger: LedgerId, digest: &PoolDigest) -> Option<u32> {
+        let side = self.side(ledger)?;
+        side.state.pools.find_before(side.decided().pools, digest)
+    }
+
+    /// The account for which every ledger of the partition accepts this key.
+    pub fn account_of(&self, identity: &Identity) -> Option<&str> {
+        let admitted = |name: &str| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
+        self.key_index.find(&self.sides[0].decided().summary.authority, identity, admitted)
+    }
+
+    pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {
+        self.sides_allow(|side| &side.decided().summary, author, identity)
+    }
+
+    fn mark<'a>(&self, view: View, side: &'a Track<Side>) -> &'a SideMark {
+        let committed = (view == View::Committed).then(|| side.mark(&self.book.decided_block()));
+        committed.flatten().unwrap_or_else(|| side.decided())
+    }
+
+    /// The height of a block that has overlap assurance, if it is executed here and not yet committed.
+    pub fn assured_height(&self, block: &Hash) -> Option<Height> {
+        self.book.height(block).filter(|&height| height > self.book.decided_height() && self.book.is_applied(block))
+    }
+
+    /// The last block whose bookings stand in this view, with its height.
+    pub(crate) fn last_standing(&self, view: View) -> (&BookMark, Height) {
+        let assured = if let View::Assured(block) = view {
+            self.book.mark(&block).zip(self.assured_height(&block))
+        } else {
+            None
+        };
+        assured.unwrap_or_else(|| (self.book.decided(), self.book.decided_height()))
+    }
+
+    pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
+        self.side(ledger).map(|side| &side.decided().summary.set)
+    }
+
+    /// Whether bookings are refused because a ledger requires overlap.
+    pub fn lacks_overlap(&self) -> bool {
+        validators::lacks_overlap(self.sides.iter().map(|side| &*side.decided().summary.set))
+    }
+
+    /// The partitions to which the ledger has decided to open its channels from here.
+    pub fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
+    }
+
+    pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
+        self.channel_in(View::Decided, ledger, peer)
+    }
+
+    /// Reads of two partitions show no unit twice as long as neither has received more than the other has sent.
+    pub fn channel_in(&self, view: View, ledger: LedgerId, peer: PartitionId) -> Counts {
+        let channel = self.side(ledger).and_then(|side| self.mark(view, side).summary.channels.get(&peer));
+        channel.map(|channel| channel.status(ledger)).map_or_else(Counts::default, |channel| Counts {
+            sent: channel.head.sent,
+            received: channel.head.received,
+            unacknowledged: channel.unacknowledged,
+            peer_epoch: channel.peer_epoch,
+        })
+    }
+
+    /// An unknown pool has no units. The name must be in NFC.
+    pub fn read_pool(&self, at: impl Into<Moment>, ledger: LedgerId, name: &str) -> PoolView {
+        self.read_pool_by_digest(at, ledger, &PoolDigest::of(name))
+    }
+
+    pub fn read_pool_by_digest(&self, at: impl Into<Moment>, ledger: LedgerId, digest: &PoolDigest) -> PoolView {
+        let Some(side) = self.side(ledger) else { return PoolView::default() };
+        let at = at.into();
+        let mark = self.mark(at.view, side);
+        let number = side.state.pools.find_before(mark.pools, digest);
+        number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, at))
+    }
+
+    fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, Moment { view, now_ms }: Moment) -> PoolView {
+        let mut view = side.pools.view(pool, self.pending(view, mark));
+        let overdue = match self.mirror {
+            Some(_) => self.book.decided().summary.mirrored.overdue(side.ledger, pool, now_ms),
+            None => self.overdue.units(&self.book, side.ledger, pool, now_ms),
+        };
+        if let Some(overdue) = overdue {
+            view.booked.intersection(&overdue).runs().iter().for_each(|&run| view.pending.insert(run));
+            view.booked = view.booked.without(&overdue);
+        }
+        if let Some(Policy { closed, rules }) = mark.summary.v2.policies.get(pool) {
+            (view.closed, view.free, view.rules) = (view.free.intersection(closed), view.free.without(closed), *rules);
+        }
+        view
+    }
+
+    /// The span of a side's journal that awaits a verdict. It ends at `mark`.
+    fn pending(&self, view: View, mark: &SideMark) -> Range<u64> {
+        mark.summary.unsettled_above(self.last_standing(view).1).unwrap_or(mark.pools.journal)..mark.pools.journal
+    }
+
+    /// The units that are free in all of these pools.
+    pub fn free_in_all(&self, at: impl Into<Moment>, ledger: LedgerId, names: &[String]) -> Units {
+        let (at, mut common) = (at.into(), Units::every());
+        for name in names {
+            common = self.read_pool(at, ledger, name).free.intersection(&common);
+            if common.is_empty() {
+                break;
+            }
+        }
+        common
+    }
+
+    /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.
+    pub fn search(&self, at: impl Into<Moment>, ledger: LedgerId, search: &Search) -> SearchPage {
+        let at = at.into();
+        let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
+        let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
+        let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
+        let Some(prefix) = &search.prefix else {
+            let names: BTreeSet<&String> = search.pools.iter().filter(|name| name.as_str() > cursor).collect();
+            return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(at, ledger, name)))), limit);
+        };
+        let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
+        let found = |number| {
+            let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at));
+            (pools.name_text(number), units.filter(|units| !units.retired))
+        };
+        if let Some(text) = &search.containing {
+            let (mut next, text) = (cursor.parse().unwrap_or(0), Finder::new(text));
+            let (end, mut seen) = (pools.end_of(next, NAMES_SCAN_MAX).min(mark.pools.count), Vec::new());
+            let matching = std::iter::from_fn(|| pools.find_containing(next..end, &text).inspect(|at| next = at + 1));
+            let matching = matching.filter(|&number| pools.name(number).starts_with(prefix.as_bytes()));
+            let mut page = page(matching.inspect(|&number| seen.push(number)).map(found), limit);
+            // A page that is full has looked at one pool too many.
+            let rest = page.next.take().and(seen.pop()).or((end < mark.pools.count).then_some(end));
+            return SearchPage { next: rest.map(|number| number.to_string()), ..page };
+        }
+        let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
+        let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
+        page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
+    }
+}
+
+/// Fills a page from pools in order of name, skipping those without a view.
+fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -> SearchPage {
+    let (mut page, mut last, mut runs) = (SearchPage::default(), None, 0);
+    for (scanned, (name, view)) in pools.enumerate() {
+        if page.pools.len() == limit || scanned == PAGE_SCAN_MAX || runs > PAGE_RUNS_MAX {
+            page.next = last;
+            break;
+        }
+        if let Some(view) = view {
+            runs += view.free.runs().len() + view.booked.runs().len();
+            let [free, booked, pending, closed] =
+                [view.free, view.booked, view.pending, view.closed].map(|units| units.len() as u32);
+            page.pools.push(PoolCounts {
+                pool: name.clone(),
+                free,
+                booked,
+                pending,
+                closed,
+                shared: view.rules.shared,
+                elsewhere: BTreeMap::new(),
+            });
+        }
+        last = Some(name);
+    }
+    page
+}

@@ -1,0 +1,155 @@
+//! What a booking should pull, given what its own partition and the others have.
+
+use std::collections::BTreeMap;
+
+use chimera_ops::limits::{CANDIDATE_RANGES, CANDIDATES};
+use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
+use chimera_ops::{Candidates, Need, Units};
+use chimera_types::{LedgerId, PartitionId};
+
+use crate::reads::supply::Supply;
+
+/// Only this many of the units that are free somewhere for a whole stay are sorted by where their nights are.
+const CONSIDERED_MAX: usize = 1_024;
+
+/// The needs for each source and ledger. It is empty if the booking fits as it is.
+pub type Plan = BTreeMap<(PartitionId, LedgerId), Vec<Need>>;
+
+/// One option's pools, with the units that each has in each place. The first place is the booking's own partition.
+struct Offer {
+    pools: Vec<PoolDigest>,
+    places: Vec<Supply>,
+}
+
+/// Units, and for each of the option's pools the place that has them.
+type Group = (Units, Vec<usize>);
+
+/// What one leg takes from each pool, and the needs that it has of each place.
+struct Taking {
+    units: Vec<Units>,
+    needs: Vec<(usize, Need)>,
+}
+
+/// Nothing if some leg can't be had. An option that fits goes before any that needs a pull. Later attempts start with
+/// other units, since a source doesn't show which ones another booking has claimed.
+pub fn plan(bundle: &Bundle, own: &[Option<Units>], others: &[(PartitionId, Supply)], attempt: usize) -> Option<Plan> {
+    let (mut plan, mut taken) = (Plan::new(), BTreeMap::<(LedgerId, PoolDigest), Units>::new());
+    let (mut options, mut start) = (bundle.options().peekable(), 0);
+    while let Some(&(leg, _)) = options.peek() {
+        let mut offers = Vec::new();
+        while let Some((choice, references)) = options.next_if(|(choice, _)| choice.leg == leg.leg) {
+            let span = start..start + references.len();
+            start = span.end;
+            let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
+            let pools: Vec<_> = references.iter().map(digest).collect::<Option<_>>()?;
+            let Some(own) = own.get(span.clone())?.iter().cloned().collect::<Option<Supply>>() else { continue };
+            let mut places: Vec<_> =
+                [own].into_iter().chain(others.iter().map(|(_, all)| all[span.clone()].to_vec())).collect();
+            for (units, pool) in places.iter_mut().flat_map(|place| place.iter_mut().zip(&pools)) {
+                taken.get(&(leg.ledger, *pool)).into_iter().for_each(|gone| *units = units.without(gone));
+            }
+            offers.push((&choice.want, Offer { pools, places }));
+        }
+        let within = |places| offers.iter().find_map(|(want, offer)| Some((offer, offer.take(want, places, attempt)?)));
+        let (offer, Taking { units, needs }) = within(1).or_else(|| within(1 + others.len()))?;
+        for (pool, units) in offer.pools.iter().zip(units) {
+            units.runs().iter().for_each(|&run| taken.entry((leg.ledger, *pool)).or_default().insert(run));
+        }
+        needs
+            .into_iter()
+            .for_each(|(place, need)| plan.entry((others[place - 1].0, leg.ledger)).or_default().push(need));
+    }
+    Some(plan)
+}
+
+impl Offer {
+    /// Uses only the first `places`.
+    fn take(&self, want: &Want, places: usize, attempt: usize) -> Option<Taking> {
+        match want {
+            Want::Lowest(count) => self.take_any(usize::from(*count), places, attempt),
+            Want::Same(count) => self.take_same(&Units::every(), usize::from(*count), places, attempt),
+            Want::Units(units) => self.take_same(units, units.len(), places, 0),
+        }
+    }
+
+    /// Each source chooses the units itself, so that bookings which pull at once don't ask for the same ones.
+    fn take_any(&self, count: usize, places: usize, attempt: usize) -> Option<Taking> {
+        let mut taking = Taking { units: Vec::new(), needs: Vec::new() };
+        for (at, &pool) in self.pools.iter().enumerate() {
+            let mut taken = self.places[0][at].lowest(count);
+            for place in (1..places).map(|place| 1 + (place - 1 + attempt) % (places - 1)) {
+                let more = self.places[place][at].lowest(count - taken.len());
+                more.runs().iter().for_each(|&run| taken.insert(run));
+                let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
+                let need = Need { pools: vec![pool], count: more.len() as u8, candidates };
+                taking.needs.extend((!more.is_empty()).then_some((place, need)));
+            }
+            taking.units.push(Some(taken).filter(|taken| taken.len() == count)?);
+        }
+        Some(taking)
+    }
+
+    fn take_same(&self, among: &Units, count: usize, places: usize, attempt: usize) -> Option<Taking> {
+        let own = self.places[0].iter().fold(among.clone(), |all, units| units.intersection(&all));
+        let (mut taken, mut needs) = (own.lowest(count), Vec::new());
+        if taken.len() < count {
+            let mut groups = self.groups(among.without(&own), places);
+            let turn = attempt.checked_rem(groups.len())?;
+            groups.rotate_left(turn);
+            let missing = count - taken.len();
+            // One source can be left the choice. Several must be told the same units.
+            let has_only = |place: usize, (_, places): &Group| places.iter().all(|&other| other == 0 || other == place);
+            let source = groups[0].1.iter().copied().max()?;
+            let of_one: Vec<_> = groups.iter().filter(|group| has_only(source, group)).take(CANDIDATES.most).collect();
+            if of_one.iter().map(|(units, _)| units.len()).sum::<usize>() >= missing {
+                of_one
+                    .iter()
+                    .flat_map(|(units, _)| units.iter())
+                    .take(missing)
+                    .for_each(|unit| taken = with(&taken, unit));
+                needs.push((source, self.need(source, missing, &of_one)));
+            } else {
+                for (units, sources) in &groups {
+                    let group = (units.lowest(count - taken.len()), sources.clone());
+                    group.0.runs().iter().for_each(|&run| taken.insert(run));
+                    let asked = (1..places).filter(|place| sources.contains(place) && !group.0.is_empty());
+                    needs.extend(asked.map(|place| (place, self.need(place, group.0.len(), &[&group]))));
+                }
+            }
+        }
+        (taken.len() == count).then(|| Taking { units: vec![taken; self.pools.len()], needs })
+    }
+
+    /// Those of `among` that each pool has in some place, by their lowest unit.
+    fn groups(&self, among: Units, places: usize) -> Vec<Group> {
+        let places = &self.places[..places];
+        let nowhere = |units: &Units, at: usize| places.iter().fold(units.clone(), |left, all| left.without(&all[at]));
+        let somewhere = (0..self.pools.len()).fold(among, |units, at| units.without(&nowhere(&units, at)));
+        let mut groups = vec![(somewhere.lowest(CONSIDERED_MAX), Vec::new())];
+        for at in 0..self.pools.len() {
+            let mut split = Vec::new();
+            for (mut units, sources) in groups {
+                for (place, supply) in places.iter().enumerate() {
+                    let here = supply[at].intersection(&units);
+                    units = units.without(&here);
+                    split.extend((!here.is_empty()).then(|| (here, [&sources[..], &[place]].concat())));
+                }
+            }
+            groups = split;
+        }
+        groups.sort_by_key(|(units, _)| units.iter().next());
+        groups
+    }
+
+    fn need(&self, source: usize, count: usize, groups: &[&Group]) -> Need {
+        let candidates = groups.iter().map(|(units, sources)| Candidates {
+            units: Units::of_runs(&units.runs()[..units.runs().len().min(CANDIDATE_RANGES.most)]),
+            lacking: sources.iter().enumerate().map(|(at, &place)| u32::from(place == source) << at).sum(),
+        });
+        Need { pools: self.pools.clone(), count: count as u8, candidates: candidates.collect() }
+    }
+}
+
+fn with(units: &Units, unit: u16) -> Units {
+    units.iter().chain([unit]).collect()
+}

@@ -1,0 +1,181 @@
+//! The form of one record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::codec::{List, Var, Word, append, push_pair};
+use chimera_ops::wire::Key;
+use chimera_ops::{BookingState, Effect, Held, Remarks, Verdict};
+use chimera_types::{LedgerId, PartitionId};
+
+/// Taking such a record for a pruned one would tell a client that its booking never was.
+pub const UNDECODABLE: &str = "a stored record can't be decoded; was it written by a newer release?";
+
+/// A record's position among all that the partition's book, or one side, ever had.
+pub type Ordinal = u64;
+
+/// An account's number, which is 0 for an operator, and a key.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Name {
+    pub account: Var,
+    pub key: Key,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// A booking, taken or refused. An [`Answer`] follows, as for the next two.
+    Booking,
+    /// A cancellation or a confirmation, and the booking that it found.
+    Amendment(Option<Var>),
+    /// An operator's operation that is no [`Role::Release`].
+    Business,
+    /// The booking at this ordinal has a new state.
+    Status(BookingState, Var),
+    /// The key was cancelled before it arrived.
+    Preempted,
+    /// An operator's move to this partition, or else its withdrawal. An [`Answer`] follows.
+    Release(Option<PartitionId>),
+    /// Follows a held replacement twice, under the key of each of the two bookings.
+    Link(Link),
+    /// The booking at this ordinal has released some legs. Each that it has released so far has a bit.
+    Legs(Var, u8),
+}
+
+impl Role {
+    pub fn has_answer(self) -> bool {
+        matches!(self, Role::Booking | Role::Amendment(_) | Role::Business | Role::Release(_))
+    }
+}
+
+/// The ordinals of a booking and of its held replacement.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    pub original: Var,
+    pub replacement: Var,
+}
+
+impl Link {
+    pub fn other(self, one: Ordinal) -> Option<Ordinal> {
+        let (original, replacement) = (self.original.0, self.replacement.0);
+        (one == original).then_some(replacement).or((one == replacement).then_some(original))
+    }
+}
+
+#[derive(Clone, BorshDeserialize)]
+pub struct Head {
+    pub name: Name,
+    pub height: Var,
+    /// The deadline of the hold that a booking starts or a status ends, or 0.
+    pub hold_until: Var,
+    pub role: Role,
+}
+
+impl Head {
+    #[inline]
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        append(bytes, &self.name.account);
+        append(bytes, &self.name.key);
+        push_pair(bytes, self.height.0, self.hold_until.0);
+        append(bytes, &self.role);
+    }
+}
+
+#[derive(Default)]
+pub struct Answer {
+    /// The first half of the operation's digest.
+    pub operation: [u8; 16],
+    pub index: Var,
+    pub verdict: Verdict,
+    pub holds: List<Held<Var>, 12>,
+    /// The pools that the operation named and didn't take. Its key is kept until these are retired too.
+    pub others: List<(LedgerId, Var), 12>,
+    /// The time of its block. It follows the fields above, except in a record of 0.1.0, where it is 0.
+    pub time_ms: Var,
+    /// It follows the time, unless it has its default value.
+    pub trailer: Trailer,
+}
+
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Trailer {
+    pub remarks: Remarks,
+    /// The booking that an amendment came before.
+    pub awaited: Option<Box<Key>>,
+    /// For each leg of a booking that has such a rule, until when it can be cancelled.
+    pub cancel_until: Vec<(u8, Var)>,
+}
+
+/// Follows the time in the record of a revoked booking's state.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Revocation {
+    pub ledger: LedgerId,
+    pub reason: String,
+}
+
+impl Answer {
+    /// Gives it the time of its block, and says what was pruned if it may rest on a record that is gone.
+    #[inline]
+    pub fn date(&mut self, time_ms: u64, pruned: Pruned) {
+        self.time_ms = Var(time_ms);
+        if self.verdict.reason.is_some() || matches!(self.verdict.effect, Some(Effect::Preempted | Effect::WasRefused))
+        {
+            self.trailer.remarks.pruned_ms = Var(pruned.time_ms);
+        }
+    }
+
+    #[inline]
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&self.operation);
+        self.index.push(bytes);
+        self.verdict.push(bytes);
+        append(bytes, &Var(self.holds.len() as u64));
+        for &Held { leg, ledger, pool, ref units } in self.holds.iter() {
+            match Word::small(pool.0) {
+                Some(pool) => Word::byte(leg).then(Word::byte(ledger)).then(pool).push(bytes),
+                None => append(bytes, &(leg, ledger, pool)),
+            }
+            units.push(bytes);
+        }
+        append(bytes, &self.others);
+        if self.time_ms.0 > 0 {
+            self.time_ms.push(bytes);
+            if self.trailer != Trailer::default() {
+                append(bytes, &self.trailer);
+            }
+        }
+    }
+
+    /// It is boxed, since it has nearly a kilobyte and callers pass it on several times.
+    pub fn read(bytes: &[u8]) -> borsh::io::Result<Box<Answer>> {
+        let mut answer = Box::<Answer>::default();
+        answer.read_over(bytes).map(|()| answer)
+    }
+
+    /// Decodes in place, since an answer is dear to move.
+    #[inline]
+    pub fn read_over(&mut self, mut bytes: &[u8]) -> borsh::io::Result<()> {
+        (self.operation, self.index, self.verdict) = BorshDeserialize::deserialize(&mut bytes)?;
+        self.holds.read_over(&mut bytes)?;
+        self.others.read_over(&mut bytes)?;
+        self.time_ms = if bytes.is_empty() { Var(0) } else { Var::deserialize(&mut bytes)? };
+        self.trailer = if bytes.is_empty() { Trailer::default() } else { borsh::from_slice(bytes)? };
+        Ok(())
+    }
+}
+
+pub fn first_state(booking: &Answer) -> BookingState {
+    match (booking.verdict.reason, booking.verdict.expires_ms) {
+        (Some(_), _) => BookingState::Refused,
+        (None, Some(_)) => BookingState::Held,
+        (None, None) => BookingState::Booked,
+    }
+}
+
+/// Nothing for a record that was pruned.
+pub fn head_of(mut record: &[u8]) -> Option<Head> {
+    (!record.is_empty()).then(|| Head::deserialize(&mut record).expect(UNDECODABLE))
+}
+
+/// How far pruning has gone. No record from `end` on is missing, and none that was made after `time_ms`.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Pruned {
+    pub end: Ordinal,
+    pub time_ms: u64,
+}

@@ -1,0 +1,99 @@
+//! Bookings that hold units, and the units that a booking shares with its open replacement.
+
+use std::collections::BTreeMap;
+
+use chimera_ops::codec::Var;
+use chimera_ops::{BookingState, Held, Reason, Units};
+use chimera_types::LedgerId;
+
+use crate::records::Records;
+use crate::records::format::{Answer, Link, Name, Ordinal};
+
+pub fn why_not_live(state: BookingState) -> Reason {
+    match state {
+        BookingState::Cancelled => Reason::Cancelled,
+        BookingState::Expired => Reason::Expired,
+        BookingState::Replaced => Reason::Replaced,
+        BookingState::Revoked => Reason::Revoked,
+        _ => Reason::UnknownBooking,
+    }
+}
+
+/// A booking that is booked or held.
+pub struct Live {
+    pub ordinal: Ordinal,
+    pub name: Name,
+    /// 0 once it needs no confirmation.
+    pub hold_until: Var,
+    pub answer: Box<Answer>,
+    /// The last held replacement that it was a part of, which may have ended since.
+    pub link: Option<Link>,
+    /// How many held replacements it has had.
+    pub links: usize,
+    /// The legs that it has released, as bits.
+    pub released: u8,
+}
+
+/// The state of a key that holds nothing, and the ordinal of its answer if it has one.
+pub type NotLive = (BookingState, Option<Ordinal>);
+
+impl Live {
+    /// Looks a booking up in the records before `end`.
+    pub fn find(records: &Records, name: Name, end: Ordinal) -> Result<Live, NotLive> {
+        let found = records.find(&name, end);
+        let Some((ordinal, head, answer, state)) = found.booking(records) else {
+            return Err((BookingState::Unknown, found.first.map(|(ordinal, _)| ordinal)));
+        };
+        let hold_until = match state {
+            BookingState::Booked => Var(0),
+            BookingState::Held => head.hold_until,
+            ended => return Err((ended, Some(ordinal))),
+        };
+        // A key that was pruned and used again may still have its earlier booking's link.
+        let links = || found.links.iter().filter(|(_, link)| link.other(ordinal).is_some());
+        let link = links().max_by_key(|(at, _)| *at).map(|&(_, link)| link);
+        let links = links().filter(|(_, link)| link.original.0 == ordinal).count();
+        Ok(Live { ordinal, name, hold_until, answer, link, links, released: found.released_legs(ordinal) })
+    }
+
+    pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {
+        Live::find(records, records.head(ordinal)?.name, end).ok().filter(|live| live.ordinal == ordinal)
+    }
+
+    /// Its open replacement, or the booking that it would replace.
+    pub fn partner(&self, records: &Records, end: Ordinal) -> Option<Live> {
+        Live::at(records, self.link?.other(self.ordinal)?, end)
+    }
+
+    /// Whether it is the later of the two in a held replacement.
+    pub fn replaces(&self, partner: &Live) -> bool {
+        self.ordinal > partner.ordinal
+    }
+
+    pub fn is_overdue(&self, time_ms: u64) -> bool {
+        (1..=time_ms).contains(&self.hold_until.0)
+    }
+
+    pub fn holds(&self) -> &[Held<Var>] {
+        &self.answer.holds
+    }
+}
+
+type Holds<'a> = &'a [Held<Var>];
+
+/// The units that are in any of `some` and none of `others`, each once.
+pub fn only_in<'a>(
+    some: impl IntoIterator<Item = Holds<'a>>,
+    others: impl IntoIterator<Item = Holds<'a>>,
+) -> Vec<Held<Var>> {
+    let mut pools: BTreeMap<(LedgerId, Var), Held<Var>> = BTreeMap::new();
+    for held in some.into_iter().flatten() {
+        let empty = || Held { leg: held.leg, ledger: held.ledger, pool: held.pool, units: Units::default() };
+        let all = pools.entry((held.ledger, held.pool)).or_insert_with(empty);
+        held.units.runs().iter().for_each(|&run| all.units.insert(run));
+    }
+    for held in others.into_iter().flatten() {
+        pools.entry((held.ledger, held.pool)).and_modify(|all| all.units = all.units.without(&held.units));
+    }
+    pools.into_values().filter(|held| !held.units.is_empty()).collect()
+}

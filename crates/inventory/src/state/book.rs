@@ -1,0 +1,199 @@
+//! The book: a partition's bookings and its accounts' keys. Only joint blocks change it.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::codec::Var;
+use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
+
+use crate::config::Config;
+use crate::policy::expiry::Deadline;
+use crate::policy::orders::Progress;
+use crate::policy::owners::Owners;
+use crate::policy::recount::Recount;
+use crate::policy::retention::{OwedSnapshots, Pass, Sweep};
+use crate::policy::usage::Usage;
+use crate::records::format::{Answer, Head, Ordinal, Pruned, Revocation, Role, head_of};
+use crate::records::{Records, RecordsMark, RecordsStash};
+use crate::state::mirrored::MirroredBook;
+use crate::state::track::Rewind;
+use crate::storage::{BlobReader, Digester, Probe};
+
+/// What the book has had since [`Rules::V2`]. It has its default value until then.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct BookV2 {
+    /// By the ledger's position in the partition.
+    pub revoking: [Progress; LEDGERS_PER_PARTITION_MAX],
+    pub recount: Recount,
+    pub pruned: Pruned,
+    pub pass: Pass,
+    pub owed: OwedSnapshots,
+    /// By account.
+    pub usage: Vec<Usage>,
+    pub owners: Owners,
+}
+
+/// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct BookSummary {
+    /// Those of the block being executed, or else of the last one.
+    #[borsh(skip)]
+    pub rules: Rules,
+    #[borsh(skip)]
+    pub v2: BookV2,
+    #[borsh(skip)]
+    pub mirrored: MirroredBook,
+    /// The time of the last block that had entries. It only tells a leader when to make an empty one.
+    #[borsh(skip)]
+    pub busy_ms: u64,
+    /// The height of the last merge that took effect.
+    pub era: Height,
+    pub time_ms: u64,
+    /// Accounts are numbered as they first appear.
+    pub accounts: Arc<BTreeMap<String, u32>>,
+    /// The units that bookings hold, by account and then by the ledger's position in the partition.
+    pub units_held: Vec<u64>,
+    pub sweep: Sweep,
+    pub work_since_snapshot: u64,
+}
+
+pub struct BookMark {
+    pub summary: BookSummary,
+    pub records: RecordsMark,
+    pub first_deadline_ms: Option<u64>,
+}
+
+pub struct Book {
+    pub summary: BookSummary,
+    pub records: Records,
+    /// Those of the open holds. They follow from the records.
+    holds: BTreeSet<Deadline>,
+}
+
+impl Book {
+    pub fn new(config: &Config) -> Book {
+        let (summary, holds) = Default::default();
+        Book { summary, records: Records::new(config), holds }
+    }
+
+    pub fn account_number(&mut self, name: &str, ledgers: usize) -> Var {
+        let BookSummary { accounts, units_held, .. } = &mut self.summary;
+        if !accounts.contains_key(name) {
+            let number = accounts.len() as u32;
+            Arc::make_mut(accounts).insert(name.into(), number);
+            units_held.resize(accounts.len() * ledgers, 0);
+        }
+        Var(accounts[name].into())
+    }
+
+    /// Returns the size of the record.
+    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) -> usize {
+        follow_holds(&mut self.holds, self.records.len(), head, true);
+        self.records.append(probe, head, answer, self.summary.time_ms)
+    }
+
+    /// Appends a record that has no answer.
+    pub fn note(&mut self, head: &Head, revocation: Option<&Revocation>) {
+        let probe = self.records.probe(head.name.account, &head.name.key);
+        if self.summary.rules.dates_outcomes() && matches!(head.role, Role::Status(..) | Role::Legs(..)) {
+            follow_holds(&mut self.holds, self.records.len(), head, true);
+            self.records.append_dated_note(probe, head, self.summary.time_ms, revocation);
+        } else {
+            self.append(probe, head, None);
+        }
+    }
+
+    pub fn open_holds(&self, range: impl RangeBounds<Deadline>) -> impl Iterator<Item = Deadline> {
+        self.holds.range(range).copied()
+    }
+
+    pub fn first_deadline_ms(&self) -> Option<u64> {
+        self.holds.first().map(|&(deadline_ms, _)| deadline_ms)
+    }
+
+    /// The hold whose deadline is earliest, if the block's time has reached that.
+    pub fn first_overdue(&self) -> Option<Ordinal> {
+        self.holds.first().filter(|(deadline, _)| *deadline <= self.summary.time_ms).map(|&(_, ordinal)| ordinal)
+    }
+
+    pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
+        self.summary = reader.value()?;
+        (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
+        self.restore_records(reader, digests)
+    }
+
+    pub fn restore_records(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
+        self.records.restore(reader, digests, |ordinal, head| follow_holds(&mut self.holds, ordinal, head, true))
+    }
+
+    /// See [`Records::mirror`].
+    pub fn mirror_records(&mut self, records: &[(Ordinal, Cow<[u8]>)], end: Ordinal) -> Option<()> {
+        let follow = |ordinal, head: &Head| follow_holds(&mut self.holds, ordinal, head, true);
+        self.records.mirror(records, end, self.summary.time_ms, follow)
+    }
+}
+
+/// Keeps the open holds in step with a record that is `added`, or else removed.
+fn follow_holds(holds: &mut BTreeSet<Deadline>, ordinal: Ordinal, head: &Head, added: bool) {
+    let (booking, open) = match head.role {
+        _ if head.hold_until.0 == 0 => return,
+        Role::Status(_, booking) => (booking.0, !added),
+        _ => (ordinal, added),
+    };
+    let hold = (head.hold_until.0, booking);
+    if open {
+        holds.insert(hold);
+    } else {
+        holds.remove(&hold);
+    }
+}
+
+fn heads(records: &[Vec<u8>], first: Ordinal) -> impl DoubleEndedIterator<Item = (Ordinal, Head)> {
+    records.iter().enumerate().filter_map(move |(offset, record)| Some((first + offset as u64, head_of(record)?)))
+}
+
+impl Rewind for Book {
+    type Mark = BookMark;
+    type Stash = RecordsStash;
+
+    fn mark(&self) -> BookMark {
+        BookMark {
+            summary: self.summary.clone(),
+            records: self.records.mark(),
+            first_deadline_ms: self.first_deadline_ms(),
+        }
+    }
+
+    fn rewind(&mut self, to: &BookMark) -> RecordsStash {
+        let stash = self.records.rewind(to.records);
+        let undone = heads(&stash.appended, to.records.end).rev();
+        undone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, false));
+        self.summary = to.summary.clone();
+        stash
+    }
+
+    fn replay(&mut self, stash: RecordsStash, to: &BookMark) {
+        let redone = heads(&stash.appended, self.records.len());
+        redone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, true));
+        self.records.replay(stash);
+        self.summary = to.summary.clone();
+    }
+
+    fn forget(&mut self, root: &BookMark) {
+        self.records.forget(root.records);
+    }
+}
+
+impl BookSummary {
+    #[inline]
+    pub fn usage_mut(&mut self, account: Var) -> &mut Usage {
+        let (usage, at) = (&mut self.v2.usage, account.0 as usize);
+        if usage.len() <= at {
+            usage.resize(at + 1, Usage::default());
+        }
+        &mut usage[at]
+    }
+}

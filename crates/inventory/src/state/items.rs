@@ -1,0 +1,67 @@
+//! What each item of a channel does to the side that receives it.
+
+use std::sync::Arc;
+
+use chimera_ops::Units;
+use chimera_ops::wire::PoolDigest;
+
+use crate::channels::Item;
+use crate::policy::authority::ACCOUNTS_MAX;
+use crate::policy::orders::{Covered, Order};
+use crate::pools::change::Change;
+use crate::state::side::Side;
+
+impl Side {
+    /// Applies an item, whether it came through a channel or is for this very partition.
+    pub fn receive(&mut self, item: Item) {
+        let pools = &mut self.pools;
+        match item {
+            Item::Units(lot) => {
+                let Some(pool) = self.pool_for(&lot.pool) else { return };
+                let pools = &mut self.pools;
+                // Only a ledger beyond its bound sends units that are here. Sorting them out could cost a pass over each pool.
+                if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
+                    let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
+                    pools.change(pool, Change::Arrive, &new);
+                }
+            }
+            Item::Withdrawn(lot) => {
+                if let Some(pool) = pools.find(&PoolDigest::of(&lot.pool))
+                    && let Some(issued) = pools.issued(pool).map(|issued| issued.intersection(&lot.units))
+                {
+                    pools.change(pool, Change::Revoke, &issued);
+                }
+            }
+            Item::Retire(name) => self.retire(&name),
+            Item::Fence(_) => {}
+            Item::Account(name, account) => {
+                let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
+                if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {
+                    accounts.insert(name, account);
+                }
+            }
+            Item::Sealed(sealed) => self.receive_sealed(sealed),
+            Item::FirstPolicy(name, _) if pools.find(&PoolDigest::of(&name)).is_some() => {}
+            Item::Policy(name, policy) | Item::FirstPolicy(name, policy) => self.replace_policy(&name, policy),
+            Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
+            Item::Close(lot, closes) => self.close(&lot, closes),
+            Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
+            Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
+            Item::Claim(digest, unit, claim) => {
+                let pool = pools.find(&digest).into_iter();
+                pool.for_each(|pool| self.summary.v2.pulls.note_arrival((pool, unit), claim.clone(), pools.time_ms));
+            }
+            Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
+            Item::Open(introduction) => self.meet(*introduction),
+            Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
+        }
+    }
+}
+
+impl Side {
+    /// A pool that this partition lacks has no bookings here.
+    pub fn order_revocation(&mut self, pools: &[PoolDigest], units: Units, reason: String) {
+        let pools = pools.iter().filter_map(|digest| self.pools.find(digest)).collect();
+        self.summary.v2.orders.push(Order { covered: Covered::Units { pools, units }, reason });
+    }
+}

@@ -1,0 +1,47 @@
+//! What a mirror is told of the book, in place of working it out.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
+use chimera_types::LedgerId;
+use rpds::RedBlackTreeMapSync;
+
+use crate::policy::expiry::until_ms;
+use crate::state::deadlines::Deadlines;
+
+/// What a mirror is told of the book, in place of working it out.
+#[derive(Clone, Default)]
+pub struct MirroredBook {
+    pub deadlines: Deadlines,
+    pub first_deadline_ms: Option<u64>,
+    /// Those of its own accounts that may store no more.
+    pub full: BTreeSet<String>,
+    pub standings: Standings,
+}
+
+impl MirroredBook {
+    pub fn note(&mut self, standings: &[Listed]) {
+        standings.iter().for_each(|(of, standing)| self.standings.insert_mut(of.clone(), *standing));
+    }
+
+    /// See [`crate::inventory::overdue`].
+    pub fn overdue(&self, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
+        let until_ms = until_ms(now_ms);
+        self.first_deadline_ms
+            .filter(|&first_ms| first_ms <= until_ms)
+            .map(|_| self.deadlines.overdue(ledger, pool, until_ms))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AccountState {
+    pub suspended: bool,
+    pub max_units: Option<u32>,
+    pub units: u64,
+}
+
+/// By ledger and account.
+pub type Listed = ((LedgerId, String), AccountState);
+
+pub type Standings = RedBlackTreeMapSync<(LedgerId, String), AccountState>;

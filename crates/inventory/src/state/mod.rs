@@ -1,0 +1,19 @@
+//! A side for each ledger and the book, with what both a ledger's own business and joint blocks do to them.
+
+pub mod book;
+pub mod deadlines;
+pub mod fences;
+pub mod items;
+pub mod mirrored;
+pub mod opening;
+pub mod peer_sets;
+pub mod policies;
+pub mod private_pools;
+pub mod pruning;
+pub mod quotas;
+pub mod seals;
+pub mod side;
+pub mod size;
+pub mod supply;
+pub mod track;
+pub mod upgrade;

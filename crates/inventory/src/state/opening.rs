@@ -1,0 +1,151 @@
+//! How a ledger approves a new partition, and opens its channels to it.
+//!
+//! The approval gives the base chain a *closed* channel, which carries nothing but a greeting, since the other ledgers may
+//! never approve. Once the new partition has acknowledged the greeting, the ledger's validators are running it. The base
+//! chain then sends it the ledger's policy, and introduces it and the ledger's other partitions to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::Body;
+use chimera_ops::{Approval, Reason};
+use chimera_types::{Hash, PartitionId, Sets};
+
+use crate::channels::introduction::Introduction;
+use crate::channels::{Channel, Item};
+use crate::state::side::{Side, SideSummary};
+
+/// A side opens no more than this, so that a faulty ledger can't fill its partners' validators with channels.
+const CHANNELS_MAX: usize = 32;
+
+/// A channel that its side didn't begin with, as a snapshot has it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Added(Introduction, bool);
+
+impl SideSummary {
+    /// The partitions to which the side can send.
+    pub fn peers(&self) -> impl Iterator<Item = PartitionId> {
+        self.channels.iter().filter(|(_, channel)| channel.is_open).map(|(&peer, _)| peer)
+    }
+
+    pub fn reaches(&self, peer: PartitionId) -> bool {
+        self.channels.get(&peer).is_some_and(|channel| channel.is_open)
+    }
+}
+
+impl Side {
+    /// The partition that an operation sends units to, if there is no open channel to it.
+    pub fn unreached_by(&self, body: &Body) -> Option<PartitionId> {
+        let (Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. }) = *body else { return None };
+        Some(to).filter(|&to| to != self.partition && !self.summary.reaches(to))
+    }
+
+    pub fn approve(&mut self, approval: &Approval) -> Result<(), Reason> {
+        let Approval { addition, previous, partition, set, partners, replace } = approval;
+        let SideSummary { set: own, channels, v2, .. } = &self.summary;
+        let (place, last) = ((*partition, *addition), v2.approved);
+        if *set != own.hash() {
+            return Err(Reason::ValidatorsChanged);
+        }
+        if last == Some(place) {
+            return Ok(());
+        }
+        let follows = |(at, hash): (PartitionId, Hash)| (at.checked_add(1), hash) == (Some(*partition), *previous);
+        let given_up = last.filter(|&last| !follows(last)).map(|(at, _)| at);
+        let undecided = given_up.map_or(*partition, |at| at.min(*partition));
+        if (given_up.is_some() && !replace) || self.summary.peers().chain([self.partition]).any(|at| at >= undecided) {
+            return Err(Reason::RivalAddition);
+        }
+        if !partners.is_empty() {
+            let mut first: Vec<_> = partners.iter().chain([own]).cloned().collect();
+            first.sort_by_key(|set| set.id);
+            let introduction = Introduction { peer: *partition, first, last: Vec::new() };
+            if channels.len() >= CHANNELS_MAX {
+                return Err(Reason::TooComplex);
+            }
+            // A key without its proof of possession could cancel this ledger's own keys in a sum.
+            let cards = partners.iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
+            let mut foreign = cards.filter(|card| own.validators.iter().all(|known| known.card != **card));
+            if !(introduction.is_valid() && foreign.all(|card| card.check(self.network.scheme()).is_ok())) {
+                return Err(Reason::InvalidValidators);
+            }
+            self.sending.remove(partition);
+            self.add_channel(Added(introduction, false));
+            self.greet(*partition);
+        }
+        self.summary.v2.approved = Some(place);
+        Ok(())
+    }
+
+    /// Sends an item without effect, which the peer acknowledges like any other.
+    pub fn greet(&mut self, peer: PartitionId) {
+        self.send(peer, &Item::Rules(0));
+    }
+
+    /// Opens a base chain's closed channel.
+    pub fn welcome(&mut self, newcomer: PartitionId) {
+        let others = self.peers();
+        self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
+        // The policy goes first, so that no unit can arrive before its closure.
+        self.tell_policy(&[newcomer]);
+        for other in others {
+            let [old, new] = [other, newcomer].map(|peer| Introduction::of(&self.summary.channels[&peer].peer_sets));
+            if old.is_valid() && new.is_valid() {
+                self.send(newcomer, &Item::Open(old.into()));
+                self.send(other, &Item::Open(new.into()));
+            }
+        }
+    }
+
+    /// Sends a base chain's whole policy to some of its other partitions.
+    pub fn tell_policy(&mut self, peers: &[PartitionId]) {
+        let authority = self.summary.authority.clone();
+        let accounts =
+            Vec::from_iter(authority.accounts.iter().map(|(name, account)| self.account_item(name, account)));
+        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
+        let keys = accounts.into_iter().chain([Item::Operators(authority.operators.clone())]);
+        for item in keys.chain(consent).chain(self.pool_policy_items()) {
+            peers.iter().for_each(|&peer| _ = self.send(peer, &item));
+        }
+    }
+
+    pub fn meet(&mut self, introduction: Introduction) {
+        let Introduction { peer, first, .. } = &introduction;
+        let is_new = *peer != self.partition && !self.summary.channels.contains_key(peer);
+        if is_new && self.summary.channels.len() < CHANNELS_MAX && first.iter().any(|set| set.id.ledger == self.ledger)
+        {
+            self.add_channel(Added(introduction, true));
+        }
+    }
+
+    /// In a recovery, opens a channel that is missing or closed. A closed one may be left from another proposal, so it
+    /// begins anew.
+    pub fn reopen(&mut self, introduction: &Introduction) {
+        if introduction.is_valid() && !self.summary.reaches(introduction.peer) {
+            self.summary.channels.remove(&introduction.peer);
+            self.meet(introduction.clone());
+        }
+    }
+
+    pub fn add_channel(&mut self, Added(Introduction { peer, first, last }, is_open): Added) {
+        let mut sets = Sets::starting(self.network.clone(), peer, first);
+        last.into_iter().for_each(|step| sets.trust(step));
+        self.summary.channels.insert(peer, Channel::new(sets, is_open));
+    }
+
+    /// The channels that a side at its origin lacks. Their handovers are saved like any channel's.
+    pub fn added_channels(&self) -> Vec<Added> {
+        let first = Side::first_channels(&self.network, self.partition, self.ledger);
+        let added = self.summary.channels.iter().filter(|(peer, _)| !first.contains_key(peer));
+        let saved = |(_, channel): (_, &Channel)| {
+            Added(Introduction { last: Vec::new(), ..Introduction::of(&channel.peer_sets) }, channel.is_open)
+        };
+        added.map(saved).collect()
+    }
+
+    /// A mirror's end of a channel, which is made if it is new.
+    pub fn mirrored_channel(&mut self, peer: PartitionId) -> &mut Channel {
+        let Side { network, summary: SideSummary { channels, set, .. }, .. } = self;
+        channels
+            .entry(peer)
+            .or_insert_with(|| Channel::new(Sets::starting(network.clone(), peer, vec![set.clone()]), false))
+    }
+}

@@ -1,0 +1,53 @@
+//! Setting a pool's policy on a side, and telling the ledger's other partitions.
+
+use chimera_ops::{Lot, PoolRules};
+
+use crate::channels::Item;
+use crate::policy::policies::Policy;
+use crate::policy::quotas::News;
+use crate::state::side::{Side, SideV2};
+
+impl Side {
+    /// The items that give another partition a pool's policy, if it has one.
+    pub fn policy_items(&self, pool: u32) -> Vec<Item> {
+        let SideV2 { policies, quotas, .. } = &self.summary.v2;
+        let policy = policies.get(pool).map(|policy| Item::Policy(self.pools.name_text(pool), policy.clone()));
+        let begin = quotas.round(pool).map(|round| Item::Quota(self.pools.digest(pool), round, News::Begin));
+        policy.into_iter().chain(begin).collect()
+    }
+
+    /// The same for every pool that isn't private.
+    pub fn pool_policy_items(&self) -> Vec<Item> {
+        let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
+        pools.filter(|&pool| !self.is_private(pool)).flat_map(|pool| self.policy_items(pool)).collect()
+    }
+
+    pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {
+        self.set_rules(name, rules);
+        self.edit_policy(name, |policy| policy.closed = closed);
+    }
+
+    /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.
+    fn edit_policy(&mut self, name: &str, edit: impl FnOnce(&mut Policy)) {
+        if let Some(pool) = self.pool_for(name).filter(|&pool| !self.pools.get(pool).is_retired()) {
+            let policies = &mut self.summary.v2.policies;
+            let mut policy = policies.get_or_default(pool);
+            edit(&mut policy);
+            policies.set(pool, policy);
+        }
+    }
+
+    pub fn close(&mut self, Lot { pool, units }: &Lot, closes: bool) {
+        self.edit_policy(pool, |policy| {
+            policy.closed_after(units, closes).into_iter().for_each(|after| policy.closed = after)
+        });
+    }
+
+    pub fn set_rules(&mut self, name: &str, rules: PoolRules) {
+        let Some(pool) = self.pool_for(name) else { return };
+        if self.summary.v2.policies.get(pool).is_some_and(|old| old.rules.max_per_account != rules.max_per_account) {
+            self.summary.v2.quotas.lift(pool);
+        }
+        self.edit_policy(name, |policy| policy.rules = rules);
+    }
+}

@@ -1,0 +1,160 @@
+//! Moving the [quotas](crate::policy::quotas) of a cap between a ledger's partitions.
+
+use std::collections::BTreeSet;
+
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Reason, Units};
+use chimera_types::PartitionId;
+
+use crate::channels::Item;
+use crate::policy::quotas::{Cap, News, Round, Share, TRANSIT_MS};
+use crate::pools::work::RUNS_PER_WORK;
+use crate::state::book::BookSummary;
+use crate::state::side::Side;
+
+impl Side {
+    pub fn cap_of(&self, pool: u32) -> Option<u32> {
+        self.summary.v2.policies.get(pool)?.rules.max_per_account
+    }
+
+    /// On the base chain: what to tell every partition, if the pool has a cap for which no round has begun.
+    pub fn new_round(&self, pool: u32) -> Option<Item> {
+        let quotas = &self.summary.v2.quotas;
+        self.cap_of(pool).filter(|_| quotas.round(pool).is_none())?;
+        let round = quotas.newest_round.saturating_add(1).max(self.pools.time_ms);
+        Some(Item::Quota(self.pools.digest(pool), round, News::Begin))
+    }
+
+    /// On the base chain, after a recovery: begins a new round here for every cap. Its other partitions must be told.
+    pub fn restart_caps(&mut self) {
+        for pool in Vec::from_iter(self.summary.v2.quotas.caps.keys().copied()) {
+            self.summary.v2.quotas.lift(pool);
+            self.new_round(pool).into_iter().for_each(|item| self.receive(item));
+        }
+    }
+
+    /// The units of a pool that are booked, and those that a merge may give back to their bookings.
+    fn booked_units(&mut self, pool: u32, unsettled: u64) -> (Units, Units) {
+        let booked = self.pools.present(pool).to_units().without(&self.pools.free(pool).to_units());
+        let (releases, effects) = self.pools.releases(pool, unsettled);
+        self.pools.work += ((booked.runs().len() + effects) / RUNS_PER_WORK) as u64;
+        (booked, releases.into_iter().map(|(_, run)| run).collect())
+    }
+
+    fn tell(&mut self, to: PartitionId, (pool, round): (u32, Round), news: News) {
+        let item = Item::Quota(self.pools.digest(pool), round, news);
+        self.summary.v2.pulls.urgent_sends += u64::from(to != self.partition);
+        if to == self.partition { self.receive(item) } else { _ = self.send(to, &item) }
+    }
+
+    pub fn hear_of_cap(&mut self, digest: &PoolDigest, round: Round, news: News) {
+        let Some((pool, most)) = self.pools.find(digest).and_then(|pool| Some((pool, self.cap_of(pool)?))) else {
+            return;
+        };
+        let known = self.summary.v2.quotas.caps.get(&pool);
+        if matches!(news, News::Begin) && known.is_none_or(|cap| cap.round < round) {
+            return self.begin_round(pool, round, most);
+        }
+        let is_here = self.partition == self.base || !news.is_for_base();
+        let Some(mut cap) = known.filter(|cap| cap.round == round && is_here).cloned() else { return };
+        let mut told = Vec::new();
+        match news {
+            News::Report(from, booked) => {
+                cap.first_remainder = cap.first_remainder.saturating_sub(booked.into());
+                if cap.awaited.remove(&from) && cap.awaited.is_empty() {
+                    let partitions = self.partitions(pool);
+                    let each = cap.first_remainder.max(0) / partitions.len() as i64;
+                    cap.first_remainder -= each * partitions.len() as i64;
+                    told.extend(partitions.into_iter().map(|to| (to, News::Open(each as u32))));
+                } else if cap.is_open {
+                    // A partition that was added since.
+                    told.push((from, News::Open(0)));
+                }
+            }
+            News::Open(quota) if !cap.is_open => (cap.is_open, cap.first) = (true, cap.first.grown(quota)),
+            News::Return(account, units, to)
+                if cap.is_open && self.summary.authority.accounts.contains_key(&account) =>
+            {
+                let remainder = cap.remainder(&account).saturating_add(units.into());
+                let granted = remainder.clamp(0, u32::MAX.into());
+                cap.remainders.insert_mut(account.clone(), remainder - granted);
+                if granted > 0 {
+                    let share = Share { sent_ms: self.pools.time_ms, ..cap.share(&account) };
+                    cap.shares.insert_mut(account.clone(), share);
+                }
+                told.extend((granted > 0).then_some((to, News::Grant(account, granted as u32))));
+            }
+            News::Grant(account, units) if cap.is_open => {
+                let share = cap.share(&account).grown(units);
+                cap.shares.insert_mut(account, share);
+            }
+            _ => return,
+        }
+        self.summary.v2.quotas.set(pool, cap);
+        told.into_iter().for_each(|(to, news)| self.tell(to, (pool, round), news));
+    }
+
+    /// Those that know of the pool.
+    fn partitions(&self, pool: u32) -> BTreeSet<PartitionId> {
+        self.summary.peers().filter(|_| !self.is_private(pool)).chain([self.partition]).collect()
+    }
+
+    fn begin_round(&mut self, pool: u32, round: Round, most: u32) {
+        let start = self.summary.unsettled_above(0).unwrap_or(self.block_start);
+        let (booked, released) = self.booked_units(pool, if self.partition == self.base { u64::MAX } else { start });
+        let charged = (booked.len() + released.without(&booked).len()) as u32;
+        let mut cap = Cap {
+            round,
+            has_older_bookings: charged > 0,
+            first: Share { charged, ..Share::default() },
+            ..Cap::default()
+        };
+        if self.partition == self.base {
+            (cap.awaited, cap.first_remainder) = (self.partitions(pool), most.into());
+        }
+        let quotas = &mut self.summary.v2.quotas;
+        quotas.newest_round = quotas.newest_round.max(round);
+        quotas.round_to_scan = quotas.round_to_scan.max(if cap.has_older_bookings { round } else { 0 });
+        quotas.set(pool, cap);
+        self.tell(self.base, (pool, round), News::Report(self.partition, charged));
+    }
+
+    /// Gives up what this partition is charged for an account and doesn't use, and some of its quota, for the sake of
+    /// partition `to`. `book` is that of the side's last joint block, and `slot` the side's place in it.
+    ///
+    /// It fails with `Busy` while it can't tell what there is to give, and with `Unsettled` while some may be on its way.
+    pub fn return_quota(
+        &mut self,
+        (account, to): (&str, PartitionId),
+        wanted: &[(PoolDigest, u8)],
+        (book, slot): (&BookSummary, usize),
+        unsettled: u64,
+    ) -> Result<(), Reason> {
+        let mut result = Err(Reason::MaxPerAccount);
+        for &(digest, count) in wanted {
+            let Some(pool) = self.pools.find(&digest).filter(|&pool| self.cap_of(pool).is_some()) else { continue };
+            let Some(cap) = self.summary.v2.quotas.caps.get(&pool).filter(|cap| cap.is_open).cloned() else {
+                result = result.or(Err(Reason::Busy));
+                continue;
+            };
+            let ((booked, released), Share { quota, charged, sent_ms }) =
+                (self.booked_units(pool, unsettled), cap.share(account));
+            let own = book.v2.owners.units_of((slot, pool), &cap, book.accounts.get(account).copied());
+            let used = own.as_ref().map_or(booked.clone(), |own| own.intersection(&booked));
+            let used = (used.len() + released.without(&used).len()) as u32;
+            let spared = if to == self.partition { 0 } else { quota.min(count.into()).max(quota / 2) };
+            let returned = spared + charged.saturating_sub(quota).saturating_sub(used);
+            if returned > 0 || (self.partition == self.base && cap.remainder(account) > 0) {
+                let share = Share { quota: quota - spared, charged: charged - returned, sent_ms: self.pools.time_ms };
+                self.summary.v2.quotas.set_share(pool, account, share);
+                self.tell(self.base, (pool, cap.round), News::Return(account.into(), returned, to));
+                result = Ok(());
+            } else if own.is_none() {
+                result = result.or(Err(Reason::Busy));
+            } else if self.pools.time_ms < sent_ms.saturating_add(TRANSIT_MS) && result == Err(Reason::MaxPerAccount) {
+                result = Err(Reason::Unsettled);
+            }
+        }
+        result
+    }
+}

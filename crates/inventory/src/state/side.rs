@@ -1,0 +1,257 @@
+//! One ledger's part of a partition: its pools, its operator's keys, its rules and its channels.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
+
+use crate::channels::{Channel, Item, OpenTransfer};
+use crate::config::Config;
+use crate::policy::authority::{Account, Authority};
+use crate::policy::claims::Pulls;
+use crate::policy::departures::Departures;
+use crate::policy::expiry::Lapses;
+use crate::policy::fences::Fences;
+use crate::policy::orders::Orders;
+use crate::policy::policies::Policies;
+use crate::policy::quotas::Quotas;
+use crate::policy::retention::{Clearing, Pass, Sweep};
+use crate::policy::sealed::{PrivatePools, Seals};
+use crate::pools::{Pools, PoolsMark, PoolsStash};
+use crate::records::format::Pruned;
+use crate::records::{Records, RecordsMark, RecordsStash};
+use crate::state::track::Rewind;
+use crate::storage::{ColdReader, Tombstones};
+
+/// A joint block that may yet be voided, and its span of the pools' journal.
+#[derive(Clone)]
+pub struct Unsettled {
+    pub height: Height,
+    pub effects: Range<u64>,
+}
+
+/// What a side has had since [`Rules::V2`]. It has its default value until then.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct SideV2 {
+    pub policies: Policies,
+    pub orders: Orders,
+    pub pulls: Pulls,
+    pub quotas: Quotas,
+    pub private_pools: PrivatePools,
+    pub seals: Seals,
+    /// When a pool was last retired, or 0.
+    pub retired_ms: u64,
+    /// The number of the newest rules that the ledger has consented to, or 0.
+    pub consent: u32,
+    /// On a base chain, the last addition to the network that the ledger has approved, and the partition that it adds.
+    pub approved: Option<(PartitionId, Hash)>,
+    /// Of the operator's keys.
+    pub pruned: Pruned,
+    pub pass: Pass,
+    pub clearing: Clearing,
+    pub fences: Fences,
+    /// The pools that a recovery has taken off sale.
+    pub withheld: Arc<std::collections::BTreeSet<u32>>,
+    /// A digest of every entry so far, from which extracts get their salts. Only validators know it.
+    pub secret: Hash,
+}
+
+/// The small part of a side, which every block copies.
+#[derive(Clone)]
+pub struct SideSummary {
+    /// Those of the block being executed, or else of the last one.
+    pub rules: Rules,
+    pub v2: SideV2,
+    /// The last joint block on this chain that isn't a merge, and so this side's place in the book's tree.
+    pub book: Hash,
+    /// The height of the last such block that is settled.
+    pub settled: Height,
+    /// Those after it, oldest first.
+    pub unsettled: Vec<Unsettled>,
+    pub authority: Arc<Authority>,
+    /// The validators of the next block.
+    pub set: Arc<ValidatorSet>,
+    /// One for each of the ledger's other partitions.
+    pub channels: BTreeMap<PartitionId, Channel>,
+    /// Of the operator's keys.
+    pub sweep: Sweep,
+    /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
+    pub solo_work: u64,
+    pub lapses: Lapses,
+    /// On a base chain, of the pools that are pruned.
+    pub tombstones: Tombstones,
+    /// Only a mirror has any.
+    pub departures: Departures,
+}
+
+pub struct SideMark {
+    pub summary: SideSummary,
+    pub pools: PoolsMark,
+    pub keys: RecordsMark,
+    pub time_ms: u64,
+}
+
+pub struct Side {
+    /// As it was when the side was made.
+    pub network: Arc<Network>,
+    pub ledger: LedgerId,
+    pub partition: PartitionId,
+    /// The ledger's base chain.
+    pub base: PartitionId,
+    /// Where the effects of the block being executed start in the journal.
+    pub block_start: u64,
+    pub summary: SideSummary,
+    pub pools: Pools,
+    pub keys: Records,
+    /// Reads the tombstones.
+    pub cold: Option<ColdReader>,
+    /// What the block being executed has yet to put in the outboxes.
+    pub sending: BTreeMap<PartitionId, OpenTransfer>,
+}
+
+impl SideSummary {
+    pub fn admits(&self, account: &str, signer: &Identity) -> bool {
+        self.authority.admits(account, signer)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.channels.values().any(|channel| channel.is_beyond(1))
+    }
+
+    /// Where in the journal the unsettled blocks above `height` start, if there are any.
+    pub fn unsettled_above(&self, height: Height) -> Option<u64> {
+        let first = self.unsettled.partition_point(|block| block.height <= height);
+        self.unsettled.get(first).map(|block| block.effects.start)
+    }
+}
+
+impl Side {
+    pub fn new(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId, config: &Config) -> Side {
+        let (genesis, base) = (network.ledger(ledger), network.base_chain(ledger));
+        let account = |&identity| Account { identities: vec![identity], ..Account::default() };
+        let accounts = genesis.accounts.iter().map(|(name, identity)| (name.clone(), account(identity))).collect();
+        // A partition that was added trusts no key until its base chain has sent the present ones.
+        let authority = match partition == base || network.addition_of(partition).is_none() {
+            true => Authority { operators: vec![genesis.operator], accounts },
+            false => Authority { operators: Vec::new(), accounts: BTreeMap::new() },
+        };
+        let summary = SideSummary {
+            rules: Rules::default(),
+            v2: SideV2::default(),
+            book: network.origin(partition),
+            settled: 0,
+            unsettled: Vec::new(),
+            authority: Arc::new(authority),
+            set: network.first_set(partition, ledger).clone(),
+            channels: Side::first_channels(network, partition, ledger),
+            sweep: Sweep::default(),
+            solo_work: 0,
+            lapses: Lapses::default(),
+            tombstones: Tombstones::default(),
+            departures: Departures::default(),
+        };
+        let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
+        Side {
+            network: network.clone(),
+            ledger,
+            partition,
+            base,
+            block_start: 0,
+            summary,
+            pools,
+            keys,
+            cold: config.cold.clone().map(ColdReader::new),
+            sending: BTreeMap::new(),
+        }
+    }
+
+    /// The genesis's partitions begin with channels to each other, and an added one with a channel to its base chain.
+    pub fn first_channels(
+        network: &Arc<Network>,
+        partition: PartitionId,
+        ledger: LedgerId,
+    ) -> BTreeMap<PartitionId, Channel> {
+        let is_added = |partition| network.addition_of(partition).is_some();
+        let peers = network.partitions_of(ledger).filter(|&peer| peer != partition);
+        let sets = peers.filter_map(|peer| match is_added(partition) {
+            true => (peer == network.base_chain(ledger))
+                .then(|| Sets::starting(network.clone(), peer, vec![network.first_set(partition, ledger).clone()])),
+            false => (!is_added(peer)).then(|| Sets::new(network.clone(), peer)),
+        });
+        sets.map(|sets| (sets.partition(), Channel::new(sets, true))).collect()
+    }
+
+    /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.
+    pub fn merge(&mut self, shared: Height) {
+        while let Some(block) = self.summary.unsettled.pop_if(|block| block.height > shared) {
+            self.pools.void(block.effects);
+        }
+        self.settle(shared);
+    }
+
+    /// Settles the joint block at this height and those before it, if there is one.
+    ///
+    /// The height of a merge settles nothing. A side can inherit one, through a second merge, from a side that
+    /// voided blocks which this one still has.
+    pub fn settle(&mut self, height: Height) {
+        if let Ok(last) = self.summary.unsettled.binary_search_by_key(&height, |block| block.height) {
+            self.summary.unsettled.drain(..=last);
+            self.summary.settled = height;
+            self.summary.lapses.settle(height);
+            self.summary.v2.orders.settle(height);
+        }
+    }
+
+    /// [`SideSummary::peers`], for a loop that sends to them.
+    pub fn peers(&self) -> Vec<PartitionId> {
+        self.summary.peers().collect()
+    }
+
+    /// Queues an item for another partition, and returns how many transfers that must receive to have it.
+    pub fn send(&mut self, to: PartitionId, item: &Item) -> u64 {
+        let Some(channel) = self.summary.channels.get_mut(&to) else { return 0 };
+        let open = self.sending.entry(to).or_default();
+        if open.is_full() {
+            channel.send(std::mem::take(open));
+        }
+        open.push(item);
+        channel.head.sent + 1
+    }
+
+    /// Ends a block's sending.
+    pub fn flush(&mut self) {
+        for (to, open) in std::mem::take(&mut self.sending) {
+            self.summary.channels.entry(to).and_modify(|channel| channel.send(open));
+        }
+    }
+}
+
+impl Rewind for Side {
+    type Mark = SideMark;
+    type Stash = (PoolsStash, RecordsStash);
+
+    fn mark(&self) -> SideMark {
+        let summary = self.summary.clone();
+        SideMark { summary, pools: self.pools.mark(), keys: self.keys.mark(), time_ms: self.pools.time_ms }
+    }
+
+    fn rewind(&mut self, to: &SideMark) -> Self::Stash {
+        self.summary = to.summary.clone();
+        self.sending.clear();
+        (self.pools.rewind(to.pools), self.keys.rewind(to.keys))
+    }
+
+    fn replay(&mut self, (pools, keys): Self::Stash, to: &SideMark) {
+        self.summary = to.summary.clone();
+        self.pools.time_ms = to.time_ms;
+        self.pools.replay(pools);
+        self.keys.replay(keys);
+    }
+
+    fn forget(&mut self, root: &SideMark) {
+        self.pools.forget(root.summary.unsettled_above(0).unwrap_or(root.pools.journal));
+        self.keys.forget(root.keys);
+    }
+}

@@ -1,0 +1,54 @@
+//! How much room a side takes in a shared partition, where other ledgers' validators must find that room too.
+
+use std::sync::Arc;
+
+use chimera_types::Hash;
+
+use crate::channels::introduction::Introduction;
+use crate::channels::peer_sets::STEPS_KEPT;
+use crate::channels::{Channel, Transfer};
+use crate::pools::change::Effect;
+use crate::state::side::{Side, SideSummary, SideV2, Unsettled};
+
+/// About 25 million pools before stock waits.
+pub const SIDE_BYTES_DEFAULT: u64 = 4 << 30;
+/// No number is used twice. At 15 million pools a year these last for 280 years.
+pub const POOL_NUMBERS_MAX: u32 = u32::MAX - (1 << 24);
+const ACCOUNT_BYTES: usize = 256;
+const HANDOVER_BYTES: usize = 4 * size_of::<Hash>();
+
+impl Side {
+    /// The parts that have no limit of their own. It is the same on every replica.
+    pub fn bytes(&self) -> u64 {
+        let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
+        let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
+        let SideV2 { policies, orders, pulls, quotas, fences, .. } = &self.summary.v2;
+        let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes() + fences.bytes();
+        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + trees
+    }
+
+    /// Grows by what an entry adds to the side and to its journal.
+    pub fn extent(&self) -> u64 {
+        self.bytes() + self.pools.mark().journal * size_of::<Effect>() as u64
+    }
+}
+
+impl SideSummary {
+    /// The bytes that this summary doesn't share with its parent's.
+    pub fn copied_from(&self, parent: &SideSummary) -> u64 {
+        fn copied<T>(new: &Arc<T>, old: &Arc<T>, bytes: usize) -> usize {
+            if Arc::ptr_eq(new, old) { 0 } else { bytes }
+        }
+        let channel = |(new, old): (&Channel, &Channel)| {
+            let handovers = new.peer_sets.ledgers().len() * STEPS_KEPT;
+            copied(&new.outbox, &old.outbox, new.outbox.len() * size_of::<Transfer>())
+                + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
+        };
+        let pairs = self.channels.iter().filter_map(|(peer, new)| Some((new, parent.channels.get(peer)?)));
+        let added = self.channels.iter().filter(|(peer, _)| !parent.channels.contains_key(peer));
+        let added: usize = added.map(|(_, channel)| Introduction::of(&channel.peer_sets).size()).sum();
+        let channels = added + pairs.map(channel).sum::<usize>();
+        let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
+        (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64 + self.v2.policies.copied_bytes()
+    }
+}

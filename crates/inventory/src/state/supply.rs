@@ -1,0 +1,41 @@
+//! The units that a side can give to a pull.
+
+use chimera_ops::Units;
+use chimera_types::PartitionId;
+
+use crate::policy::departures::TRANSIT_MS;
+use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::state::side::Side;
+
+impl Side {
+    pub fn is_shared(&self, pool: u32) -> bool {
+        self.summary.v2.policies.get(pool).is_some_and(|policy| policy.rules.shared)
+    }
+
+    pub fn units_for_sale(&self, pool: u32) -> Units {
+        if pool == UNKNOWN_POOL || self.pools.get(pool).is_retired() || self.summary.v2.withheld.contains(&pool) {
+            return Units::default();
+        }
+        let (free, policy) = (self.pools.free(pool).to_units(), self.summary.v2.policies.get(pool));
+        policy.filter(|policy| !policy.closed.is_empty()).map(|policy| free.without(&policy.closed)).unwrap_or(free)
+    }
+
+    pub fn shared_units(&self, pool: u32) -> Option<Units> {
+        self.is_shared(pool).then(|| self.units_for_sale(pool))
+    }
+
+    /// Notes the departures among a mirrored block's `effects`. It has sent transfers to the peers `sent_to`.
+    pub(crate) fn note_departures<T>(&mut self, effects: &[(u32, Change, T)], sent_to: &[PartitionId]) {
+        let left = effects.iter().filter(|(pool, change, _)| *change == Change::Leave && self.is_shared(*pool));
+        let left: Vec<_> = left.take_while(|_| !sent_to.is_empty()).map(|&(pool, ..)| pool).collect();
+        let (now_ms, departures) = (self.pools.time_ms, &mut self.summary.departures);
+        if now_ms > departures.last_ms.saturating_add(TRANSIT_MS) {
+            let recent = departures.by_pool.iter().filter(|(_, (_, ms))| ms.saturating_add(TRANSIT_MS) > now_ms);
+            *departures.by_pool = recent.map(|(&key, &value)| (key, value)).collect();
+            departures.last_ms = now_ms;
+        }
+        for (pool, to) in left.into_iter().flat_map(|pool| sent_to.iter().map(move |&to| (pool, to))) {
+            departures.by_pool.insert_mut((pool, to), (self.summary.channels[&to].head.sent, now_ms));
+        }
+    }
+}

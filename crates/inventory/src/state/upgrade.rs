@@ -1,0 +1,48 @@
+//! When newer rules take effect, and what a chain's first block under them does to the state, before anything else.
+//!
+//! Each side is upgraded by its own chain, solo or not, and the book by a joint block. An upgrade is undone with its
+//! block, so it may change only the summaries and what is journalled.
+
+use std::sync::Arc;
+
+use chimera_types::Rules;
+
+use crate::state::book::Book;
+use crate::state::side::Side;
+
+impl Side {
+    pub fn upgrade(&mut self, rules: Rules) -> Result<(), String> {
+        if rules < self.summary.rules {
+            return Err("the block has older rules than a parent".into());
+        }
+        let old = std::mem::replace(&mut self.summary.rules, rules);
+        if rules.refuses_weak_keys() && !old.refuses_weak_keys() {
+            Arc::make_mut(&mut self.summary.authority).drop_weak_keys();
+        }
+        if rules.records_pruning() && !old.records_pruning() {
+            self.summary.v2.pruned = self.summary.sweep.farthest(&self.keys, self.pools.time_ms);
+        }
+        if rules.retiring_frees_caps() && !old.retiring_frees_caps() && self.pools.mark().count > 0 {
+            // Any of them may have been retired.
+            self.summary.v2.retired_ms = 1;
+        }
+        if rules.prunes_pools() && !old.prunes_pools() && self.pools.mark().count > 0 && self.partition != self.base {
+            // No fence has followed those retirements, so they wait for the next.
+            self.summary.v2.fences.note(0, None);
+        }
+        Ok(())
+    }
+}
+
+impl Book {
+    pub fn upgrade(&mut self, rules: Rules) {
+        if rules.records_pruning() && !self.summary.rules.records_pruning() {
+            self.summary.v2.pruned = self.summary.sweep.farthest(&self.records, self.summary.time_ms);
+        }
+        let at_origin = self.summary.time_ms == 0;
+        if std::mem::replace(&mut self.summary.rules, rules) < rules && !at_origin {
+            // Makes a snapshot due, so that the blocks under the old rules can leave the log.
+            self.summary.work_since_snapshot = u64::MAX;
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! A validator's side of extracts: it commits to them in each header, and makes them for as long as it has the blocks.
+//!
+//! Only recent blocks keep their outcomes. A committed one keeps only its public part, and its other parts are made again
+//! from the book's own records. A ledger's legs are never kept, but cut from the accounts' records when they are sent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chimera_ops::Author;
+use chimera_ops::codec::{Var, append};
+use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, ValidatorSet, encode};
+
+use crate::extracts::effects::BUFFER_BYTES_MAX;
+use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, shown_to};
+use crate::extracts::history::{BookSource, Kept, Made, Making, SideSource, Source, tree};
+use crate::extracts::shares::Owners;
+use crate::extracts::sparse::Sparse;
+use crate::extracts::{extract, legs};
+use crate::inventory::Inventory;
+use crate::inventory::place::Place;
+use crate::policy::expiry::STEP_MS;
+use crate::pools::PoolsMark;
+use crate::records::receipts::Placed;
+use crate::state::deadlines::Changes;
+use crate::storage::{CHUNK_ITEMS, Chunk};
+use crate::views::speaks_for;
+
+impl Inventory {
+    /// Works out the extracts of the block that has just been executed, given the hashes of its entries.
+    pub(crate) fn begin_extracts(
+        &mut self,
+        draft: &Draft,
+        place: &Place,
+        entries: &[Hash],
+        next_sets: &[Arc<ValidatorSet>],
+        batches: Vec<(Author, Placed)>,
+    ) -> Making {
+        // Each batch's signature adds to the secret, which no follower is ever sent.
+        let secrets: Vec<_> = place.parts.iter().map(|part| self.sides[part.slot].state.summary.v2.secret).collect();
+        let secret = Hash::of("chimera/2/secret", &(secrets, entries));
+        let (mut news, mut sides) = (Vec::new(), Vec::new());
+        for part in &place.parts {
+            let side = &mut self.sides[part.slot];
+            side.state.summary.v2.secret = secret;
+            let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
+            let PoolsMark { count, journal, .. } = side.state.pools.mark();
+            let effects = self.history.packer.pack(side.state.pools.effects(part.journal..journal), count);
+            news.push(side.state.news(side.start(), effects, next_set));
+            sides.push(side.state.source(side.start()));
+        }
+        let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
+        let rules = self.sides[place.parts[0].slot].state.summary.rules;
+        // It is kept until the next snapshot, so it gets no room to spare.
+        let mut public = Vec::new();
+        append(&mut public, &Public { rules, sides: news, book: book_news, is_snapshot: false });
+        let public = Bytes::copy_from_slice(&public);
+        let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
+        // The book has all of this block's records, and a chunk that was set aside may be another branch's.
+        let mut lists = std::mem::take(&mut self.history.lists);
+        let made = self.make_parts(&source, &BTreeMap::new(), &mut lists);
+        self.history.lists = lists.into_iter().filter(|list| list.capacity() <= BUFFER_BYTES_MAX).collect();
+        Making { made, source }
+    }
+
+    fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
+        let (book, before) = (&self.book.state, self.book.start());
+        let (appended, roster) =
+            (before.records.end..book.records.len(), self.sides[0].state.summary.authority.clone());
+        let has_holds = before.first_deadline_ms.or(book.first_deadline_ms()).is_some();
+        let news = BookNews {
+            end: Var(appended.end),
+            revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
+            pruned: book.summary.v2.pruned,
+            deadlines: if has_holds { Changes::since(&book.records, appended.clone()) } else { Changes::default() },
+            first_deadline_ms: book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
+        };
+        let pruned = self.history.note_pruning(&book.records, before.records);
+        let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();
+        // Solo blocks tell accounts no standings, so the first block after a merge has every standing.
+        let standings = self.standings(height <= book.summary.era + 1);
+        (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
+    }
+
+    /// Each account's records in a block. They come from the `unpruned` chunks, or else from the book.
+    fn own_records(&self, book: &BookSource, unpruned: &BTreeMap<u64, Chunk>) -> BTreeMap<u64, Sparse> {
+        let mut owners = Owners::expecting(book.appended.end - book.appended.start);
+        book.pruned.iter().for_each(|&(ordinal, account)| owners.add_pruned(ordinal, account));
+        self.book.state.records.for_each_raw(book.appended.clone(), |ordinal, record| {
+            let before =
+                unpruned.get(&(ordinal / CHUNK_ITEMS)).map(|chunk| chunk.get((ordinal % CHUNK_ITEMS) as usize));
+            owners.add(ordinal, before.unwrap_or(record));
+        });
+        owners.into_lists()
+    }
+
+    /// `lists` are empty buffers.
+    fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>, lists: &mut Vec<Sparse>) -> Made {
+        let mut own = source.book.as_ref().map_or_else(BTreeMap::new, |book| self.own_records(book, unpruned));
+        let ledgers = self.network.ledgers_of(self.partition);
+        lists.resize_with(ledgers.len(), Sparse::new);
+        let part = |author: Author, records: extract::Records, party: Party| {
+            let batches = source.batches.iter().filter(|(of, _)| *of == author).map(|(_, placed)| placed.clone());
+            let salt = Hash::of("chimera/2/salt", &(source.secret, &author));
+            let standings = shown_to(&author, source.book.as_ref().map_or(&[], |book| &book.standings));
+            Part { salt, batches: batches.collect(), records, standings, party }
+        };
+        let (mut accounts, mut legs, mut legs_bytes) = (Vec::new(), vec![Vec::new(); source.sides.len()], 0);
+        for (book, name) in
+            source.book.iter().flat_map(|book| book.roster.accounts.keys().map(move |name| (book, name)))
+        {
+            let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
+            let own = holder.number.and_then(|number| own.remove(&number.into())).unwrap_or_default();
+            legs::cut(&own, ledgers, lists);
+            for (all, list) in legs.iter_mut().zip(&mut *lists).filter(|(_, list)| !list.is_empty()) {
+                all.push((holder.clone(), extract::Records { digest: Hash::of_bulk(list), bytes: None }));
+                legs_bytes += list.len();
+                list.clear();
+            }
+            let party = Party::Account { holder, is_full: book.full.contains(name) };
+            accounts.push(part(Author::Account(name.clone()), own.into(), party));
+        }
+        // In a solo block an account has a part only if it has pulled, and that tells it what became of its pulls.
+        for (author, _) in source.batches.iter().filter(|_| source.book.is_none()) {
+            if let Author::Account(name) = author
+                && accounts.iter().all(|part| part.account() != Some(name))
+            {
+                let party = Party::Account { holder: Holder { name: name.clone(), number: None }, is_full: false };
+                accounts.push(part(author.clone(), Sparse::new().into(), party));
+            }
+        }
+        let ledger = |(side, legs): (&SideSource, _)| {
+            let party = Party::Ledger { end: Var(side.end), pruned: side.pruned, legs };
+            part(Author::Operator(side.ledger), side.keys.clone(), party)
+        };
+        let parts: Vec<_> = source.sides.iter().zip(legs).map(ledger).chain(accounts).collect();
+        Made { tree: tree(&source.public, &parts), parts, legs_bytes }
+    }
+
+    /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
+    pub(crate) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
+        let Kept { source, made, receipts } = self.history.blocks.get(block)?;
+        self.history.recent.on_extract(source.time_ms);
+        let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned, &mut Vec::new()));
+        let Made { parts, tree, .. } = made.as_ref().or(remade.as_ref())?;
+        let is_shown = |(position, part): &(u32, &Part)| {
+            let author = match part.account() {
+                Some(name) => Author::Account(name.into()),
+                None => Author::Operator(source.sides[*position as usize - 1].ledger),
+            };
+            let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
+            self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
+        };
+        let (all, ledgers) = (parts, self.network.ledgers_of(self.partition));
+        let mut parts: Vec<_> =
+            (1..).zip(all).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
+        let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();
+        for (slot, (_, part)) in parts.iter_mut().map(|shown| (shown.0 as usize - 1, shown)) {
+            let Party::Ledger { legs, .. } = &mut part.party else { continue };
+            // Both lists are in the order of the names.
+            let mut all = all.iter();
+            for (holder, legs) in legs.iter_mut().filter(|(holder, _)| !accounts.contains(&holder.name)) {
+                let own = all.find(|part| part.account() == Some(&holder.name))?.records.bytes.as_ref()?;
+                let mut list = [Sparse::with_capacity(own.len())];
+                legs::cut(own, &ledgers[slot..=slot], &mut list);
+                let [list] = list;
+                legs.bytes = Some(list.into());
+            }
+        }
+        let positions: Vec<u32> = [0].into_iter().chain(parts.iter().map(|(position, _)| *position)).collect();
+        let batches = parts.iter().flat_map(|(_, part)| &part.batches);
+        let outcomes = receipts.as_ref().map(|receipts| receipts.prove(batches));
+        let (public, siblings) = (source.public.clone(), tree.siblings(&positions));
+        let mut extract = Extract { public, leaf_count: tree.leaf_count(), parts, siblings, outcomes };
+        let fitting = |extract: &Extract| Some(encode(extract)).filter(|bytes| bytes.len() <= EXTRACT_BYTES_MAX);
+        let bytes = fitting(&extract).or_else(|| extract.outcomes.take().and_then(|_| fitting(&extract)));
+        bytes.map(Into::into)
+    }
+}
