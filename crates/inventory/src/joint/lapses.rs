@@ -76,7 +76,7 @@ impl Market<'_> {
     /// In a merge's child, once it has voided: ends every hold that has lapsed on any side.
     pub fn end_lapsed_holds(&mut self) {
         for slot in 0..self.sides.len() {
-            for &ordinal in &self.sides[slot].state.summary.lapses.holds.clone() {
+            for ordinal in self.sides[slot].state.summary.lapses.clone().holds() {
                 if let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX) {
                     self.end(&hold, BookingState::Expired);
                 }

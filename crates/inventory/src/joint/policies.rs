@@ -109,7 +109,7 @@ impl Market<'_> {
     pub fn end_claims(&mut self, holds: &[Held<Var>]) {
         for side in self.sides.iter_mut().map(|side| &mut side.state) {
             let pulls = &mut side.summary.v2.pulls;
-            if pulls.generations.iter().any(|generation| !generation.claims.is_empty()) {
+            if pulls.has_claims() {
                 for held in holds.iter().filter(|held| held.ledger == side.ledger) {
                     held.units.iter().for_each(|unit| _ = pulls.remove((held.pool.0 as u32, unit)));
                 }

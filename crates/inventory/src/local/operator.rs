@@ -162,7 +162,7 @@ impl Local<'_> {
         }
         pools.into_iter().for_each(|pool| self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report));
         if prunes && !report.business.sent.is_empty() {
-            let fence = self.side.summary.v2.fences.next();
+            let fence = Item::Fence(self.side.summary.v2.fences.next());
             self.broadcast(fence, report);
         }
         Ok(())

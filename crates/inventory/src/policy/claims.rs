@@ -42,18 +42,18 @@ impl Claim {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Generation {
+struct Generation {
     keys: Tree<Hash, ()>,
     spent: Tree<Puller, u64>,
     /// By pool and unit, each with the time of its arrival.
-    pub claims: Tree<(u32, u16), (Claim, u64)>,
+    claims: Tree<(u32, u16), (Claim, u64)>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Pulls {
     begun_ms: u64,
     /// The newer first.
-    pub generations: [Generation; 2],
+    generations: [Generation; 2],
     /// Grows whenever the side sends something that a booking waits for.
     pub urgent_sends: u64,
 }
@@ -111,6 +111,10 @@ impl Pulls {
         self.age(now_ms);
         self.remove(place);
         self.generations[0].claims.insert_mut(place, (claim, now_ms));
+    }
+
+    pub fn has_claims(&self) -> bool {
+        self.generations.iter().any(|generation| !generation.claims.is_empty())
     }
 
     pub fn remove(&mut self, place: (u32, u16)) -> Option<Claim> {

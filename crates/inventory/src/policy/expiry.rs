@@ -27,7 +27,7 @@ pub type Deadline = (u64, Ordinal);
 #[derive(Clone, Default)]
 pub struct Lapses {
     /// Every solo block keeps a copy, so the copies share their nodes.
-    pub holds: RedBlackTreeSetSync<Ordinal>,
+    holds: RedBlackTreeSetSync<Ordinal>,
     /// The height of the merge's child that ended them all. It may yet be voided, so they stay until it is settled.
     ended_at: Option<Height>,
     /// The last hold that was looked at, and the side's joint block and settled height at the time.
@@ -38,6 +38,10 @@ pub struct Lapses {
 impl Lapses {
     pub fn contains(&self, hold: Ordinal) -> bool {
         self.holds.contains(&hold)
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = Ordinal> {
+        self.holds.iter().copied()
     }
 
     /// Those that an earlier state of the same side lacks.

@@ -18,11 +18,11 @@ const DIGEST_BYTES: u64 = 96;
 
 /// Retirements that wait for one fence.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Group {
+struct Group {
     /// When the first of them came.
     since_ms: u64,
     /// `None` until it has come from the base chain.
-    pub fence: Option<u64>,
+    fence: Option<u64>,
     /// Those of pools that this partition doesn't have.
     absent: Tree<[u8; 16], ()>,
 }
@@ -30,14 +30,29 @@ pub struct Group {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Fences {
     /// On a base chain, how many it has sent.
-    pub sent: u64,
+    sent: u64,
     /// The last that each peer has passed on.
-    pub heard: BTreeMap<PartitionId, u64>,
+    heard: BTreeMap<PartitionId, u64>,
     /// Oldest first.
-    pub groups: Vec<Group>,
+    groups: Vec<Group>,
 }
 
 impl Fences {
+    /// The number of the fence that a base chain sends now.
+    pub fn next(&mut self) -> u64 {
+        self.sent += 1;
+        self.sent
+    }
+
+    /// A fence has come from `source`, which is the base chain or one of the `others`.
+    pub fn on_fence(&mut self, source: PartitionId, fence: u64, is_base: bool, others: &[PartitionId]) {
+        let Fences { heard, groups, .. } = self;
+        heard.insert(source, fence);
+        groups.iter_mut().filter(|_| is_base).for_each(|group| _ = group.fence.get_or_insert(fence));
+        let has_passed = |fence: u64| others.iter().all(|peer| heard.get(peer).is_some_and(|&last| last >= fence));
+        groups.retain(|group| !group.fence.is_some_and(has_passed));
+    }
+
     /// Notes a retirement in a shared partition, with the pool's digest if it is `absent` there.
     pub fn note(&mut self, now_ms: u64, absent: Option<PoolDigest>) {
         if self.groups.len() < GROUPS_MAX && self.groups.last().is_none_or(|last| last.fence.is_some()) {

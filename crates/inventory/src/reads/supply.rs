@@ -6,7 +6,7 @@ use chimera_ops::{Advice, Neighbours, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use crate::inventory::Inventory;
-use crate::policy::departures::{TRANSIT_MS, Transit};
+use crate::policy::departures::Transit;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
 use crate::records::live::Live;
@@ -105,11 +105,9 @@ impl Inventory {
         for found in self.find_pools(bundle) {
             supply.push(found.and_then(|(side, pool)| side.shared_units(pool)).unwrap_or_default());
             let Some((side, pool)) = found else { continue };
-            for (&(_, to), &(count, left_ms)) in
-                side.summary.departures.by_pool.range((pool, 0)..=(pool, PartitionId::MAX))
-            {
+            for (to, count) in side.summary.departures.of(pool, now_ms) {
                 let transit = Transit { ledger: side.ledger, from: self.partition, to, count };
-                if now_ms < left_ms.saturating_add(TRANSIT_MS) && !transits.contains(&transit) {
+                if !transits.contains(&transit) {
                     transits.push(transit);
                 }
             }

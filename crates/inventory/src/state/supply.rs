@@ -3,7 +3,6 @@
 use chimera_ops::Units;
 use chimera_types::PartitionId;
 
-use crate::policy::departures::TRANSIT_MS;
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::state::side::Side;
 
@@ -29,13 +28,9 @@ impl Side {
         let left = effects.iter().filter(|(pool, change, _)| *change == Change::Leave && self.is_shared(*pool));
         let left: Vec<_> = left.take_while(|_| !sent_to.is_empty()).map(|&(pool, ..)| pool).collect();
         let (now_ms, departures) = (self.pools.time_ms, &mut self.summary.departures);
-        if now_ms > departures.last_ms.saturating_add(TRANSIT_MS) {
-            let recent = departures.by_pool.iter().filter(|(_, (_, ms))| ms.saturating_add(TRANSIT_MS) > now_ms);
-            *departures.by_pool = recent.map(|(&key, &value)| (key, value)).collect();
-            departures.last_ms = now_ms;
-        }
+        departures.sweep(now_ms);
         for (pool, to) in left.into_iter().flat_map(|pool| sent_to.iter().map(move |&to| (pool, to))) {
-            departures.by_pool.insert_mut((pool, to), (self.summary.channels[&to].head.sent, now_ms));
+            departures.note(pool, to, self.summary.channels[&to].head.sent, now_ms);
         }
     }
 }
