@@ -8,8 +8,8 @@ use crate::bookings::{Fate, Fates};
 use crate::json::{Hold, Kind};
 use crate::keys::Write;
 use crate::name::Name;
+use crate::pool_state::PoolState;
 use crate::report::{Promise, Report};
-use crate::shelf::Shelf;
 use crate::side::{Evidence, Replay, list};
 use crate::stock::Pool;
 
@@ -74,7 +74,8 @@ pub fn end_together(writes: &[Write], replays: &[Replay], report: &mut Report) {
 /// Stock from before the history started in one partition only.
 pub fn start_in_one_partition(replays: &[Replay], report: &mut Report) {
     let mut earlier = HashMap::<Pool, Vec<(Name, &RoaringBitmap)>>::default();
-    for (pool, partition, Shelf { found: units, found_line, .. }) in replays.iter().flat_map(|replay| &replay.found) {
+    for (pool, partition, PoolState { found: units, found_line, .. }) in replays.iter().flat_map(|replay| &replay.found)
+    {
         let earlier = earlier.entry(*pool).or_default();
         for (other, theirs) in earlier.iter() {
             let both = units & *theirs;

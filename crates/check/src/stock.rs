@@ -6,8 +6,8 @@ use roaring::RoaringBitmap;
 use crate::json::{Kind, Rules, Units};
 use crate::keys::Write;
 use crate::name::Name;
+use crate::pool_state::PoolState;
 use crate::report::{Promise, Report};
-use crate::shelf::Shelf;
 
 /// A ledger and one of its pools.
 pub type Pool = (Name, Name);
@@ -118,25 +118,26 @@ impl<'a> Origins<'a> {
         is_known.then(|| units.fold(RoaringBitmap::new(), |all, units| all | units))
     }
 
-    pub fn shelf(&self, partition: Name, pool: Pool) -> Shelf {
+    pub fn pool_state(&self, partition: Name, pool: Pool) -> PoolState {
         let (listed, created) = (self.inventory.stock.get(&pool), self.created.get(&pool));
         let is_ours = match self.scope {
             Scope::Stocked => listed.is_some() || created.is_some(),
             Scope::All => true,
             Scope::None => false,
         };
-        let mut shelf = Shelf { is_ours, ..Shelf::default() };
+        let mut pool_state = PoolState { is_ours, ..PoolState::default() };
         if let Some(Rules { shared, .. }) = self.first_rules(pool) {
-            (shelf.restricted_ms, shelf.shared_ms) = (Some(f64::NEG_INFINITY), shared.then_some(f64::NEG_INFINITY));
+            (pool_state.restricted_ms, pool_state.shared_ms) =
+                (Some(f64::NEG_INFINITY), shared.then_some(f64::NEG_INFINITY));
         }
         if let Some(listed) = listed {
-            shelf.free = listed.get(&partition).cloned().unwrap_or_default();
+            pool_state.free = listed.get(&partition).cloned().unwrap_or_default();
         } else if !is_ours {
-            shelf.unknown.insert_range(0..=u32::from(u16::MAX));
+            pool_state.unknown.insert_range(0..=u32::from(u16::MAX));
             if let Some(created) = created {
-                shelf.unknown -= created;
+                pool_state.unknown -= created;
             }
         }
-        shelf
+        pool_state
     }
 }

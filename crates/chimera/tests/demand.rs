@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use chimera::commands::rebalance::demand::{Shelf, transfers};
+use chimera::commands::rebalance::demand::{PoolDemand, transfers};
 use chimera::commands::rebalance::families::{Families, Family};
 use chimera_ops::Hold;
 
 struct Pool {
-    shelves: [Shelf; 3],
+    demands: [PoolDemand; 3],
     free: [u32; 3],
     booked: [u32; 3],
 }
 
 impl Pool {
     fn new(free: [u32; 3]) -> Pool {
-        let mut pool = Pool { shelves: Default::default(), free, booked: [0; 3] };
-        pool.shelves.iter_mut().for_each(|shelf| shelf.open = true);
+        let mut pool = Pool { demands: Default::default(), free, booked: [0; 3] };
+        pool.demands.iter_mut().for_each(|demand| demand.open = true);
         pool
     }
 
@@ -24,9 +24,9 @@ impl Pool {
         for (at, wanted) in demand.into_iter().enumerate() {
             let sold = wanted.min(self.free[at]);
             (self.free[at], self.booked[at]) = (self.free[at] - sold, self.booked[at] + sold);
-            self.shelves[at].observe(self.free[at], self.booked[at], Duration::from_millis(300));
+            self.demands[at].observe(self.free[at], self.booked[at], Duration::from_millis(300));
         }
-        let transfers = transfers(&self.shelves);
+        let transfers = transfers(&self.demands);
         for transfer in &transfers {
             self.free[transfer.from] -= transfer.count;
             self.free[transfer.to] += transfer.count;
@@ -71,9 +71,9 @@ fn a_quiet_pool_comes_to_rest() {
 }
 
 #[test]
-fn a_closed_shelf_only_gives() {
+fn a_closed_demand_only_gives() {
     let mut pool = Pool::new([0, 30, 0]);
-    (pool.shelves[1].open, pool.shelves[2].open) = (false, false);
+    (pool.demands[1].open, pool.demands[2].open) = (false, false);
     pool.round([0; 3]);
     assert_eq!(pool.free, [30, 0, 0]);
 }

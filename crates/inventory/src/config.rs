@@ -25,6 +25,6 @@ pub struct Config {
 
 impl Config {
     pub fn workers(&self) -> Workers {
-        self.cold.as_ref().map_or(Workers::ALONE, |cold| cold.shelf.workers())
+        self.cold.as_ref().map_or(Workers::ALONE, |cold| cold.piece_store.workers())
     }
 }

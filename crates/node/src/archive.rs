@@ -30,12 +30,12 @@ pub(crate) struct DiskArchive {
     served: BTreeSet<LedgerId>,
     foreign_bytes_max: u64,
     shutdown: Arc<Shutdown>,
-    shelves: Mutex<BTreeMap<LedgerId, Shelf>>,
+    ledgers: Mutex<BTreeMap<LedgerId, LedgerArchive>>,
 }
 
 /// What is there of one ledger.
 #[derive(Default)]
-struct Shelf {
+struct LedgerArchive {
     /// Ascending and apart.
     held: Vec<Range<Epoch>>,
     /// Counted only for a ledger that isn't served.
@@ -44,7 +44,7 @@ struct Shelf {
     anchor: Option<Epoch>,
 }
 
-impl Shelf {
+impl LedgerArchive {
     fn holds(&self, epoch: Epoch) -> bool {
         self.first_from(epoch) == Some(epoch)
     }
@@ -104,33 +104,33 @@ impl DiskArchive {
         foreign_bytes_max: u64,
         shutdown: Arc<Shutdown>,
     ) -> Result<Self> {
-        let mut shelves = BTreeMap::<LedgerId, Shelf>::new();
+        let mut ledgers = BTreeMap::<LedgerId, LedgerArchive>::new();
         for (ledger, folder) in numbered(&path)? {
-            let shelf = shelves.entry(ledger).or_default();
+            let kept = ledgers.entry(ledger).or_default();
             for (_, folder) in numbered::<Epoch>(&folder)? {
                 for (epoch, file) in numbered(&folder)?.into_iter().filter(|(epoch, _)| *epoch < Epoch::MAX) {
-                    shelf.set(epoch, true);
-                    shelf.bytes += if served.contains(&ledger) { 0 } else { room_of(&file) };
+                    kept.set(epoch, true);
+                    kept.bytes += if served.contains(&ledger) { 0 } else { room_of(&file) };
                 }
             }
         }
-        Ok(DiskArchive { path, served, foreign_bytes_max, shutdown, shelves: shelves.into() })
+        Ok(DiskArchive { path, served, foreign_bytes_max, shutdown, ledgers: ledgers.into() })
     }
 
     /// Each ledger's newest step.
     pub fn newest(&self) -> Vec<Step> {
-        let last = |(&ledger, shelf): (_, &Shelf)| Some(SetId { ledger, epoch: shelf.held.last()?.end - 1 });
-        let ids: Vec<_> = self.shelves.lock().iter().filter_map(last).collect();
+        let last = |(&ledger, kept): (_, &LedgerArchive)| Some(SetId { ledger, epoch: kept.held.last()?.end - 1 });
+        let ids: Vec<_> = self.ledgers.lock().iter().filter_map(last).collect();
         ids.into_iter().filter_map(|id| self.get(id)).collect()
     }
 
     /// Notes the sets of the replica's snapshot. Nothing is dropped before the first call.
     pub fn anchor_at(&self, ids: &[SetId]) {
-        ids.iter().for_each(|id| self.shelves.lock().entry(id.ledger).or_default().anchor = Some(id.epoch));
+        ids.iter().for_each(|id| self.ledgers.lock().entry(id.ledger).or_default().anchor = Some(id.epoch));
     }
 
     pub fn anchor(&self, ledger: LedgerId) -> Option<SetId> {
-        Some(SetId { ledger, epoch: self.shelves.lock().get(&ledger)?.anchor? })
+        Some(SetId { ledger, epoch: self.ledgers.lock().get(&ledger)?.anchor? })
     }
 
     /// The epochs of a ledger that must be here, given what the replica has adopted.
@@ -146,8 +146,8 @@ impl DiskArchive {
     /// How many of those are missing.
     pub fn missing(&self, sets: &Sets) -> u64 {
         let missing = |&ledger: &LedgerId| {
-            let (wanted, shelves) = (self.wanted(sets, ledger), self.shelves.lock());
-            let runs = shelves.get(&ledger).into_iter().flat_map(|shelf| &shelf.held);
+            let (wanted, ledgers) = (self.wanted(sets, ledger), self.ledgers.lock());
+            let runs = ledgers.get(&ledger).into_iter().flat_map(|kept| &kept.held);
             let held = runs.map(|run| (run.start.max(wanted.start)..run.end.min(wanted.end)).len());
             (wanted.len() - held.sum::<usize>()) as u64
         };
@@ -156,11 +156,11 @@ impl DiskArchive {
 
     /// Reads the first step after `id`, so that damage to it shows, and returns where to go on.
     pub fn scrub_after(&self, id: SetId) -> SetId {
-        let shelves = self.shelves.lock();
-        let next = shelves.range(id.ledger..).find_map(|(&ledger, shelf)| {
-            Some(SetId { ledger, epoch: shelf.first_from(if ledger == id.ledger { id.next().epoch } else { 0 })? })
+        let ledgers = self.ledgers.lock();
+        let next = ledgers.range(id.ledger..).find_map(|(&ledger, kept)| {
+            Some(SetId { ledger, epoch: kept.first_from(if ledger == id.ledger { id.next().epoch } else { 0 })? })
         });
-        drop(shelves);
+        drop(ledgers);
         next.inspect(|&next| drop(self.get(next))).unwrap_or(SetId { ledger: 0, epoch: 0 })
     }
 
@@ -179,10 +179,10 @@ impl DiskArchive {
         Ok(staging.exists().then(|| std::fs::remove_dir_all(staging)).transpose().map(drop)?)
     }
 
-    fn remove(&self, shelf: &mut Shelf, id: SetId) {
+    fn remove(&self, kept: &mut LedgerArchive, id: SetId) {
         let file = file_of(&self.path, id);
-        shelf.set(id.epoch, false);
-        shelf.bytes = shelf.bytes.saturating_sub(room_of(&file));
+        kept.set(id.epoch, false);
+        kept.bytes = kept.bytes.saturating_sub(room_of(&file));
         // A folder goes with its last file.
         let _ = std::fs::remove_file(&file).map(|()| file.parent().map(std::fs::remove_dir));
     }
@@ -196,14 +196,14 @@ fn read(file: &Path, id: SetId) -> Option<Step> {
 
 impl HandoverArchive for DiskArchive {
     fn get(&self, id: SetId) -> Option<Step> {
-        self.shelves.lock().get(&id.ledger).filter(|shelf| shelf.holds(id.epoch))?;
+        self.ledgers.lock().get(&id.ledger).filter(|kept| kept.holds(id.epoch))?;
         let step = read(&file_of(&self.path, id), id);
         if step.is_none()
-            && let Some(shelf) = self.shelves.lock().get_mut(&id.ledger).filter(|shelf| shelf.holds(id.epoch))
+            && let Some(kept) = self.ledgers.lock().get_mut(&id.ledger).filter(|kept| kept.holds(id.epoch))
         {
             // The file stays until it is replaced, since the fault may lie elsewhere and pass.
             tracing::warn!(file = %file_of(&self.path, id).display(), "cannot read a handover; peers will be asked for it");
-            shelf.set(id.epoch, false);
+            kept.set(id.epoch, false);
         }
         step
     }
@@ -222,13 +222,13 @@ impl HandoverArchive for DiskArchive {
                 false => StoreError::Io { directory, action: "keep a handover", cause }.into(),
             }));
         }
-        let mut shelves = self.shelves.lock();
-        let shelf = shelves.entry(id.ledger).or_default();
-        shelf.set(id.epoch, true);
+        let mut ledgers = self.ledgers.lock();
+        let kept = ledgers.entry(id.ledger).or_default();
+        kept.set(id.epoch, true);
         if !self.served.contains(&id.ledger) {
-            shelf.bytes = (shelf.bytes + room_of(&file)).saturating_sub(replaced);
-            while let Some(epoch) = shelf.spare().filter(|_| shelf.bytes > self.foreign_bytes_max) {
-                self.remove(shelf, SetId { epoch, ..id });
+            kept.bytes = (kept.bytes + room_of(&file)).saturating_sub(replaced);
+            while let Some(epoch) = kept.spare().filter(|_| kept.bytes > self.foreign_bytes_max) {
+                self.remove(kept, SetId { epoch, ..id });
             }
         }
     }

@@ -85,7 +85,7 @@ fn open_replica<H: Hook>(
         keep_receipts: true,
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: SIDE_BYTES_DEFAULT,
-        cold: Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
+        cold: Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = match launcher.validates() {
         true => Inventory::new(network.clone(), partition, inventory),

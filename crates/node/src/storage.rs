@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use chimera_consensus::{Manifest, Message, SnapshotJob};
 use chimera_net::Waker;
 use chimera_store::{Job, Pieces, Store, Ticket};
-use chimera_types::{Identity, Shelf};
+use chimera_types::{Identity, PieceStore};
 
 use crate::metrics::Meters;
 use crate::random;

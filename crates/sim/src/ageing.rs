@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use chimera_inventory::RETENTION_MS;
 use chimera_ops::{Author, Book, Operation, Withdraw};
 use chimera_store::Pieces;
-use chimera_types::{Hash, LedgerId, PartitionId, Shelf, Workers};
+use chimera_types::{Hash, LedgerId, PartitionId, PieceStore, Workers};
 
 use crate::Verdict;
 use crate::cast::HOUSE;
@@ -21,11 +21,11 @@ const DAY_MS: u64 = RETENTION_MS / 7;
 pub const BALLAST: &str = "ballast";
 
 /// A replica's snapshot pieces, which tell when records are read back from them.
-pub struct WatchedShelf(pub Pieces, pub Arc<AtomicBool>);
+pub struct WatchedPieceStore(pub Pieces, pub Arc<AtomicBool>);
 
-impl Shelf for WatchedShelf {
+impl PieceStore for WatchedPieceStore {
     fn has(&self, piece: &Hash) -> bool {
-        Shelf::has(&self.0, piece)
+        PieceStore::has(&self.0, piece)
     }
 
     fn workers(&self) -> Workers {
@@ -36,7 +36,7 @@ impl Shelf for WatchedShelf {
 
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>> {
         self.1.store(true, Relaxed);
-        Shelf::read(&self.0, piece, offset, length)
+        PieceStore::read(&self.0, piece, offset, length)
     }
 }
 

@@ -11,7 +11,7 @@ use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
 use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret};
 
 use crate::adversary::Adversary;
-use crate::ageing::WatchedShelf;
+use crate::ageing::WatchedPieceStore;
 use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::decay::Contents;
 use crate::dice::Dice;
@@ -246,9 +246,9 @@ impl World {
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
         let seed = std::array::from_fn(|index| nonce.0[index]);
         // Some replicas drop all the records that they can from memory, and must still agree with the rest.
-        let shelf = Arc::new(WatchedShelf(store.pieces(), self.read_cold.clone()));
+        let piece_store = Arc::new(WatchedPieceStore(store.pieces(), self.read_cold.clone()));
         let reads_cold = seed[0] % 3 > 0;
-        let cold = reads_cold.then_some(ColdStorage { shelf, hot_chunks: 0 });
+        let cold = reads_cold.then_some(ColdStorage { piece_store, hot_chunks: 0 });
         let (keep_receipts, keys) = (process.adversary != Some(Adversary::Withholder), self.keys_of(id, partition));
         let config = chimera_inventory::Config { keep_receipts, ..self.inventory_config(seed, cold) };
         let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();

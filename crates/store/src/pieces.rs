@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::{Hash, Shelf, Workers};
+use chimera_types::{Hash, PieceStore, Workers};
 
 use crate::directory::is_damage;
 use crate::{Access, Directory, File, StoreError, Ticket, lock};
@@ -185,7 +185,7 @@ impl Pieces {
     }
 }
 
-impl Shelf for Pieces {
+impl PieceStore for Pieces {
     fn has(&self, piece: &Hash) -> bool {
         lock(&self.0.files).get(piece) == Some(&Status::Stored)
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chimera_types::{Damage, Disk, Hash, Position, Shelf};
+use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
 
 use crate::directory::is_damage;
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};

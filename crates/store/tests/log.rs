@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError, place_of};
-use chimera_types::{Damage, Disk, Hash, Position, Shelf};
+use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
 use proptest::prelude::*;
 
 const FIRST_SEGMENT: &str = "0000000001.log";

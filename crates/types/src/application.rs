@@ -78,7 +78,7 @@ pub trait Frozen: Send {
 pub struct Piece {
     /// [`Hash::of_bulk`] of the bytes.
     pub hash: Hash,
-    /// Absent if the application left the piece to the [`Shelf`], which has it from an earlier snapshot.
+    /// Absent if the application left the piece to the [`PieceStore`], which has it from an earlier snapshot.
     pub bytes: Option<Bytes>,
 }
 
@@ -89,7 +89,7 @@ impl From<Bytes> for Piece {
 }
 
 /// The pieces on a replica's disk, from which an application can read back what it has dropped from memory.
-pub trait Shelf: Send + Sync {
+pub trait PieceStore: Send + Sync {
     fn has(&self, piece: &Hash) -> bool;
 
     /// Exactly `length` bytes of a piece, which the caller must check.

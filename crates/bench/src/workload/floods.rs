@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use super::arrivals::Arrivals;
 use super::holiday::fresh_key;
-use super::stock::Shelf;
+use super::stock::PoolGroup;
 use crate::source::{Source, Tag};
 
 const PARTITION: &str = "air+hotel";
@@ -31,10 +31,10 @@ impl FloodPools {
         FloodPools { ample, scant: format!("{run}/flood/few") }
     }
 
-    pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
-        let shelf = |ledger, size, pools| Shelf { ledger, partition: PARTITION, first: 0, size, pools };
+    pub fn groups(&self) -> impl Iterator<Item = PoolGroup> {
+        let group = |ledger, size, pools| PoolGroup { ledger, partition: PARTITION, first: 0, size, pools };
         let both = move |ledger| {
-            [shelf(ledger, UNITS_PER_POOL_MAX as u32, self.ample.to_vec()), shelf(ledger, 1, vec![self.scant.clone()])]
+            [group(ledger, UNITS_PER_POOL_MAX as u32, self.ample.to_vec()), group(ledger, 1, vec![self.scant.clone()])]
         };
         LEDGERS.into_iter().flat_map(both)
     }

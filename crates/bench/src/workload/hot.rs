@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::arrivals::Arrivals;
 use super::holiday::{cancel, fresh_key};
-use super::stock::Shelf;
+use super::stock::PoolGroup;
 use crate::source::{Source, Tag};
 
 const PARTITION: &str = "hotel+rail";
@@ -33,9 +33,9 @@ impl HotCity {
         HotCity { train: format!("{run}/MR 612 Wien-Graz/2027-07-14/2nd"), hotels }
     }
 
-    pub fn shelves(&self) -> [Shelf; 2] {
-        let shelf = |ledger, size, pools| Shelf { ledger, partition: PARTITION, first: 0, size, pools };
-        [shelf("rail", SEATS, vec![self.train.clone()]), shelf("hotel", ROOMS_PER_HOTEL, self.hotels.clone())]
+    pub fn groups(&self) -> [PoolGroup; 2] {
+        let group = |ledger, size, pools| PoolGroup { ledger, partition: PARTITION, first: 0, size, pools };
+        [group("rail", SEATS, vec![self.train.clone()]), group("hotel", ROOMS_PER_HOTEL, self.hotels.clone())]
     }
 }
 

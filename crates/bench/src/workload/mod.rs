@@ -27,7 +27,7 @@ use holiday::{Bookings, Reads};
 use hot::{Fight, HotCity};
 use moves::{MOVED_POOLS, Moves};
 use rush::{Crowd, Festivals, Trips};
-use stock::{Demand, Shelf, Stock};
+use stock::{Demand, PoolGroup, Stock};
 use weather::Weather;
 
 pub const PARTITIONS: [&str; 2] = ["air+hotel", "hotel+rail"];
@@ -58,8 +58,8 @@ pub struct Plan {
 pub struct Pools {
     run: String,
     pub cast: Cast,
-    ample: Vec<Shelf>,
-    scarce: Vec<Shelf>,
+    ample: Vec<PoolGroup>,
+    scarce: Vec<PoolGroup>,
 }
 
 struct Planner<'a> {
@@ -90,10 +90,10 @@ impl Plan {
         let read_rate = shape.rate * shape.reads_per_booking;
         planner.add_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
         planner.add_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
-        let mut ample = stock.shelves();
+        let mut ample = stock.groups();
         if matches!(workload, Workload::Flood | Workload::Giants) {
             let pools = FloodPools::new(&run);
-            ample.extend(pools.shelves());
+            ample.extend(pools.groups());
             planner.add_flood(&pools, workload == Workload::Giants);
         }
         let lanes = planner.lanes.into_iter().map(|lane| shape.ledgers.lane(lane)).collect();
@@ -141,7 +141,7 @@ impl Planner<'_> {
     }
 
     /// Adds the writes of `holiday` or a variant, and returns their ample and their scarce stock.
-    fn add_holiday(&mut self, workload: Workload, run: &str) -> (Arc<Stock>, Vec<Shelf>) {
+    fn add_holiday(&mut self, workload: Workload, run: &str) -> (Arc<Stock>, Vec<PoolGroup>) {
         let Shape { rate, hot_rate, .. } = *self.shape;
         let hot_rate = match workload {
             Workload::HotCity => hot_rate.unwrap_or(HOT_RATE_DEFAULT.min(rate / 2.0)).min(rate),
@@ -154,7 +154,7 @@ impl Planner<'_> {
         let mut scarce = Vec::new();
         if hot_rate > 0.0 {
             let city = HotCity::new(run);
-            scarce.extend(city.shelves());
+            scarce.extend(city.groups());
             self.add_fight(&city, hot_rate);
         }
         self.add_moves(&stock, &moved, LARGE_MOVES);
@@ -162,7 +162,7 @@ impl Planner<'_> {
     }
 
     /// The same for `rush`. Reads that are added afterwards follow its bursts.
-    fn add_rush(&mut self, run: &str) -> (Arc<Stock>, Vec<Shelf>) {
+    fn add_rush(&mut self, run: &str) -> (Arc<Stock>, Vec<PoolGroup>) {
         let (Shape { rate, seed, overlap, generator, .. }, length) = (self.shape.clone(), self.length);
         let weather = Weather::new(seed, length);
         self.profile = weather.trips.clone();
@@ -192,7 +192,7 @@ impl Planner<'_> {
         }
         let every = Duration::from_secs_f64(1.0 / self.own_rate(rate * RUSH_MOVES_PER_BOOKING));
         self.add_moves(&stock, &stock.busiest_rooms(MOVED_POOLS), (every, RUSH_POOLS_PER_MOVE));
-        (stock, festivals.shelves(guests).into())
+        (stock, festivals.groups(guests).into())
     }
 
     fn add_lane(&mut self, nth: usize, route: Route, source: impl Source + 'static) {
@@ -275,32 +275,31 @@ impl Pools {
 
     /// The operations with which a ledger's operator stocks its part.
     pub fn stocking(&self, ledger: &str) -> Vec<Request> {
-        let shelves = self.ample.iter().chain(&self.scarce).filter(|shelf| shelf.ledger == ledger);
-        let parts = shelves.flat_map(|shelf| shelf.pools.chunks(POOLS_PER_STOCKING).map(move |pools| (shelf, pools)));
-        let stock = |(number, (shelf, pools)): (usize, (&Shelf, &[String]))| chimera_ops::Stock {
+        let groups = self.ample.iter().chain(&self.scarce).filter(|group| group.ledger == ledger);
+        let parts = groups.flat_map(|group| group.pools.chunks(POOLS_PER_STOCKING).map(move |pools| (group, pools)));
+        let stock = |(number, (group, pools)): (usize, (&PoolGroup, &[String]))| chimera_ops::Stock {
             key: format!("stock-{}-{number}", self.run),
             ledger: ledger.into(),
             pool: None,
             pools: pools.to_vec(),
-            units: format!("{}-{}", shelf.first, shelf.first + shelf.size - 1),
-            partition: shelf.partition.into(),
+            units: format!("{}-{}", group.first, group.first + group.size - 1),
+            partition: group.partition.into(),
         };
         parts.enumerate().map(stock).map(|stock| self.cast.request(Operation::Stock(stock).into())).collect()
     }
 
     /// A read of each pool in each of its partitions. Scarce pools list their units.
     pub fn audit(&self) -> impl Iterator<Item = Request> {
-        let shelves =
-            self.ample.iter().map(|shelf| (shelf, true)).chain(self.scarce.iter().map(|shelf| (shelf, false)));
-        shelves.flat_map(move |(shelf, counts)| {
-            shelf.pools.iter().cloned().map(move |pool| {
-                let read = ReadPool { partition: shelf.partition.into(), ledger: shelf.ledger.into(), pool, counts };
+        let groups = self.ample.iter().map(|group| (group, true)).chain(self.scarce.iter().map(|group| (group, false)));
+        groups.flat_map(move |(group, counts)| {
+            group.pools.iter().cloned().map(move |pool| {
+                let read = ReadPool { partition: group.partition.into(), ledger: group.ledger.into(), pool, counts };
                 self.cast.request(Operation::ReadPool(read).into())
             })
         })
     }
 
     pub fn audit_length(&self) -> usize {
-        self.ample.iter().chain(&self.scarce).map(|shelf| shelf.pools.len()).sum()
+        self.ample.iter().chain(&self.scarce).map(|group| group.pools.len()).sum()
     }
 }

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use super::arrivals::Arrivals;
 use super::catalogue::Travelers;
 use super::holiday::{CANCELLED_SHARE, FOLLOW_UP_AFTER, LOOKED_UP_SHARE, cancel, fresh_key};
-use super::stock::{Shelf, Stock};
+use super::stock::{PoolGroup, Stock};
 use super::weather::Weather;
 use crate::source::{REPEAT_TAG, Source, Tag};
 
@@ -170,16 +170,16 @@ impl Festivals {
     }
 
     /// Rooms for a third of the guests of all sales together, and more seats than rooms.
-    pub fn shelves(&self, guests: u64) -> [Shelf; 2] {
+    pub fn groups(&self, guests: u64) -> [PoolGroup; 2] {
         let sales = self.weather.sale_count;
         let rooms =
             (guests / SALE_GUESTS_PER_ROOM / (sales * SALE_HOTELS) as u64).clamp(1, SALE_ROOMS_PER_HOTEL_MAX) as u32;
-        let shelf = |ledger, size, count, name: fn(&Festivals, usize, usize) -> String| {
+        let group = |ledger, size, count, name: fn(&Festivals, usize, usize) -> String| {
             let pools = (0..sales).flat_map(|sale| (0..count).map(move |number| name(self, sale, number))).collect();
-            Shelf { ledger, partition: SALE_PARTITION, first: 0, size, pools }
+            PoolGroup { ledger, partition: SALE_PARTITION, first: 0, size, pools }
         };
         let seats = 2 * rooms * (SALE_HOTELS / SALE_TRAINS) as u32;
-        [shelf("hotel", rooms, SALE_HOTELS, Festivals::hotel), shelf("rail", seats, SALE_TRAINS, Festivals::train)]
+        [group("hotel", rooms, SALE_HOTELS, Festivals::hotel), group("rail", seats, SALE_TRAINS, Festivals::train)]
     }
 }
 

@@ -56,7 +56,7 @@ fn rehearse(mut travelers: Travelers, trips: u64, samples_max: usize) -> Demand 
 
 /// Pools that get the same units in the same partition.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Shelf {
+pub struct PoolGroup {
     pub ledger: &'static str,
     pub partition: &'static str,
     pub first: u32,
@@ -118,21 +118,21 @@ impl Stock {
         rooms
     }
 
-    pub fn shelves(&self) -> Vec<Shelf> {
-        let mut shelves: BTreeMap<_, Vec<String>> = BTreeMap::new();
+    pub fn groups(&self) -> Vec<PoolGroup> {
+        let mut groups: BTreeMap<_, Vec<String>> = BTreeMap::new();
         for ((index, wings), units) in self.names.iter().enumerate().zip(&self.demand.units) {
             let ledger = Pool(index).ledger();
             for product in Product::ALL.into_iter().filter(|&product| units[product as usize] > 0) {
                 let (first, room) = SPANS[product as usize];
                 let each = (units[product as usize] / wings.len() as u64) as u32;
                 let size = (each + each / 4 + UNITS_MIN / 2).next_power_of_two().clamp(UNITS_MIN, room);
-                shelves
+                groups
                     .entry((ledger.name(), product.partition(ledger), first, size))
                     .or_default()
                     .extend_from_slice(wings);
             }
         }
-        let shelf = |((ledger, partition, first, size), pools)| Shelf { ledger, partition, first, size, pools };
-        shelves.into_iter().map(shelf).collect()
+        let group = |((ledger, partition, first, size), pools)| PoolGroup { ledger, partition, first, size, pools };
+        groups.into_iter().map(group).collect()
     }
 }

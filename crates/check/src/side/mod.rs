@@ -15,8 +15,8 @@ use crate::json::{Chain, Hold, Kind, Units};
 use crate::keys::{Legs, Place, Write};
 use crate::name::Name;
 use crate::order::Sighting;
+use crate::pool_state::{Arrival, PoolState, Window};
 use crate::report::{Promise, Report};
-use crate::shelf::{Arrival, Shelf, Window};
 use crate::stock::{Origins, Pool};
 
 /// Why a pool's free units may come and go. `sharing` judges what all partitions have of it together.
@@ -46,8 +46,8 @@ pub struct Replay {
     pub sightings: Vec<Sighting>,
     /// Of bookings that may have ended unseen.
     pub evidence: HashMap<usize, Evidence>,
-    /// The shelves, with their partition, that had units from the start.
-    pub found: Vec<(Pool, Name, Shelf)>,
+    /// The pools, with their partition, that had units from the start.
+    pub found: Vec<(Pool, Name, PoolState)>,
 }
 
 pub struct Side<'a> {
@@ -57,7 +57,7 @@ pub struct Side<'a> {
     fates: &'a [Fate],
     origins: &'a Origins<'a>,
     events: Vec<(Place, Event<'a>)>,
-    shelves: HashMap<Name, Shelf>,
+    pool_states: HashMap<Name, PoolState>,
     holders: HashMap<(Name, u32), usize>,
     /// Held replacements, by the units that they share with their originals.
     sharers: HashMap<(Name, u32), usize>,
@@ -126,7 +126,7 @@ impl<'a> Side<'a> {
             fates,
             origins,
             events: Vec::new(),
-            shelves: HashMap::default(),
+            pool_states: HashMap::default(),
             holders: HashMap::default(),
             sharers: HashMap::default(),
             blurred_ms: f64::INFINITY,
@@ -153,10 +153,10 @@ impl<'a> Side<'a> {
                 && write.may_count()
             {
                 for &pool in &write.op.pools {
-                    let restricted_ms = &mut self.shelf(pool).restricted_ms;
+                    let restricted_ms = &mut self.pool_state(pool).restricted_ms;
                     *restricted_ms = Some(restricted_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
                     if write.op.rules.as_ref().is_some_and(|rules| rules.shared) {
-                        let shared_ms = &mut self.shelf(pool).shared_ms;
+                        let shared_ms = &mut self.pool_state(pool).shared_ms;
                         *shared_ms = Some(shared_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
                     }
                 }
@@ -179,8 +179,8 @@ impl<'a> Side<'a> {
         self.events.extend(reads.map(|read| (Place::end_of(read.height), Event::Read(read))));
         // A swap gives up the old units before it takes the new.
         self.events.par_sort_by_key(|(place, event)| (*place, !matches!(event, Event::Release(_))));
-        for shelf in self.shelves.values_mut() {
-            shelf.expected.sort_by(|a, b| b.sent_ms.total_cmp(&a.sent_ms));
+        for pool_state in self.pool_states.values_mut() {
+            pool_state.expected.sort_by(|a, b| b.sent_ms.total_cmp(&a.sent_ms));
         }
         self.gather_contenders();
     }
@@ -190,7 +190,7 @@ impl<'a> Side<'a> {
             self.blurred_ms = self.blurred_ms.min(from_ms);
         }
         for pool in pools_of(write, self.ledger) {
-            let blurred_ms = &mut self.shelf(pool).blurred_ms;
+            let blurred_ms = &mut self.pool_state(pool).blurred_ms;
             *blurred_ms = Some(blurred_ms.map_or(from_ms, |ms| ms.min(from_ms)));
         }
     }
@@ -200,9 +200,9 @@ impl<'a> Side<'a> {
         let arrival = |units| Arrival { sent_ms: write.sent_ms, done_ms: write.done_ms, units };
         match (write.op.op, &write.op.units) {
             (Kind::Stock, Some(Units(units))) => {
-                write.op.pools.iter().for_each(|pool| self.shelf(*pool).expected.push(arrival(units.clone())));
+                write.op.pools.iter().for_each(|pool| self.pool_state(*pool).expected.push(arrival(units.clone())));
             }
-            _ => outcome.holds.iter().for_each(|hold| self.shelf(hold.pool).expected.push(arrival(hold.set()))),
+            _ => outcome.holds.iter().for_each(|hold| self.pool_state(hold.pool).expected.push(arrival(hold.set()))),
         }
     }
 
@@ -230,33 +230,36 @@ impl<'a> Side<'a> {
                 Event::Read(read) => self.read(read),
             }
         }
-        let settled = |shelf: &Shelf| {
-            shelf.is_ours && shelf.blurred_ms.or(shelf.shared_ms).is_none() && self.blurred_ms.is_infinite()
+        let settled = |pool_state: &PoolState| {
+            pool_state.is_ours
+                && pool_state.blurred_ms.or(pool_state.shared_ms).is_none()
+                && self.blurred_ms.is_infinite()
         };
-        let found = self.shelves.into_iter().filter(|(_, shelf)| !shelf.found.is_empty() && settled(shelf));
-        self.replay.found = found.map(|(pool, shelf)| ((self.ledger, pool), self.partition, shelf)).collect();
+        let found =
+            self.pool_states.into_iter().filter(|(_, pool_state)| !pool_state.found.is_empty() && settled(pool_state));
+        self.replay.found = found.map(|(pool, pool_state)| ((self.ledger, pool), self.partition, pool_state)).collect();
         self.replay
     }
 
-    fn shelf(&mut self, pool: Name) -> &mut Shelf {
-        self.shelves.entry(pool).or_insert_with(|| self.origins.shelf(self.partition, (self.ledger, pool)))
+    fn pool_state(&mut self, pool: Name) -> &mut PoolState {
+        self.pool_states.entry(pool).or_insert_with(|| self.origins.pool_state(self.partition, (self.ledger, pool)))
     }
 
     /// Brings a pool up to the event that is being judged.
     fn visit(&mut self, pool: Name) {
         let window = self.window;
-        let doubled = self.shelf(pool).advance(window);
+        let doubled = self.pool_state(pool).advance(window);
         self.forbid(pool, Promise::UnitsConserved, &doubled, "arrived while they were here already");
     }
 
     /// Why the replay may not know the pool's free units now.
     fn doubt(&self, pool: Name) -> Option<&'static str> {
-        let shelf = &self.shelves[&pool];
-        if !shelf.is_ours {
+        let pool_state = &self.pool_states[&pool];
+        if !pool_state.is_ours {
             Some("answers that only other clients could explain, on pools that the history didn't stock")
-        } else if shelf.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
+        } else if pool_state.blurred_ms.unwrap_or(f64::INFINITY).min(self.blurred_ms) <= self.window.latest_ms {
             Some("answers that only an operation with no final answer could explain")
-        } else if shelf.shared_ms.is_some_and(|shared_ms| shared_ms <= self.window.latest_ms) {
+        } else if pool_state.shared_ms.is_some_and(|shared_ms| shared_ms <= self.window.latest_ms) {
             Some(SHARED)
         } else if self.may_be_retired(pool) {
             Some(retirement::EXPLAINS)
@@ -294,10 +297,10 @@ impl<'a> Side<'a> {
 
     fn give_up(&mut self, booking: usize, legs: Legs, ended_by: Option<usize>) {
         for hold in self.holds(booking).filter(|hold| legs.has(hold)) {
-            let Some(shelf) = self.shelves.get_mut(&hold.pool) else { continue };
-            shelf.fragile.retain(|other| *other != booking || legs != Legs::ALL);
-            shelf.changed_by = ended_by.or(shelf.changed_by);
-            shelf.released_ms = self.window.latest_ms;
+            let Some(pool_state) = self.pool_states.get_mut(&hold.pool) else { continue };
+            pool_state.fragile.retain(|other| *other != booking || legs != Legs::ALL);
+            pool_state.changed_by = ended_by.or(pool_state.changed_by);
+            pool_state.released_ms = self.window.latest_ms;
             for unit in hold.units.iter().map(|unit| u32::from(*unit)) {
                 let place = (hold.pool, unit);
                 if self.sharers.get(&place) == Some(&booking) {
@@ -308,9 +311,9 @@ impl<'a> Side<'a> {
                         continue;
                     }
                     self.holders.remove(&place);
-                    shelf.held.remove(unit);
-                    shelf.free.insert(unit);
-                    shelf.released.insert(unit);
+                    pool_state.held.remove(unit);
+                    pool_state.free.insert(unit);
+                    pool_state.released.insert(unit);
                 }
             }
         }
@@ -318,7 +321,7 @@ impl<'a> Side<'a> {
 
     /// The held units whose bookings may have ended unseen by now.
     fn loose(&self, pool: Name) -> RoaringBitmap {
-        let fragile = self.shelves[&pool].fragile.iter();
+        let fragile = self.pool_states[&pool].fragile.iter();
         let ended = fragile.filter(|booking| self.fates[**booking].may_have_ended(self.place, self.window.latest_ms));
         let holds = ended.flat_map(|booking| self.holds(*booking)).filter(|hold| hold.pool == pool);
         holds.flat_map(|hold| &hold.units).map(|unit| u32::from(*unit)).collect()
@@ -331,7 +334,7 @@ impl<'a> Side<'a> {
             if promise == Promise::HeldOnce { Fate::may_have_ended_in_order } else { Fate::may_have_ended };
         let mut clash = None;
         // A shared unit passes to the replacement, which must have ended too.
-        for unit in (units & &self.shelves[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
+        for unit in (units & &self.pool_states[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
             let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
             if may_have_ended(&self.fates[holder], self.place, self.window.latest_ms) {
                 self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));
@@ -341,8 +344,8 @@ impl<'a> Side<'a> {
                 // Report a clash once, and go on from what the answer says.
                 self.holders.remove(&(pool, unit));
                 self.sharers.remove(&(pool, unit));
-                self.shelf(pool).held.remove(unit);
-                self.shelf(pool).unknown.insert(unit);
+                self.pool_state(pool).held.remove(unit);
+                self.pool_state(pool).unknown.insert(unit);
             }
         }
         self.replay.report.require(promise, clash.is_none(), self.line, || {
@@ -360,7 +363,7 @@ impl<'a> Side<'a> {
     fn see_free(&mut self, pool: Name, units: &RoaringBitmap, promise: Promise) {
         self.see_unheld(pool, units, promise);
         let (partition, place, line) = (self.partition, self.place, self.line);
-        let absent = self.shelf(pool).reveal(units, line);
+        let absent = self.pool_state(pool).reveal(units, line);
         self.infer(&[pool], Promise::UnitsConserved, absent.is_empty(), || {
             format!("units {} of {pool} are not in {partition} at {place}", list(&absent))
         });

@@ -30,7 +30,8 @@ impl<'a> Side<'a> {
         }
         if pending.count() > 0 {
             self.replay.report.cannot_judge("reads that called some units pending (the others are judged)");
-        } else if let Some(write) = self.shelves[&pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms)
+        } else if let Some(write) =
+            self.pool_states[&pool].changed_by.filter(|n| read.done_ms < self.writes[*n].done_ms)
             && !read.is_overlap
         {
             self.replay.sightings.push(Sighting { write, line: read.line, done_ms: read.done_ms });
@@ -43,16 +44,16 @@ impl<'a> Side<'a> {
         self.replay.report.require(Promise::SoundAnswers, is_disjoint, self.line, || "a unit is listed twice".into());
 
         self.see_free(pool, free, Promise::TrueReads);
-        let vanished = &self.shelves[&pool].held - &listed;
+        let vanished = &self.pool_states[&pool].held - &listed;
         if !vanished.is_empty() {
             self.see_unheld(pool, &vanished, Promise::TrueReads);
         }
-        let shelf = self.shelf(pool);
-        let (strange, missing) = (booked - &shelf.held, &shelf.free - &listed);
-        let unexplained = &strange - &shelf.unknown;
-        shelf.free -= &missing;
-        shelf.unknown &= &listed;
-        shelf.forget(&strange);
+        let pool_state = self.pool_state(pool);
+        let (strange, missing) = (booked - &pool_state.held, &pool_state.free - &listed);
+        let unexplained = &strange - &pool_state.unknown;
+        pool_state.free -= &missing;
+        pool_state.unknown &= &listed;
+        pool_state.forget(&strange);
         if !unexplained.is_empty() {
             let message =
                 format!("units {} of {pool} are read as booked, but no booking holds them", list(&unexplained));
@@ -74,9 +75,9 @@ impl<'a> Side<'a> {
 
     fn read_counts(&mut self, pool: Name, free: u64, booked: u64, pending: u64) {
         let loose = self.loose(pool).len();
-        let shelf = &self.shelves[&pool];
-        let (known_free, held) = (shelf.free.len(), shelf.held.len());
-        let (unknown, arriving) = (shelf.unknown.len(), shelf.arriving().len());
+        let pool_state = &self.pool_states[&pool];
+        let (known_free, held) = (pool_state.free.len(), pool_state.held.len());
+        let (unknown, arriving) = (pool_state.unknown.len(), pool_state.arriving().len());
         let total = free.saturating_add(booked).saturating_add(pending);
         let place = self.place;
         let message = || {
@@ -93,7 +94,7 @@ impl<'a> Side<'a> {
             self.infer_of_bookings(pool, Promise::TrueReads, booked <= held + unknown, message);
         }
         if total == known_free + held && self.doubt(pool).is_none() {
-            self.shelf(pool).unknown.clear();
+            self.pool_state(pool).unknown.clear();
         }
     }
 }

@@ -4,8 +4,8 @@ use super::{SHARED, Side};
 use crate::json::{Kind, Outcome, Status};
 use crate::keys::Write;
 use crate::name::Name;
+use crate::pool_state::Window;
 use crate::report::Promise;
-use crate::shelf::Window;
 
 /// Why a pool's free units may be missing. That is no gap in the history, so it isn't reported as one.
 pub const EXPLAINS: &str = "the pool is retired";
@@ -14,19 +14,19 @@ impl Side<'_> {
     pub(super) fn expect_retirement(&mut self, write: &Write) {
         for pool in write.op.pools.iter().filter(|_| write.is_unresolved || write.committed().is_some()) {
             let window = Window { earliest_ms: write.sent_ms, latest_ms: write.done_ms };
-            let first = self.shelf(*pool).closing.get_or_insert(window);
+            let first = self.pool_state(*pool).closing.get_or_insert(window);
             first.earliest_ms = first.earliest_ms.min(window.earliest_ms);
             first.latest_ms = first.latest_ms.min(window.latest_ms);
         }
     }
 
     pub(super) fn may_be_retired(&self, pool: Name) -> bool {
-        self.shelves[&pool].closing.is_some_and(|closing| closing.earliest_ms <= self.window.latest_ms)
+        self.pool_states[&pool].closing.is_some_and(|closing| closing.earliest_ms <= self.window.latest_ms)
     }
 
     /// The event `holds` if the pool is retired by now.
     pub(super) fn check_closed(&mut self, pool: Name, holds: bool, what: &str) {
-        if self.shelves[&pool].closing.is_some_and(|closing| closing.latest_ms < self.window.earliest_ms) {
+        if self.pool_states[&pool].closing.is_some_and(|closing| closing.latest_ms < self.window.earliest_ms) {
             let (partition, place) = (self.partition, self.place);
             self.replay.report.require(Promise::RetiredPools, holds, self.line, || {
                 format!("{pool} is retired, but {what} in {partition} at {place}")
@@ -57,7 +57,7 @@ impl Side<'_> {
         if op.op == Kind::Retire && is_committed {
             // On the base chain the place is known.
             for pool in &op.pools {
-                self.shelf(*pool).closing.iter_mut().for_each(|closing| closing.latest_ms = f64::MIN);
+                self.pool_state(*pool).closing.iter_mut().for_each(|closing| closing.latest_ms = f64::MIN);
             }
         } else if outcome.reason() == "retired" && !op.pools.iter().any(|pool| self.may_be_retired(*pool)) {
             self.infer(&op.pools, Promise::JustifiedRefusals, false, || format!("{:?} names no retired pool", op.key));

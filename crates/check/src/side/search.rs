@@ -63,7 +63,7 @@ impl<'a> Side<'a> {
         let missing = match page.prefix {
             None => page.listed.iter().copied().find(is_left_out),
             Some(_) => {
-                let mut candidates: Vec<_> = self.shelves.keys().copied().filter(is_left_out).collect();
+                let mut candidates: Vec<_> = self.pool_states.keys().copied().filter(is_left_out).collect();
                 candidates.sort_unstable();
                 candidates.into_iter().find(|pool| self.surely_has_units(*pool))
             }
@@ -76,12 +76,13 @@ impl<'a> Side<'a> {
     /// The count of `same_units` is exact if the replay knows just as many free units as each row has.
     fn check_free_in_all(&mut self, page: &SearchPage, in_all: u64) {
         let is_known = |row: &Row| {
-            let shelf = &self.shelves[&row.pool];
-            let others = self.loose(row.pool) | shelf.arriving() | &shelf.unknown;
+            let pool_state = &self.pool_states[&row.pool];
+            let others = self.loose(row.pool) | pool_state.arriving() | &pool_state.unknown;
             self.doubt(row.pool).is_none() && others.is_empty() && (row.pending, row.closed) == (0, 0)
         };
         let is_exact = page.listed.iter().all(|pool| page.rows.iter().any(|row| row.pool == *pool && is_known(row)));
-        let common = page.rows.iter().map(|row| self.shelves[&row.pool].free.clone()).reduce(|all, units| all & units);
+        let common =
+            page.rows.iter().map(|row| self.pool_states[&row.pool].free.clone()).reduce(|all, units| all & units);
         let holds = page.rows.iter().all(|row| in_all <= row.free.into())
             && common.filter(|_| is_exact).is_none_or(|common| common.len() == in_all);
         self.replay.report.require(Promise::TrueReads, holds, self.line, || {
@@ -91,8 +92,8 @@ impl<'a> Side<'a> {
 
     fn surely_has_units(&mut self, pool: Name) -> bool {
         self.visit(pool);
-        let shelf = &self.shelves[&pool];
-        self.doubt(pool).is_none() && !(shelf.free.is_empty() && shelf.held.is_empty())
+        let pool_state = &self.pool_states[&pool];
+        self.doubt(pool).is_none() && !(pool_state.free.is_empty() && pool_state.held.is_empty())
     }
 
     /// This bound is tight in a pool whose units are only moved.

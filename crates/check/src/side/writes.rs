@@ -40,8 +40,8 @@ impl Side<'_> {
     fn stock(&mut self, number: usize, op: &Request) {
         let Some(Units(units)) = &op.units else { return };
         for &pool in &op.pools {
-            let doubled = self.shelf(pool).land(units);
-            self.shelf(pool).changed_by = Some(number);
+            let doubled = self.pool_state(pool).land(units);
+            self.pool_state(pool).changed_by = Some(number);
             self.forbid(pool, Promise::UnitsConserved, &doubled, "were stocked while they were here already");
         }
     }
@@ -71,7 +71,7 @@ impl Side<'_> {
 
     fn is_restricted(&self, leg: &Leg) -> bool {
         let mut since =
-            leg.options.iter().flat_map(|option| &option.pools).filter_map(|pool| self.shelves[pool].restricted_ms);
+            leg.options.iter().flat_map(|option| &option.pools).filter_map(|pool| self.pool_states[pool].restricted_ms);
         since.any(|restricted_ms| restricted_ms <= self.window.latest_ms)
     }
 
@@ -90,8 +90,8 @@ impl Side<'_> {
             let pools = if option.same_units { &option.pools[..] } else { std::slice::from_ref(&hold.pool) };
             let taken: RoaringBitmap = holds.iter().filter(|h| h.pool == hold.pool).flat_map(|h| h.set()).collect();
             let highest = taken.max().unwrap_or_default();
-            let below = self.shelves[&hold.pool].free.range(..highest);
-            let is_free_in_all = |unit: &u32| pools.iter().all(|pool| self.shelves[pool].free.contains(*unit));
+            let below = self.pool_states[&hold.pool].free.range(..highest);
+            let is_free_in_all = |unit: &u32| pools.iter().all(|pool| self.pool_states[pool].free.contains(*unit));
             let lower = below.filter(|unit| !taken.contains(*unit)).find(is_free_in_all);
             self.infer(pools, Promise::LowestUnits, lower.is_none(), || {
                 let lower = lower.unwrap_or_default();
@@ -105,13 +105,13 @@ impl Side<'_> {
         let units = || hold.units.iter().map(|unit| u32::from(*unit));
         let own = units().map(|unit| (hold.pool, unit)).filter(|place| self.sharers.get(place) != Some(&booking));
         self.holders.extend(own.map(|place| (place, booking)));
-        let shelf = self.shelf(hold.pool);
+        let pool_state = self.pool_state(hold.pool);
         for unit in units() {
-            shelf.free.remove(unit);
-            shelf.held.insert(unit);
+            pool_state.free.remove(unit);
+            pool_state.held.insert(unit);
         }
-        shelf.changed_by = Some(booking);
-        shelf.fragile.extend(is_fragile.then_some(booking));
+        pool_state.changed_by = Some(booking);
+        pool_state.fragile.extend(is_fragile.then_some(booking));
     }
 
     fn refuse(&mut self, op: &Request, outcome: &Outcome) {
@@ -138,7 +138,7 @@ impl Side<'_> {
         }
         if outcome.reason() == "unknown_pool" && op.legs[failed].ledger == ledger {
             let pools: Vec<_> = op.legs[failed].options.iter().flat_map(|option| &option.pools).copied().collect();
-            let is_empty = |pool| self.shelves[pool].free.is_empty() && self.shelves[pool].held.is_empty();
+            let is_empty = |pool| self.pool_states[pool].free.is_empty() && self.pool_states[pool].held.is_empty();
             let may_be_unknown = pools.iter().any(is_empty);
             self.infer(&pools, Promise::JustifiedRefusals, may_be_unknown, || {
                 format!("{:?} is refused as unknown_pool, but every pool of leg {failed} has units here", op.key)
@@ -146,7 +146,7 @@ impl Side<'_> {
         }
         for option in op.legs[failed].options.iter().filter(|_| op.legs[failed].ledger == ledger) {
             let was_free = self.is_surely_available(option, &before);
-            if !was_free && option.pools.iter().any(|pool| !self.shelves[pool].unknown.is_empty()) {
+            if !was_free && option.pools.iter().any(|pool| !self.pool_states[pool].unknown.is_empty()) {
                 self.replay.report.cannot_judge("refusals, as to any stock that the history does not show");
             }
             self.infer(&option.pools, Promise::JustifiedRefusals, !was_free, || {
@@ -159,7 +159,7 @@ impl Side<'_> {
     fn is_surely_available(&self, option: &Wanted, before: &[&Leg]) -> bool {
         let most = |leg: &&Leg, pool| leg.options.iter().map(|other| demand(other, pool)).max().unwrap_or_default();
         let gone = |pool| before.iter().map(|leg| most(leg, pool)).fold(0, u64::saturating_add);
-        let free = |pool: &Name| &self.shelves[pool].free;
+        let free = |pool: &Name| &self.pool_states[pool].free;
         if option.same_units && option.units.is_none() {
             let common = option.pools.iter().map(|pool| free(pool).clone()).reduce(|all, units| all & units);
             let gone = option.pools.iter().map(|pool| gone(*pool)).fold(0, u64::saturating_add);
@@ -176,8 +176,8 @@ impl Side<'_> {
 
     fn is_perhaps_available(&self, option: &Wanted) -> bool {
         option.pools.iter().all(|pool| {
-            let shelf = &self.shelves[pool];
-            let perhaps = self.loose(*pool) | shelf.arriving() | &shelf.free | &shelf.unknown;
+            let pool_state = &self.pool_states[pool];
+            let perhaps = self.loose(*pool) | pool_state.arriving() | &pool_state.free | &pool_state.unknown;
             perhaps.len() >= demand(option, *pool)
                 && option.units.as_ref().is_none_or(|named| named.0.is_subset(&perhaps))
         })
@@ -188,9 +188,9 @@ impl Side<'_> {
         for hold in &holds {
             let units = hold.set();
             self.see_free(hold.pool, &units, Promise::Moves);
-            let shelf = self.shelf(hold.pool);
-            shelf.free -= &units;
-            shelf.changed_by = Some(number);
+            let pool_state = self.pool_state(hold.pool);
+            pool_state.free -= &units;
+            pool_state.changed_by = Some(number);
         }
         if outcome.status == Status::Refused && !is_for_want_of_units(outcome) {
             return self.replay.report.cannot_judge("refusals for another reason than missing units");
@@ -202,7 +202,7 @@ impl Side<'_> {
             return self.replay.report.cannot_judge("free units that a move with conditions left");
         }
         if outcome.pages == Some(1) && write.op.page.is_none_or(|page| page == 0) {
-            let mut pools: Vec<_> = self.shelves.keys().copied().collect();
+            let mut pools: Vec<_> = self.pool_states.keys().copied().collect();
             pools.sort_unstable();
             for pool in pools {
                 self.visit(pool);
@@ -219,12 +219,12 @@ impl Side<'_> {
 
     fn check_none_left(&mut self, op: &Request, pool: Name) {
         let bundled_ms = self.bundled_ms;
-        let shelf = self.shelf(pool);
-        if shelf.released_ms + SETTLING_MS < bundled_ms {
-            shelf.released.clear();
+        let pool_state = self.pool_state(pool);
+        if pool_state.released_ms + SETTLING_MS < bundled_ms {
+            pool_state.released.clear();
         }
-        let left = op.units.as_ref().map_or_else(|| shelf.free.clone(), |Units(named)| named & &shelf.free);
-        let settled = &left - &shelf.released;
+        let left = op.units.as_ref().map_or_else(|| pool_state.free.clone(), |Units(named)| named & &pool_state.free);
+        let settled = &left - &pool_state.released;
         if !left.is_empty() && (settled.is_empty() || self.is_contended(pool)) {
             return self.replay.report.cannot_judge("free units that a move skipped, as unsettled bundles allow");
         }

@@ -38,7 +38,7 @@ pub fn network() -> Arc<Network> {
 }
 
 fn inventory(network: &Arc<Network>, partition: PartitionId, store: &Store) -> Inventory {
-    let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
+    let cold = Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
     Inventory::new(network.clone(), partition, config(cold))
 }
 

@@ -87,7 +87,7 @@ impl Full {
     /// A piece that was just downloaded may still wait to be written.
     pub(super) fn chill_if_shelved(&mut self, cold: &ColdReader) {
         self.address();
-        self.chill(|piece| cold.storage.shelf.has(piece));
+        self.chill(|piece| cold.storage.piece_store.has(piece));
     }
 
     pub(super) fn pieces(self) -> Vec<Piece> {

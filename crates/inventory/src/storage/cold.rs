@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use chimera_types::{Hash, PIECE_BYTES_MAX, Shelf};
+use chimera_types::{Hash, PIECE_BYTES_MAX, PieceStore};
 use crc32c::crc32c;
 
 use super::{Blob, Chunk, GROUP_ITEMS, item_in};
@@ -14,7 +14,7 @@ use super::{Blob, Chunk, GROUP_ITEMS, item_in};
 /// Where old records are read from once a snapshot has them.
 #[derive(Clone)]
 pub struct ColdStorage {
-    pub shelf: Arc<dyn Shelf>,
+    pub piece_store: Arc<dyn PieceStore>,
     /// The newest chunks, of 8,192 records each, stay in memory.
     pub hot_chunks: usize,
 }
@@ -92,7 +92,7 @@ impl ColdReader {
     pub fn read_ahead(&self, address: &Address, slot: usize) -> usize {
         let span = if slot < address.count { address.span_of(slot / GROUP_ITEMS) } else { 0..0 };
         let parts = address.parts(span.clone());
-        parts.for_each(|(piece, offset, length)| self.storage.shelf.read_ahead(piece, offset, length));
+        parts.for_each(|(piece, offset, length)| self.storage.piece_store.read_ahead(piece, offset, length));
         span.len()
     }
 
@@ -116,7 +116,7 @@ impl ColdReader {
     fn read(&self, address: &Address, span: Range<usize>) -> Vec<u8> {
         let mut bytes = Vec::new();
         for (piece, offset, length) in address.parts(span) {
-            match self.storage.shelf.read(piece, offset, length) {
+            match self.storage.piece_store.read(piece, offset, length) {
                 Ok(part) if bytes.is_empty() => bytes = part,
                 Ok(part) => bytes.extend(part),
                 Err(error) => lost(address, &error.to_string()),

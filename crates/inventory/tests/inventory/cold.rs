@@ -26,7 +26,7 @@ impl Frugal {
     pub fn new(chain: &Chain) -> Frugal {
         let directory = MemoryDirectory::default();
         let store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap();
-        let cold = Some(ColdStorage { shelf: Arc::new(store.pieces()), hot_chunks: 0 });
+        let cold = Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: 0 });
         let config = Config {
             seed: [5; 16],
             keep_receipts: false,

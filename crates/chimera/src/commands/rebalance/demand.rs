@@ -11,7 +11,7 @@ const OFFER_PER_SALE: f64 = 8.0;
 
 /// One pool in one partition.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Shelf {
+pub struct PoolDemand {
     free: u32,
     booked: u32,
     /// Sales, each fading with its age.
@@ -29,7 +29,7 @@ pub struct Transfer {
     pub count: u32,
 }
 
-impl Shelf {
+impl PoolDemand {
     pub fn observe(&mut self, free: u32, booked: u32, since_last: Duration) {
         let sold = match self.seen {
             true => booked.saturating_sub(self.booked),
@@ -38,7 +38,7 @@ impl Shelf {
         };
         let recent = self.recent_sales * 0.5_f64.powf(since_last.div_duration_f64(HALF_LIFE)) + f64::from(sold);
         let recent_sales = if recent < RECENT_SALES_MIN { 0.0 } else { recent };
-        *self = Shelf { free, booked, recent_sales, seen: true, open: self.open };
+        *self = PoolDemand { free, booked, recent_sales, seen: true, open: self.open };
     }
 
     pub fn is_selling(&self) -> bool {
@@ -50,17 +50,17 @@ impl Shelf {
     }
 }
 
-/// Moves units only to a shelf that is running low, so a quiet pool stays as its operator laid it out.
-pub fn transfers(shelves: &[Shelf]) -> Vec<Transfer> {
-    if !shelves.iter().any(Shelf::runs_low) {
+/// Moves units only to a partition that is running low, so a quiet pool stays as its operator laid it out.
+pub fn transfers(demands: &[PoolDemand]) -> Vec<Transfer> {
+    if !demands.iter().any(PoolDemand::runs_low) {
         return Vec::new();
     }
-    let shares = shares(shelves);
+    let shares = shares(demands);
     let mut spare: Vec<u32> =
-        shelves.iter().zip(&shares).map(|(shelf, &share)| shelf.free.saturating_sub(share)).collect();
+        demands.iter().zip(&shares).map(|(demand, &share)| demand.free.saturating_sub(share)).collect();
     let mut transfers = Vec::new();
-    for (to, shelf) in shelves.iter().enumerate().filter(|(_, shelf)| shelf.runs_low()) {
-        let mut lacking = shares[to].saturating_sub(shelf.free);
+    for (to, demand) in demands.iter().enumerate().filter(|(_, demand)| demand.runs_low()) {
+        let mut lacking = shares[to].saturating_sub(demand.free);
         for (from, spare) in spare.iter_mut().enumerate() {
             let count = lacking.min(*spare);
             (lacking, *spare) = (lacking - count, *spare - count);
@@ -71,14 +71,14 @@ pub fn transfers(shelves: &[Shelf]) -> Vec<Transfer> {
 }
 
 /// Divides the free units by demand, and what demand leaves equally. Odd units go to the best sellers.
-fn shares(shelves: &[Shelf]) -> Vec<u32> {
-    let free: u32 = shelves.iter().map(|shelf| shelf.free).sum();
-    let wish = |shelf: &Shelf| if shelf.open { (shelf.recent_sales * OFFER_PER_SALE).ceil() as u64 } else { 0 };
-    let wished = shelves.iter().map(wish).sum::<u64>().max(free.into()).max(1);
-    let mut shares: Vec<u32> = shelves.iter().map(|shelf| (wish(shelf) * u64::from(free) / wished) as u32).collect();
+fn shares(demands: &[PoolDemand]) -> Vec<u32> {
+    let free: u32 = demands.iter().map(|demand| demand.free).sum();
+    let wish = |demand: &PoolDemand| if demand.open { (demand.recent_sales * OFFER_PER_SALE).ceil() as u64 } else { 0 };
+    let wished = demands.iter().map(wish).sum::<u64>().max(free.into()).max(1);
+    let mut shares: Vec<u32> = demands.iter().map(|demand| (wish(demand) * u64::from(free) / wished) as u32).collect();
 
-    let mut open: Vec<usize> = (0..shelves.len()).filter(|&at| shelves[at].open).collect();
-    open.sort_by_key(|&at| Reverse((wish(&shelves[at]), shelves[at].booked, shelves[at].free)));
+    let mut open: Vec<usize> = (0..demands.len()).filter(|&at| demands[at].open).collect();
+    open.sort_by_key(|&at| Reverse((wish(&demands[at]), demands[at].booked, demands[at].free)));
     let (left, count) = (free - shares.iter().sum::<u32>(), open.len() as u32);
     for (at, rank) in open.into_iter().zip(0..) {
         shares[at] += left / count + u32::from(rank < left % count);

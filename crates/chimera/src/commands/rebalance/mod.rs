@@ -18,7 +18,7 @@ use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, Poo
 use serde_json::json;
 use tokio::sync::watch;
 
-use self::demand::{Shelf, Transfer, transfers};
+use self::demand::{PoolDemand, Transfer, transfers};
 use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_one_sided};
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
@@ -53,7 +53,7 @@ pub struct Args {
 
 struct Watched {
     /// In the order of the partitions.
-    shelves: Vec<Shelf>,
+    demands: Vec<PoolDemand>,
     /// Whether each partition is one where the pool is sold.
     stocked: Vec<bool>,
     read_at: Instant,
@@ -149,9 +149,9 @@ impl Rebalancer {
         }
         let mut together = BTreeMap::<Family, BTreeMap<String, Vec<Transfer>>>::new();
         for name in names {
-            let Watched { shelves, is_shared, .. } = &self.pools[&name];
-            let transfers = if *is_shared { Vec::new() } else { transfers(shelves) };
-            if !is_shared && shelves.iter().any(Shelf::is_selling) && self.selling.len() < SELLING_POOLS_MAX {
+            let Watched { demands, is_shared, .. } = &self.pools[&name];
+            let transfers = if *is_shared { Vec::new() } else { transfers(demands) };
+            if !is_shared && demands.iter().any(PoolDemand::is_selling) && self.selling.len() < SELLING_POOLS_MAX {
                 self.selling.insert(name.clone());
             }
             let Some(first) = transfers.first() else { continue };
@@ -297,18 +297,18 @@ impl Rebalancer {
         let (now, count, named) = (Instant::now(), self.partitions.len(), !self.args.partitions.is_empty());
         for name in names {
             let new = || Watched {
-                shelves: vec![Shelf::default(); count],
+                demands: vec![PoolDemand::default(); count],
                 stocked: vec![named; count],
                 read_at: now,
                 is_shared: false,
             };
-            let Watched { shelves, stocked, read_at, is_shared } = self.pools.entry(name.clone()).or_insert_with(new);
+            let Watched { demands, stocked, read_at, is_shared } = self.pools.entry(name.clone()).or_insert_with(new);
             *is_shared = pages.iter().any(|page| page.get(name).is_some_and(|(.., shared)| *shared));
             for (at, page) in pages.iter().enumerate() {
                 let (free, booked, _) = page.get(name).copied().unwrap_or_default();
                 stocked[at] |= free + booked > 0;
-                shelves[at].open = stocked[at] && !solo.contains(&self.partitions[at]);
-                shelves[at].observe(free, booked, now - *read_at);
+                demands[at].open = stocked[at] && !solo.contains(&self.partitions[at]);
+                demands[at].observe(free, booked, now - *read_at);
             }
             *read_at = now;
         }

@@ -18,7 +18,7 @@ pub struct Arrival {
 
 /// A unit that is not free, held, unknown or on its way is absent.
 #[derive(Default)]
-pub struct Shelf {
+pub struct PoolState {
     pub free: RoaringBitmap,
     pub held: RoaringBitmap,
     pub unknown: RoaringBitmap,
@@ -27,7 +27,7 @@ pub struct Shelf {
     pub found_line: usize,
     /// Whether only the history's clients use this pool.
     pub is_ours: bool,
-    /// When the first operation was sent that may have changed this shelf unseen.
+    /// When the first operation was sent that may have changed this pool unseen.
     pub blurred_ms: Option<f64>,
     /// When the first closure or rule was sent, which may keep free units from a booking.
     pub restricted_ms: Option<f64>,
@@ -40,7 +40,7 @@ pub struct Shelf {
     /// Units that bookings gave up, which moves may skip for a while, and when the last did.
     pub released: RoaringBitmap,
     pub released_ms: f64,
-    /// The last write that changed this shelf.
+    /// The last write that changed this pool.
     pub changed_by: Option<usize>,
     /// Arrivals that cannot have happened yet, the earliest last.
     pub expected: Vec<Arrival>,
@@ -48,7 +48,7 @@ pub struct Shelf {
     pub arriving: Vec<Arrival>,
 }
 
-impl Shelf {
+impl PoolState {
     /// Lands what must have arrived by `window`, and returns those of its units that were here already.
     pub fn advance(&mut self, window: Window) -> RoaringBitmap {
         while let Some(arrival) = self.expected.pop_if(|arrival| arrival.sent_ms <= window.latest_ms) {
