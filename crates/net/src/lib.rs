@@ -9,7 +9,6 @@
 //!
 //! Frames to one peer in one [`Lane`] arrive in order. Whenever some may have been lost, the sender gets [`Event::Down`].
 
-mod acceptor;
 mod cipher;
 mod conditions;
 mod connection;
@@ -18,6 +17,7 @@ mod endpoint;
 mod knocks;
 mod limits;
 pub mod link;
+mod listener;
 mod mailbox;
 mod peer;
 mod poller;
@@ -25,10 +25,10 @@ mod tls;
 mod transport;
 mod wire;
 
-pub use acceptor::Acceptor;
 pub use conditions::{Conditions, Process};
 pub use endpoint::{Census, Endpoint, Event, Traffic};
 pub use limits::*;
+pub use listener::Listener;
 pub use peer::Lane;
 pub use poller::Waker;
 pub use transport::{Settings, Transport, VERSION};

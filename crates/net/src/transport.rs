@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 
 use chimera_types::{Hash, PartitionId, Secret};
 
-use crate::acceptor::Acceptor;
 use crate::knocks::Knocks;
+use crate::listener::Listener;
 use crate::mailbox::Mailbox;
 use crate::{Conditions, Endpoint, IDLE_TIME_DEFAULT};
 
@@ -82,9 +82,9 @@ impl Transport {
         &self,
         listener: TcpListener,
         dormant: impl Fn(PartitionId) + Send + 'static,
-    ) -> io::Result<Acceptor> {
+    ) -> io::Result<Listener> {
         self.0.state().listening = true;
-        Acceptor::start(self.0.clone(), listener, Box::new(dormant))
+        Listener::start(self.0.clone(), listener, Box::new(dormant))
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use chimera_net::{Acceptor, Settings, Transport};
+use chimera_net::{Listener, Settings, Transport};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, Network, PartitionId, Secret};
 
@@ -36,7 +36,7 @@ impl Role {
 /// A running validator or follower. Dropping it stops it, and waits for its threads.
 pub struct Node<R> {
     handle: Handle<R>,
-    acceptor: Option<Acceptor>,
+    acceptor: Option<Listener>,
     join: Box<dyn Fn() + Send + Sync>,
 }
 

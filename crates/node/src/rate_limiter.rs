@@ -14,11 +14,11 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::Replica;
 
-/// The CPU time that a payer can use at once, beyond its share.
+/// The CPU time that a bucket can use at once, beyond its share.
 const BURST: Duration = Duration::from_millis(100);
 /// An entry that is rejected costs this many times as much. Bursts are for backlogs, and others wait while one lasts.
 const WASTE_FACTOR: u32 = 8;
-/// The debt of all payers together that no single one reaches, and how much more of it raises the price by one part.
+/// The debt of all buckets together that no single one reaches, and how much more of it raises the price by one part.
 const TOTAL_CREDIT: Duration = Duration::from_millis(400);
 const DEBT_PER_PART: Duration = Duration::from_millis(5);
 const PARTS_MAX: u32 = 1_000;
@@ -26,7 +26,7 @@ const PARTS_MAX: u32 = 1_000;
 const FETCHES_PER_TURN_MAX: usize = 9;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Payer {
+enum Bucket {
     Validator(Identity),
     /// A follower or an unknown peer.
     Peer(Identity),
@@ -35,10 +35,10 @@ enum Payer {
     UnknownPeers,
 }
 
-impl Payer {
+impl Bucket {
     /// Its share of the thread is at most one part in this many.
     fn parts(self) -> u32 {
-        if matches!(self, Payer::Party(_)) { 2 } else { 4 }
+        if matches!(self, Bucket::Party(_)) { 2 } else { 4 }
     }
 
     fn credit(self) -> Duration {
@@ -57,7 +57,7 @@ pub(crate) struct RateLimiter {
 #[derive(Default)]
 struct Debts {
     /// When each will have been worked off.
-    until: BTreeMap<Payer, Duration>,
+    until: BTreeMap<Bucket, Duration>,
     /// The same for all of them together, whose share is half of the thread.
     total_until: Duration,
 }
@@ -67,17 +67,17 @@ impl Debts {
         self.until.retain(|_, until| *until > now);
     }
 
-    fn is_overdrawn(&self, payer: Payer, now: Duration) -> bool {
-        self.until.get(&payer).is_some_and(|until| *until > now + payer.credit())
+    fn is_overdrawn(&self, bucket: Bucket, now: Duration) -> bool {
+        self.until.get(&bucket).is_some_and(|until| *until > now + bucket.credit())
     }
 
-    /// A third of a ledger may be faulty. So while all payers together are beyond their share, the price rises until
+    /// A third of a ledger may be faulty. So while all buckets together are beyond their share, the price rises until
     /// they aren't. That holds back heavy users, and a light one still stays within its credit.
-    fn charge(&mut self, payers: impl Iterator<Item = Payer>, spent: Duration, now: Duration) {
+    fn charge(&mut self, buckets: impl Iterator<Item = Bucket>, spent: Duration, now: Duration) {
         self.total_until = self.total_until.max(now) + 2 * spent;
         let crowding = (self.total_until - now).saturating_sub(TOTAL_CREDIT).div_duration_f32(DEBT_PER_PART) as u32;
-        for payer in payers {
-            *self.until.entry(payer).or_insert(now) += spent * payer.parts().max(crowding.min(PARTS_MAX));
+        for bucket in buckets {
+            *self.until.entry(bucket).or_insert(now) += spent * bucket.parts().max(crowding.min(PARTS_MAX));
         }
     }
 }
@@ -96,8 +96,8 @@ impl RateLimiter {
         }
         replica.finish_proposal();
         let (before, rejected) = (cpu_time(), replica.rejected_entries());
-        let payers = payers(replica, from, &message);
-        let overdrawn = payers.iter().flatten().any(|&payer| self.debts.is_overdrawn(payer, now.monotonic));
+        let buckets = buckets(replica, from, &message);
+        let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, now.monotonic));
         if overdrawn || (is_fetch(&message) && !self.count_fetch(from)) {
             return false;
         }
@@ -111,7 +111,7 @@ impl RateLimiter {
         }
         let factor = if replica.rejected_entries() > rejected { WASTE_FACTOR } else { 1 };
         let spent = cpu_time().saturating_sub(before) * factor;
-        self.debts.charge(payers.into_iter().flatten(), spent, now.monotonic);
+        self.debts.charge(buckets.into_iter().flatten(), spent, now.monotonic);
         true
     }
 
@@ -130,17 +130,17 @@ fn is_fetch(message: &Message) -> bool {
     )
 }
 
-fn payers(replica: &Replica, from: Identity, message: &Message) -> [Option<Payer>; 2] {
+fn buckets(replica: &Replica, from: Identity, message: &Message) -> [Option<Bucket>; 2] {
     if replica.is_validator(&from) {
-        return [Some(Payer::Validator(from)), None];
+        return [Some(Bucket::Validator(from)), None];
     }
     let group = match (replica.account_of(&from), message) {
-        (Some(party), _) => Some(Payer::Party(party)),
+        (Some(party), _) => Some(Bucket::Party(party)),
         // Other unknown peers must not keep a new follower out.
         (None, Message::Introduce { .. }) => None,
-        (None, _) => Some(Payer::UnknownPeers),
+        (None, _) => Some(Bucket::UnknownPeers),
     };
-    [Some(Payer::Peer(from)), group]
+    [Some(Bucket::Peer(from)), group]
 }
 
 /// Unlike the clock's time, this doesn't charge a peer for a busy machine.
@@ -160,13 +160,13 @@ mod tests {
         while now < minute {
             debts.review(now);
             let mut spent = Duration::ZERO;
-            for payer in (0..flooders).map(|number| Payer::Validator(Identity([number; 32]))) {
-                if !debts.is_overdrawn(payer, now) {
-                    debts.charge([payer].into_iter(), heavy, now);
+            for bucket in (0..flooders).map(|number| Bucket::Validator(Identity([number; 32]))) {
+                if !debts.is_overdrawn(bucket, now) {
+                    debts.charge([bucket].into_iter(), heavy, now);
                     spent += heavy;
                 }
             }
-            let correct = Payer::Validator(Identity([255; 32]));
+            let correct = Bucket::Validator(Identity([255; 32]));
             dropped += usize::from(debts.is_overdrawn(correct, now));
             debts.charge([correct].into_iter(), light, now);
             (taken, now) = (taken + spent, now + spent.max(2 * heavy));

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Acceptor, Conditions, Endpoint, Event, Process, Settings, Transport};
+use chimera_net::{Conditions, Endpoint, Event, Listener, Process, Settings, Transport};
 use chimera_types::{Hash, Identity, Secret};
 
 pub const NETWORK: Hash = Hash([7; 32]);
@@ -24,7 +24,7 @@ pub struct Host {
     pub address: SocketAddr,
     pub endpoint: Endpoint,
     pub events: Vec<Event>,
-    pub acceptor: Option<Acceptor>,
+    pub acceptor: Option<Listener>,
 }
 
 impl Host {

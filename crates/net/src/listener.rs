@@ -27,17 +27,17 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 type Dormant = Box<dyn Fn(PartitionId) + Send>;
 
 /// Dropping this closes the listener.
-pub struct Acceptor {
+pub struct Listener {
     stop: mio::Waker,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Acceptor {
+impl Listener {
     pub(crate) fn start(
         shared: Arc<Shared>,
         listener: std::net::TcpListener,
         dormant: Dormant,
-    ) -> io::Result<Acceptor> {
+    ) -> io::Result<Listener> {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, BACKLOG)?;
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));
@@ -50,11 +50,11 @@ impl Acceptor {
         port.iter_mut().try_for_each(|port| poll.registry().register(port, KNOCKS, Interest::READABLE))?;
         let lobby = Lobby { shared, dormant, poll, listener, port, waiting: BTreeMap::new(), last_token: LISTENER };
         let thread = std::thread::Builder::new().name("acceptor".into()).spawn(|| lobby.run())?;
-        Ok(Acceptor { stop, thread: Some(thread) })
+        Ok(Listener { stop, thread: Some(thread) })
     }
 }
 
-impl Drop for Acceptor {
+impl Drop for Listener {
     fn drop(&mut self) {
         if let (Ok(()), Some(thread)) = (self.stop.wake(), self.thread.take()) {
             let _ = thread.join();
