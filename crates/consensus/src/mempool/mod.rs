@@ -449,7 +449,9 @@ impl Mempool {
                 // The blocks that a validator lacks may well hold it, so its time hasn't begun to run. A follower's runs
                 // on, or a leader that kept it a little behind would never be complained of.
                 item.offered_at = item.offered_at.filter(|_| around.cx.mine().is_empty()).or(Some(now));
-            } else if item.included_in.is_none() && now >= item.offer_at && !is_queued {
+            } else if item.included_in.is_none()
+                && ((now >= item.offer_at && !is_queued) || item.may_be_done(around.cx))
+            {
                 due.push(item.hash);
             }
         }
@@ -460,15 +462,17 @@ impl Mempool {
     fn review(&mut self, around: &mut Surroundings, hash: Hash) {
         let now = around.cx.now.monotonic;
         let Some(item) = self.get_mut(&hash) else { return };
-        item.offer_at = now + around.cx.config.timing.timeout / 5;
+        let (is_offer_due, retry_at) = (now >= item.offer_at, now + around.cx.config.timing.timeout / 5);
+        item.screened_at = now;
         match around.screen(&item.entry) {
             Ok(admission) if !item.is_own() && admission.owner.is_none() && !around.is_joint() => self.remove(&hash),
+            Ok(_) if !is_offer_due => {}
             Ok(admission) => {
-                item.admission = Some(admission);
+                (item.admission, item.offer_at) = (Some(admission), retry_at);
                 self.offer(around, &hash);
             }
             Err(Rejection::Early) if item.is_own() => {
-                (item.admission, item.offered_at) = (None, None);
+                (item.admission, item.offered_at, item.offer_at) = (None, None, retry_at.max(item.offer_at));
                 self.queue.remove(&hash);
             }
             Err(rejection) => {
@@ -551,7 +555,7 @@ impl Mempool {
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.
     pub fn watched_since(&self, ledger: LedgerId, joint: bool) -> Option<Duration> {
-        self.tracked.values().filter(|item| item.waits_for(ledger, joint)).filter_map(|item| item.offered_at).min()
+        self.tracked.values().filter(|item| item.waits_for(ledger, joint)).filter_map(Tracked::owed_since).min()
     }
 
     /// When the oldest of the ledger's own business arrived that no block holds.

@@ -11,6 +11,8 @@ use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX};
 
 /// The turns are further apart if all validators' copies of an entry would otherwise come faster than this.
 const COPIED_BYTES_PER_MS: usize = 2_000;
+/// What a narrow link may take to carry an entry and its block, behind a few others as large.
+const CARRYING_TIME_PER_BYTE: Duration = Duration::from_micros(2);
 /// An author that gets this much ordered within a timeout isn't being ignored.
 const SHARE_WORK: u64 = BLOCK_WORK_AIM / 4;
 
@@ -35,6 +37,7 @@ pub(super) struct Tracked {
     /// Since when the current leader owes it.
     pub offered_at: Option<Duration>,
     pub offer_at: Duration,
+    pub screened_at: Duration,
     /// Until when the last complaint of it, or the first by another replica, will do.
     pub raised_until: Option<Duration>,
     /// An undecided block that holds it.
@@ -55,6 +58,7 @@ impl Tracked {
             born_at: now,
             offered_at: None,
             offer_at: now,
+            screened_at: now,
             raised_until: None,
             included_in: None,
             work_ahead: 0,
@@ -81,6 +85,20 @@ impl Tracked {
 
     pub fn waits_for(&self, ledger: LedgerId, joint: bool) -> bool {
         self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
+    }
+
+    /// Whether to screen it again now. Each validator words a carried entry in its own way, so only the application can
+    /// tell that a block has done its job. That must be known before the leader is blamed, however seldom it is sent.
+    pub fn may_be_done(&self, cx: &Context) -> bool {
+        let is_owed = self.role == Role::Carried && self.offered_at.is_some();
+        let now = cx.now.monotonic;
+        is_owed && now >= self.screened_at + cx.config.timing.timeout / 2
+    }
+
+    /// Since when the leader could have ordered it. A large carried entry travels there first, and then back in a block.
+    pub fn owed_since(&self) -> Option<Duration> {
+        let bytes = if self.role == Role::Carried { self.bytes } else { 0 };
+        Some(self.offered_at? + CARRYING_TIME_PER_BYTE * bytes as u32)
     }
 
     /// A block has this much of its author's work. An account could otherwise depose every leader, by complaining of

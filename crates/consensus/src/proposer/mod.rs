@@ -81,8 +81,9 @@ impl Lead {
         self.last.is_some_and(|last| last.more)
     }
 
+    /// The block just built is about to go out. An import's few bytes can keep every thread as long as many bookings.
     pub fn turns_bulky(&mut self, cx: &Context, bytes: usize) -> bool {
-        self.window.turns_bulky(bytes, cx.now.monotonic)
+        self.window.turns_bulky(bytes, self.busy_for >= HEARTBEAT / 4, cx.now.monotonic)
     }
 
     pub fn is_bulky(&self, cx: &Context) -> bool {
@@ -185,7 +186,7 @@ impl Lead {
         self.planner.check_for_stall(cx, decided, self.margin(cx, detector))
     }
 
-    /// The members who are sent a heartbeat. While all is well, a standby that has just been sent a proposal needs few.
+    /// The members who are sent a heartbeat. While all is well, a standby that has just been sent a small block needs few.
     /// On one host it gets few anyway, once it knows that it rests: its blocks are held back so that it seldom wakes.
     pub fn audience(&mut self, cx: &Context, heartbeat: &Heartbeat) -> Vec<Identity> {
         let Some(placement) = cx.members.placement_of(&heartbeat.ballot.sets) else { return Vec::new() };
@@ -198,6 +199,7 @@ impl Lead {
         let routine = is_assured
             && self.has_promised_more()
             && !heartbeat.stalled
+            && !heartbeat.bulky
             && heartbeat.handoff.is_none()
             && now < self.standbys_beat_at + STANDBY_HEARTBEAT;
         if !routine {

@@ -69,8 +69,9 @@ impl Window {
     }
 
     /// A block is about to go out. Returns whether it is the first large one for some time.
-    pub fn turns_bulky(&mut self, bytes: usize, now: Duration) -> bool {
-        bytes > USUAL_BLOCK_BYTES && now >= std::mem::replace(&mut self.bulky_until, now + QUEUE_LIFETIME)
+    pub fn turns_bulky(&mut self, bytes: usize, is_costly: bool, now: Duration) -> bool {
+        (bytes > USUAL_BLOCK_BYTES || is_costly)
+            && now >= std::mem::replace(&mut self.bulky_until, now + QUEUE_LIFETIME)
     }
 
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
