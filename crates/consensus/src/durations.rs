@@ -46,7 +46,7 @@ pub const OWN_STALL_MAX: Duration = ms(4_000);
 /// The most that a leader can make its members' margin, and for how long after its heartbeat.
 pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
 pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);
-/// A leader that is back within this time had only stalled, and two such within it show that the margin is too short.
+/// Two leaders within this time that had only stalled show that the margin is too short.
 pub const MISJUDGMENT_LIFETIME: Duration = ms(10_000);
 /// How long a peer stays suspected after the last probe or broken connection.
 pub const SUSPICION_LIFETIME: Duration = ms(3_000);

@@ -19,6 +19,8 @@ const RIVAL_PARTY: Party = Party::Account(Hash([2; 32]));
 /// What a batch and each of its bookings take in a block.
 const BATCH_BYTES: usize = 120;
 const BOOKING_BYTES: usize = 70;
+/// No batch has this size. It costs as much as that many bytes of bookings.
+const IMPORT_BYTES: usize = 400_001;
 pub const BOOKING_WORK: u64 = 8;
 /// CPU time. A batch has a signature to check.
 const BATCH_NS: u64 = 40_000;
@@ -36,6 +38,31 @@ pub fn rivals_batch(number: u64, bookings: usize, weight: u8) -> Entry {
     let mut bytes = vec![weight; BATCH_BYTES + bookings * BOOKING_BYTES];
     bytes[..8].copy_from_slice(&number.to_le_bytes());
     Entry::Application(bytes.into())
+}
+
+/// An operator's entry, which needs only its own ledger.
+pub fn own_business(number: u64, ledger: LedgerId) -> Entry {
+    let mut bytes = vec![0; BATCH_BYTES];
+    bytes[..8].copy_from_slice(&number.to_le_bytes());
+    bytes[9] = ledger;
+    Entry::Application(bytes.into())
+}
+
+fn owner_of(entry: &Entry) -> Option<LedgerId> {
+    let Entry::Application(bytes) = entry else { return None };
+    [BATCH_BYTES, IMPORT_BYTES].contains(&bytes.len()).then(|| bytes[9])
+}
+
+/// One of a series of imports for a ledger. Validators have different proofs of the same one, which is their `wording`.
+pub fn import(place: u8, ledger: LedgerId, wording: u8) -> Entry {
+    let mut bytes = vec![0; IMPORT_BYTES];
+    bytes[9..12].copy_from_slice(&[ledger, place, wording]);
+    Entry::Application(bytes.into())
+}
+
+fn place_of_import(entry: &Entry) -> Option<u8> {
+    let Entry::Application(bytes) = entry else { return None };
+    (bytes.len() == IMPORT_BYTES).then(|| bytes[10])
 }
 
 /// A batch's author, and how many ordinary bookings it is worth.
@@ -57,19 +84,35 @@ pub fn contents(entry: &Entry) -> Option<(u64, u64)> {
 pub struct Counter {
     /// The CPU time that the inventory would have taken.
     pub spent_ns: u64,
+    /// How many imports each block's chain has taken, and those of the last executed and the decided one.
+    imports: HashMap<Hash, u8>,
+    executed_imports: u8,
+    pub decided_imports: u8,
 }
 
 impl Application for Counter {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (author, bookings) = weigh(entry).ok_or(Rejection::Invalid)?;
         self.spent_ns += BATCH_NS + bookings * ADMISSION_NS;
-        Ok(Admission { owner: None, author: Some(author), work: bookings * BOOKING_WORK, essential: false })
+        let author = match place_of_import(entry) {
+            Some(place) if place < self.decided_imports => return Err(Rejection::Stale),
+            Some(place) if place != self.executed_imports => return Err(Rejection::Early),
+            place => place.is_none().then_some(author),
+        };
+        Ok(Admission { owner: owner_of(entry), author, work: bookings * BOOKING_WORK, essential: false })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
         let costs = entries.iter().filter_map(weigh).map(|(_, bookings)| BATCH_NS / 4 + bookings * EXECUTION_NS);
         self.spent_ns += costs.sum::<u64>();
         let results = Results { outcomes: draft.body, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
+        let before = draft.links.iter().filter_map(|link| self.imports.get(&link.parent)).copied().max();
+        let take = |count: u8, place: u8| count + u8::from(place == count);
+        self.executed_imports = entries.iter().filter_map(place_of_import).fold(before.unwrap_or(0), take);
+        if self.executed_imports > 0 {
+            self.imports
+                .insert(Header { draft: draft.clone(), results: results.clone() }.hash(), self.executed_imports);
+        }
         let work =
             entries.iter().filter_map(weigh).map(|(author, bookings)| (author, bookings * BOOKING_WORK)).collect();
         Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default(), work })
@@ -77,7 +120,9 @@ impl Application for Counter {
 
     fn discard(&mut self, _: &Hash) {}
 
-    fn decide(&mut self, _: LedgerId, _: &Hash) {}
+    fn decide(&mut self, _: LedgerId, block: &Hash) {
+        self.decided_imports = self.decided_imports.max(self.imports.get(block).copied().unwrap_or(0));
+    }
 
     fn prune(&mut self, _: &Hash) {}
 

@@ -60,6 +60,8 @@ pub enum Fault {
     FloodOfWork,
     /// Each gateway is handed 7 MB of entries of 500 KB at once, as when stock is imported.
     Bulk,
+    /// Stock arrives from a base chain: all of a ledger's validators carry 20 imports of 400 KB, five a second.
+    Import,
     /// Every machine loses half of its cores for 10 s.
     HalfTheCores,
     /// The leader is killed, and starts again 2 s later.
@@ -68,6 +70,8 @@ pub enum Fault {
     RestartThird,
     /// Every validator is killed, and starts again at once.
     RestartAll,
+    /// One ledger has no quorum for 3.5 s, and again 3 s later for as long as the load lasts.
+    DarkPartner,
 }
 
 impl World {
@@ -136,6 +140,7 @@ impl World {
             Fault::FloodOfBookings => self.flood(1_000, 1),
             Fault::FloodOfWork => self.flood(16, 250),
             Fault::Bulk => self.load.hand_out_bulk(14),
+            Fault::Import => self.carry_import(0),
             Fault::HalfTheCores => {
                 let cores = self.machines[0].cores.len();
                 self.schedule(self.now, Event::Cores(cores / 2));
@@ -150,6 +155,7 @@ impl World {
                 }
                 self.kill_for(&victims, 2 * SECOND);
             }
+            Fault::DarkPartner => self.darken_partner(),
             Fault::RestartAll => self.kill_for(&validators, 200 * MS),
         }
         if fault == Fault::CutRegionBriefly {

@@ -9,6 +9,7 @@ mod faults;
 mod layout;
 mod load;
 mod network;
+mod outages;
 mod report;
 mod seat;
 mod stalls;
@@ -125,5 +126,6 @@ pub fn run(scenario: &Scenario, fault: Fault) -> Report {
     while world.has_bookings_waiting() && world.now < end + DRAINING_MAX {
         world.run_until(world.now + 50 * MS);
     }
+    world.note_unmet();
     world.report(START + WARMING, fault_at)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use chimera_consensus::Message;
 use chimera_types::Block;
 
-use crate::fakes::{BOOKING_WORK, RIVAL, batch, contents, rivals_batch};
+use crate::fakes::{BOOKING_WORK, RIVAL, batch, contents, import, rivals_batch};
 use crate::world::{Event, Input, SeatId, World};
 use crate::{MS, Micros, SECOND};
 
@@ -13,6 +13,8 @@ use crate::{MS, Micros, SECOND};
 const SEAL_INTERVAL: Micros = 5 * MS;
 const BOOKINGS_IN_FLIGHT_MAX: usize = (250_000 / BOOKING_WORK) as usize;
 const BOOKINGS_PER_BULK_ENTRY: usize = 7_000;
+const IMPORTS: u8 = 20;
+const IMPORT_INTERVAL: Micros = 200 * MS;
 const TRACED_GAP_MIN: Micros = 100 * MS;
 const BOOKINGS_PER_BATCH_MAX: usize = 512;
 
@@ -32,7 +34,7 @@ struct Desk {
 pub struct Load {
     desks: BTreeMap<SeatId, Desk>,
     batches: u64,
-    end: Micros,
+    pub end: Micros,
     /// Until then bookings come at three times the rate.
     pub surge_until: Micros,
     /// When each finished booking arrived, and how long it waited.
@@ -44,6 +46,15 @@ pub struct Load {
 impl Load {
     pub fn hand_out_bulk(&mut self, entries: usize) {
         self.desks.values_mut().for_each(|desk| desk.bulk = entries);
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = SeatId> {
+        self.desks.keys().copied()
+    }
+
+    pub fn next_number(&mut self) -> u64 {
+        self.batches += 1;
+        self.batches
     }
 
     /// When each booking arrived that is still waiting.
@@ -74,7 +85,9 @@ impl World {
         let share = self.partitions.iter().find(|(id, _)| *id == self.seats[seat].partition).map_or(0, |p| p.1);
         let surge = if self.now < self.load.surge_until { 3 } else { 1 };
         let per_second = surge * self.scenario.rate * share / 1_000 / self.layout.regions.len() as u64;
-        let expected = per_second * SEAL_INTERVAL * u64::from(self.now < self.load.end);
+        // A gateway turns bundles away while a partner is dark.
+        let is_open = !self.outages.have_begun() || self.seats[seat].replica.is_joint();
+        let expected = per_second * SEAL_INTERVAL * u64::from(is_open && self.now < self.load.end);
         let trials = TRIALS.max(4 * expected / SECOND);
         let count = (0..trials).filter(|_| self.draw(trials * SECOND) < expected).count();
         let arrivals: Vec<_> = (0..count).map(|_| self.now - self.draw(SEAL_INTERVAL)).collect();
@@ -106,6 +119,23 @@ impl World {
         }
     }
 
+    pub fn carry_import(&mut self, place: u8) {
+        let partition = self.partitions[0].0;
+        let ledger = self.layout.network.ledgers_of(partition)[0];
+        let entries: Vec<_> =
+            (0..self.layout.regions.len()).map(|region| import(place, ledger, region as u8)).collect();
+        for seat in 0..self.seats.len() {
+            let process = &self.layout.processes[self.seats[seat].process];
+            if self.seats[seat].partition == partition && process.weights[usize::from(ledger)] > 0 {
+                self.seats[seat].replica.carry(entries[process.region].clone()).expect("there is room for it");
+                self.wake(seat, self.now);
+            }
+        }
+        if place + 1 < IMPORTS {
+            self.schedule(self.now + IMPORT_INTERVAL, Event::Import(place + 1));
+        }
+    }
+
     pub fn flood(&mut self, bookings: usize, weight: u8) {
         let leader = self.seats[0].replica.status().ledgers[0].leader.identity;
         self.load.batches += 1;
@@ -124,10 +154,14 @@ impl World {
             gap = at - desk.committed_at.max(oldest);
         }
         (desk.committed_at, self.load.longest_gap) = (at, self.load.longest_gap.max(gap));
+        let finished = self.load.waits.len();
         for (number, _) in block.entries.iter().filter_map(contents) {
             let arrivals = desk.batches.remove(&number).unwrap_or_default();
             desk.in_flight -= arrivals.len();
             self.load.waits.extend(arrivals.into_iter().map(|arrival| (arrival, at - arrival)));
+        }
+        if self.load.waits.len() > finished {
+            self.on_bookings_committed(seat, block, at);
         }
         if gap >= TRACED_GAP_MIN {
             self.trace(seat, || format!("commits after {} ms", gap / MS));

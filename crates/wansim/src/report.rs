@@ -20,6 +20,9 @@ pub struct Report {
     /// The longest time without a commit at a gateway.
     pub gap: u64,
     pub unfinished: usize,
+    /// With a dark partner: the longest wait for own business, and for a booking after its return.
+    pub alone: u64,
+    pub resumed: u64,
     /// The terms, and the solo rounds, that were entered.
     pub terms: usize,
     pub solo_rounds: usize,
@@ -34,8 +37,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub const HEADINGS: &str =
-        "   p50    p99  p99.9 longest settled   gap unfinished terms solo timeouts blocks/s messages/s Mbit/s cores";
+    pub const HEADINGS: &str = "   p50    p99  p99.9 longest settled   gap unfinished terms solo timeouts blocks/s messages/s Mbit/s cores alone resumed";
 }
 
 impl fmt::Display for Report {
@@ -43,7 +45,11 @@ impl fmt::Display for Report {
         let Report { p50, p99, p999, longest, p99_settled, gap, unfinished, terms, solo_rounds, .. } = self;
         write!(f, "{p50:>6} {p99:>6} {p999:>6} {longest:>7} {p99_settled:>7} {gap:>5} {unfinished:>10} {terms:>5} ")?;
         let Report { timeouts, blocks_per_s, messages_per_s, mbit_per_s, cores, .. } = self;
-        write!(f, "{solo_rounds:>4} {timeouts:>8} {blocks_per_s:>8} {messages_per_s:>10} {mbit_per_s:>6} {cores:>5.1}")
+        write!(
+            f,
+            "{solo_rounds:>4} {timeouts:>8} {blocks_per_s:>8} {messages_per_s:>10} {mbit_per_s:>6} {cores:>5.1}"
+        )?;
+        write!(f, " {:>5} {:>7}", self.alone, self.resumed)
     }
 }
 
@@ -128,6 +134,8 @@ impl World {
             p99_settled: quantile(&arrived(fault_at + self.scenario.settle_seconds * SECOND..self.now), 990),
             gap: self.load.longest_gap / MS,
             unfinished: unfinished.len(),
+            alone: self.outages.alone / MS,
+            resumed: self.outages.resumed / MS,
             terms: tally.views.len() - tally.views_before.len() - solo_rounds,
             solo_rounds,
             timeouts: tally.timeouts,

@@ -158,6 +158,7 @@ impl World {
                 Output::Send { to, message, durable: true } => self.seats[seat].held.push_back((appended, to, message)),
                 Output::Send { to, message, durable: false } => self.send_all(seat, &to, message, watch),
                 Output::Committed { block, .. } => self.on_committed(seat, &block, watch.now()),
+                Output::Decided { block, .. } => self.on_decided(seat, &block, watch.now()),
                 Output::Changed => self.on_changed(seat),
                 Output::Noted(note) => {
                     self.tally.timeouts += u64::from(matches!(note, Note::TimedOut(_)));

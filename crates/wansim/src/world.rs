@@ -13,6 +13,7 @@ use crate::fakes::{ACCOUNT, Blocks, Counter, Log};
 use crate::layout::Layout;
 use crate::load::Load;
 use crate::network::Links;
+use crate::outages::Outages;
 use crate::report::Tally;
 use crate::seat::{Seat, clock};
 use crate::{LOADED, MS, Micros, Scenario};
@@ -36,6 +37,8 @@ pub enum Event {
     Kill(usize),
     Restart(usize),
     Heal,
+    Darken,
+    Import(u8),
 }
 
 pub struct Machine {
@@ -78,6 +81,7 @@ pub struct World {
     pub health: Vec<Health>,
     pub links: Links,
     pub load: Load,
+    pub outages: Outages,
     pub tally: Tally,
 }
 
@@ -147,6 +151,7 @@ impl World {
             health: vec![Health::Well; layout.processes.len()],
             links: Links::default(),
             load: Load::default(),
+            outages: Outages::default(),
             tally: Tally::default(),
             layout,
         };
@@ -197,6 +202,8 @@ impl World {
                     self.health.fill(Health::Well);
                     (0..self.seats.len()).for_each(|seat| self.wake(seat, at));
                 }
+                Event::Import(place) => self.carry_import(place),
+                Event::Darken => self.darken_partner(),
                 Event::Kill(process) => self.kill(process),
                 Event::Restart(process) => self.restart(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),

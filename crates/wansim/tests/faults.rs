@@ -94,3 +94,16 @@ fn an_import_over_narrow_links_deposes_nobody() {
     let report = run(&Scenario { mbit: 200, ..brief() }, Fault::Bulk);
     assert!(report.terms == 0 && report.solo_rounds == 0 && report.gap <= 1_000, "\n{}\n{report}", Report::HEADINGS);
 }
+
+#[test]
+fn imports_over_narrow_links_cost_no_timeout_vote() {
+    let report = run(&Scenario { mbit: 200, rate: 5_000, transport: Transport::Datagrams, ..brief() }, Fault::Import);
+    assert!(report.timeouts == 0 && report.unfinished == 0, "\n{}\n{report}", Report::HEADINGS);
+}
+
+#[test]
+fn a_partner_that_goes_dark_three_times_delays_own_business_no_more_each_time() {
+    let scenario = Scenario { rate: 500, seconds: 20, transport: Transport::Datagrams, ..Scenario::default() };
+    let report = run(&scenario, Fault::DarkPartner);
+    assert!(report.alone <= 2_300 && report.resumed <= 1_500, "\n{}\n{report}", Report::HEADINGS);
+}

@@ -60,7 +60,11 @@ impl Pacemaker {
 
     /// How long a term's certificate is awaited before the ledger goes solo.
     fn certificate_wait(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> Duration {
-        if self.paces[&ledger].history.solo_spells > 0 {
+        let history = &self.paces[&ledger].history;
+        if history.lacks_partner && !history.starting {
+            // Partners that only this leader can't hear have voted by then.
+            detector.patience(cx) / 2
+        } else if history.solo_spells > 0 {
             detector.patience(cx)
         } else {
             self.deadline(cx, detector, ledger)
@@ -78,7 +82,8 @@ impl Pacemaker {
         let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
         let (leader, deadline) = (self.leader(cx, ledger), self.deadline(cx, detector, ledger));
         let expired = |since: Duration| now >= detector.end_of(since, deadline + situation.lag);
-        let unseen = SETTLE_INTERVAL * u32::from(pace.rested);
+        // A standby sees progress late, but a leader that lacks a partner makes none.
+        let unseen = SETTLE_INTERVAL * u32::from(pace.rested && !pace.history.lacks_partner);
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
         let missed = pace.busy_since.or(situation.omitted_since).is_some();
         // After a stall of this validator's own, the heartbeats are probably waiting to be read.
@@ -128,7 +133,8 @@ impl Pacemaker {
             let spells = pace.history.solo_spells.saturating_sub(1).min(SOLO_DOUBLINGS_MAX);
             let least = timeout * (1 << spells) * situation.reluctance;
             let served = !pace.owes_block && (situation.omitted_since.is_none() || age >= least + SOLO_WORK_MAX);
-            return (served && age >= least && !cx.members.has_rivals()).then_some(TimeoutReason::SoloWorkDone);
+            return ((pace.keeps_term_vote || (served && age >= least)) && !cx.members.has_rivals())
+                .then_some(TimeoutReason::SoloWorkDone);
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);

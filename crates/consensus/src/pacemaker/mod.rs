@@ -103,6 +103,8 @@ struct Pace {
     fruitful_at: Option<Duration>,
     /// It ends an outage, so it has connections to make, blocks to fetch and a merge to decide before any entry.
     merging: bool,
+    /// It is solo, and this validator's vote for the next term stands from the start.
+    keeps_term_vote: bool,
     /// When the last proposal came, if it promised another.
     promised_at: Option<Duration>,
     /// Since when there has been something to decide.
@@ -278,9 +280,19 @@ impl Pacemaker {
         if !was_solo && (early || old.handoff.is_none()) && ledger == cx.ledgers()[0] {
             self.evictions.add(leader, now);
         }
+        // A partner that returns completes both certificates at once, and the term's must not lose that race.
+        let keeps_term_vote = is_solo && history.solo_spells == 1 && view.0 == old.view.0 && old.for_term.is_cast();
         let certificate = certificate.to_vec();
-        *self.pace(ledger) =
-            Pace { view, certificate, history, entered_at: now, owes_block: true, merging, ..Pace::default() };
+        *self.pace(ledger) = Pace {
+            view,
+            certificate,
+            history,
+            entered_at: now,
+            owes_block: true,
+            merging,
+            keeps_term_vote,
+            ..Pace::default()
+        };
         true
     }
 

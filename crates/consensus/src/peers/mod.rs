@@ -128,9 +128,9 @@ impl FailureDetector {
     /// leader in a row comes back after counting as silent, the margin is too short for anybody, and at least doubles.
     fn note_stall(&mut self, cx: &Context, leader: Identity, overdue: Duration) {
         let (margin, now) = (self.measured_margin(cx), cx.now.monotonic);
-        // A partner that keeps going dark must not make a ledger slow to go solo.
+        // A partner that keeps going dark must not make a ledger slow to go solo, though some validators may be in both.
         let is_own = |&ledger: &LedgerId| cx.sets().latest(ledger).weight_of(&leader) > 0;
-        let misjudged = (margin..MISJUDGMENT_LIFETIME).contains(&overdue) && cx.mine().iter().any(is_own);
+        let misjudged = (margin..MARGIN_MAX).contains(&overdue) && cx.mine().iter().any(is_own);
         let earlier = if misjudged { self.misjudged.replace((leader, now)) } else { None };
         let counted = if earlier.is_some_and(|(other, at)| other != leader && now < at + MISJUDGMENT_LIFETIME) {
             overdue.min(MARGIN_MAX / STALLS_PER_MARGIN)
