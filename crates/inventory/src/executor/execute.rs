@@ -294,6 +294,7 @@ impl Inventory {
 
         self.note_block(&place, draft, block);
         let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(extracts));
+        let tree = self.history.recent.feeds_gateway().then_some(tree);
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });

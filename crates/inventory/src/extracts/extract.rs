@@ -140,18 +140,18 @@ pub struct Records {
 
 impl From<Sparse> for Records {
     fn from(sparse: Sparse) -> Records {
-        Records {
-            digest: if sparse.is_empty() { Hash::ZERO } else { Hash::of_bulk(&sparse) },
-            bytes: Some(sparse.into()),
-        }
+        Records { digest: Records::digest_of(&sparse).digest, bytes: Some(sparse.into()) }
     }
 }
 
 impl Records {
+    /// Without the bytes.
+    pub fn digest_of(sparse: &[u8]) -> Records {
+        Records { digest: if sparse.is_empty() { Hash::ZERO } else { Hash::of_bulk(sparse) }, bytes: None }
+    }
+
     fn is_sound(&self) -> bool {
-        self.bytes
-            .as_ref()
-            .is_none_or(|bytes| self.digest == if bytes.is_empty() { Hash::ZERO } else { Hash::of_bulk(bytes) })
+        self.bytes.as_ref().is_none_or(|bytes| self.digest == Records::digest_of(bytes).digest)
     }
 }
 

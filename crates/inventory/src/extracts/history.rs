@@ -58,12 +58,15 @@ pub struct BookSource {
     pub standings: Vec<Listed>,
 }
 
+/// Each account's records in a block, by its number.
+pub type OwnRecords = BTreeMap<u64, Bytes>;
+
 /// All parts but the public one, and the tree over all.
 pub struct Made {
     pub parts: Vec<Part>,
     pub tree: Tree,
-    /// What the legs would take, which the parts lack.
-    pub legs_bytes: usize,
+    /// What the accounts' records and their legs would take. The parts have only their digests.
+    pub lacking_bytes: usize,
 }
 
 /// A block's extracts, before its hash is known.
@@ -75,6 +78,8 @@ pub struct Making {
 pub struct Kept {
     pub source: Source,
     pub made: Option<Made>,
+    /// Only of a block that the book may drop without having committed it.
+    pub set_aside: Option<OwnRecords>,
     pub receipts: Option<Arc<Receipts>>,
 }
 
@@ -96,7 +101,7 @@ impl Making {
     }
 
     pub fn size(&self) -> usize {
-        self.source.public.len() + self.made.legs_bytes + self.made.parts.iter().map(Part::size).sum::<usize>()
+        self.source.public.len() + self.made.lacking_bytes + self.made.parts.iter().map(Part::size).sum::<usize>()
     }
 
     /// Says in the public part that the block has a snapshot. That is its last byte.
@@ -115,7 +120,7 @@ pub fn tree(public: &[u8], parts: &[Part]) -> Tree {
 impl History {
     pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
         self.recent.on_block(source.time_ms);
-        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), receipts });
+        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), set_aside: None, receipts });
     }
 
     pub fn discard(&mut self, block: &Hash) {
@@ -124,8 +129,9 @@ impl History {
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
     pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
-        let Some(Kept { source, made, receipts }) = self.blocks.get_mut(&block) else { return };
+        let Some(Kept { source, made, set_aside, receipts }) = self.blocks.get_mut(&block) else { return };
         made.take_if(|_| committed || source.book.is_none());
+        set_aside.take_if(|_| committed);
         let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
         self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
         // A gateway that has to fetch a block asks only after its decision, so there must always be room for some.

@@ -52,9 +52,13 @@ impl Recent {
         }
     }
 
+    pub fn feeds_gateway(&self) -> bool {
+        self.newest_ms < self.feeds_until_ms.load(Relaxed)
+    }
+
     /// The oldest block, if it need not be kept.
     pub fn pop_excess(&mut self, budget: usize) -> Option<Retired> {
-        let is_spare = self.bytes > budget / SPARE_SHARE && self.newest_ms >= self.feeds_until_ms.load(Relaxed);
+        let is_spare = self.bytes > budget / SPARE_SHARE && !self.feeds_gateway();
         let goes =
             self.bytes > budget || (is_spare && self.newest_ms.saturating_sub(self.blocks.front()?.time_ms) > SPARE_MS);
         let oldest = goes.then(|| self.blocks.pop_front())??;

@@ -337,7 +337,7 @@ impl Records {
     }
 
     /// The chunks that were pruned since `mark`, by number and as they were before.
-    pub fn chunks_replaced_since(&self, mark: RecordsMark) -> impl Iterator<Item = (u64, &Chunk)> {
+    pub fn chunks_replaced_since(&self, mark: RecordsMark) -> impl DoubleEndedIterator<Item = (u64, &Chunk)> {
         self.swaps_since(mark).iter().map(|swap| (swap.number as u64, &swap.other))
     }
 

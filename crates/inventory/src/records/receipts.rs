@@ -1,6 +1,7 @@
 //! The leaves of one block.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
@@ -12,17 +13,17 @@ use chimera_types::{Hash, Header, Height, LedgerId, PartitionId, Results, Rules}
 use crate::records::format::Answer;
 use crate::records::{Found, Records};
 
-/// A page's leaves are hashed together.
-const PAGE_LEAVES: usize = chimera_types::SIDE_BY_SIDE;
+const HASHED_TOGETHER: usize = chimera_types::SIDE_BY_SIDE;
 const USUAL_LEAF_BYTES: usize = 256;
+const PAGE_BYTES: usize = 16 << 10;
 
 /// The bytes of some leaves. Pages of one size reuse each other's memory, where a buffer for each block would keep
 /// asking the allocator for sizes that it hasn't had, and those for fresh memory.
 #[derive(Default)]
 struct Pages {
     pages: Vec<Vec<u8>>,
-    /// Each within its page.
-    ends: Vec<usize>,
+    /// Each leaf's page, and where it ends there.
+    ends: Vec<(u32, u32)>,
     /// How many leaves there may be in all.
     expected: usize,
 }
@@ -38,19 +39,20 @@ impl Pages {
 
     #[inline]
     fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        let number = self.len() / PAGE_LEAVES;
-        if number == self.pages.len() {
-            let leaves = self.expected.saturating_sub(self.len()).min(PAGE_LEAVES);
-            self.pages.push(Vec::with_capacity(USUAL_LEAF_BYTES * leaves.next_power_of_two()));
+        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < 2 * USUAL_LEAF_BYTES) {
+            let leaves = self.expected.saturating_sub(self.len()).max(4);
+            self.pages.push(Vec::with_capacity(PAGE_BYTES.min(USUAL_LEAF_BYTES * leaves.next_power_of_two())));
         }
+        let number = self.pages.len() - 1;
         write(&mut self.pages[number]);
-        self.ends.push(self.pages[number].len());
+        self.ends.push((number as u32, self.pages[number].len() as u32));
     }
 
     #[inline]
     fn get(&self, index: usize) -> Option<&[u8]> {
-        let start = if index.is_multiple_of(PAGE_LEAVES) { 0 } else { *self.ends.get(index - 1)? };
-        self.pages.get(index / PAGE_LEAVES)?.get(start..*self.ends.get(index)?)
+        let &(page, end) = self.ends.get(index)?;
+        let start = self.ends[..index].last().filter(|before| before.0 == page).map_or(0, |before| before.1);
+        self.pages.get(page as usize)?.get(start as usize..end as usize)
     }
 
     /// Appends the hashes that are lacking.
@@ -84,7 +86,8 @@ pub(crate) struct Proven {
 pub struct Receipts {
     partition: PartitionId,
     block: Hash,
-    tree: Tree,
+    /// A validator that feeds no gateway hashes the leaves again if it is ever asked.
+    tree: OnceLock<Tree>,
     /// Each with the place of its first leaf among those here.
     entries: Vec<(Placed, usize)>,
     leaves: Pages,
@@ -97,11 +100,20 @@ impl Placed {
 }
 
 impl Receipts {
-    pub(crate) fn new(partition: PartitionId, block: Hash, tree: Tree, leaves: Leaves) -> Receipts {
+    pub(crate) fn new(partition: PartitionId, block: Hash, tree: Option<Tree>, leaves: Leaves) -> Receipts {
         let Leaves { leaves, entries, .. } = leaves;
         let entries =
             entries.into_iter().map(|placed| (placed.first.0 as usize, placed)).map(|(at, placed)| (placed, at));
+        let tree = tree.map_or_else(OnceLock::new, OnceLock::from);
         Receipts { partition, block, tree, entries: entries.collect(), leaves }
+    }
+
+    fn tree(&self) -> &Tree {
+        self.tree.get_or_init(|| {
+            let mut hashes = Vec::with_capacity(self.leaves.len());
+            self.leaves.hash(&mut hashes);
+            Tree::new(hashes)
+        })
     }
 
     /// The leaves of these batches, for a follower.
@@ -112,7 +124,7 @@ impl Receipts {
         let lengths: Vec<_> = leaves.clone().map(|leaf| Var(leaf.len() as u64)).collect();
         let mut bytes = Vec::with_capacity(lengths.iter().map(|length| length.0 as usize).sum());
         leaves.for_each(|leaf| bytes.extend_from_slice(leaf));
-        Proven { bytes, lengths, siblings: self.tree.siblings(&positions) }
+        Proven { bytes, lengths, siblings: self.tree().siblings(&positions) }
     }
 
     /// Fails unless the leaves, if they have come, are exactly the batches' in this block.
@@ -146,7 +158,7 @@ impl Receipts {
             Some((placed, first))
         };
         let entries = batches.into_iter().scan(0, place).collect();
-        Some(Receipts { partition, block: header.hash(), tree, entries, leaves })
+        Some(Receipts { partition, block: header.hash(), tree: tree.into(), entries, leaves })
     }
 
     /// About what it takes in memory.
@@ -187,7 +199,7 @@ impl Receipts {
         let (placed, first) = self.entries.get(entry)?;
         let position = placed.positions().nth(command)? as u32;
         let leaf = Leaf::read(self.leaves.get(first.checked_add(command)?)?)?;
-        Some(Receipt { partition: self.partition, block: self.block, leaf, position, path: self.tree.path(position) })
+        Some(Receipt { partition: self.partition, block: self.block, leaf, position, path: self.tree().path(position) })
     }
 }
 
@@ -272,7 +284,7 @@ impl Leaves {
         let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));
         let place = (height, answer.index);
         self.leaves.push(|bytes| Leaf::write_parts(bytes, command, place, &answer.verdict, holds, notes));
-        if self.leaves.len().is_multiple_of(PAGE_LEAVES) {
+        if self.leaves.len().is_multiple_of(HASHED_TOGETHER) {
             self.hash();
         }
     }
@@ -280,8 +292,13 @@ impl Leaves {
     /// Hashes the leaves that were added since the last call.
     pub fn hash(&mut self) {
         self.leaves.hash(&mut self.hashes);
-        if let Some(page) = self.leaves.pages.last_mut().filter(|_| !self.keep) {
-            *page = Vec::new();
+        if !self.keep {
+            self.leaves
+                .pages
+                .iter_mut()
+                .rev()
+                .take_while(|page| page.capacity() > 0)
+                .for_each(|page| *page = Vec::new());
         }
     }
 }

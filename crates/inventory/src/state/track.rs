@@ -69,6 +69,17 @@ impl<S: Rewind> Track<S> {
         self.nodes[&self.decided].height
     }
 
+    /// What a block added, unless it is applied.
+    pub fn stash(&self, block: &Hash) -> Option<&S::Stash> {
+        self.nodes.get(block)?.stash.as_ref()
+    }
+
+    /// All blocks, if some of them aren't applied.
+    pub fn blocks_if_forked(&self) -> impl Iterator<Item = &Hash> {
+        let is_forked = self.nodes.values().any(|node| node.stash.is_some());
+        self.nodes.keys().take_while(move |_| is_forked)
+    }
+
     /// The stashes of `block` and its ancestors that aren't applied, and the mark of the first that is.
     pub fn branch(&self, mut block: Hash) -> Option<(Vec<&S::Stash>, &S::Mark)> {
         let mut stashes = Vec::new();

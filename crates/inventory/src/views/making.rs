@@ -1,9 +1,9 @@
 //! A validator's side of extracts: it commits to them in each header, and makes them for as long as it has the blocks.
 //!
-//! Only recent blocks keep their outcomes. A committed one keeps only its public part, and its other parts are made again
-//! from the book's own records. A ledger's legs are never kept, but cut from the accounts' records when they are sent.
+//! Only recent blocks keep their outcomes, and one that has left the tree keeps only its public part. The accounts' records
+//! are read from the book when they are sent, and a ledger's legs are then cut from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, ValidatorS
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, shown_to};
-use crate::extracts::history::{BookSource, Kept, Made, Making, SideSource, Source, tree};
+use crate::extracts::history::{BookSource, Kept, Made, Making, OwnRecords, SideSource, Source, tree};
 use crate::extracts::shares::Owners;
 use crate::extracts::sparse::Sparse;
 use crate::extracts::{extract, legs};
@@ -25,6 +25,21 @@ use crate::records::receipts::Placed;
 use crate::state::deadlines::Changes;
 use crate::storage::{CHUNK_ITEMS, Chunk};
 use crate::views::speaks_for;
+
+impl BookSource {
+    /// `add` adds the records that the block appended.
+    #[inline]
+    fn divide(&self, add: impl FnOnce(&mut Owners)) -> OwnRecords {
+        let mut owners = Owners::expecting(self.appended.end - self.appended.start);
+        self.pruned.iter().for_each(|&(ordinal, account)| owners.add_pruned(ordinal, account));
+        add(&mut owners);
+        owners.into_lists().into_iter().map(|(number, list)| (number, list.into())).collect()
+    }
+}
+
+fn records_of(holder: &Holder, own: &OwnRecords) -> Bytes {
+    holder.number.and_then(|number| own.get(&number.into())).cloned().unwrap_or_default()
+}
 
 impl Inventory {
     /// Works out the extracts of the block that has just been executed, given the hashes of its entries.
@@ -56,9 +71,10 @@ impl Inventory {
         append(&mut public, &Public { rules, sides: news, book: book_news, is_snapshot: false });
         let public = Bytes::copy_from_slice(&public);
         let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
-        // The book has all of this block's records, and a chunk that was set aside may be another branch's.
+        let own =
+            source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
         let mut lists = std::mem::take(&mut self.history.lists);
-        let made = self.make_parts(&source, &BTreeMap::new(), &mut lists);
+        let made = self.make_parts(&source, &own, &mut lists);
         self.history.lists = lists.into_iter().filter(|list| list.capacity() <= BUFFER_BYTES_MAX).collect();
         Making { made, source }
     }
@@ -82,21 +98,46 @@ impl Inventory {
         (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
     }
 
-    /// Each account's records in a block. They come from the `unpruned` chunks, or else from the book.
-    fn own_records(&self, book: &BookSource, unpruned: &BTreeMap<u64, Chunk>) -> BTreeMap<u64, Sparse> {
-        let mut owners = Owners::expecting(book.appended.end - book.appended.start);
-        book.pruned.iter().for_each(|&(ordinal, account)| owners.add_pruned(ordinal, account));
-        self.book.state.records.for_each_raw(book.appended.clone(), |ordinal, record| {
-            let before =
-                unpruned.get(&(ordinal / CHUNK_ITEMS)).map(|chunk| chunk.get((ordinal % CHUNK_ITEMS) as usize));
-            owners.add(ordinal, before.unwrap_or(record));
-        });
-        owners.into_lists()
+    /// They come from the `unpruned` chunks, or else from the book.
+    fn records_in_book(&self, book: &BookSource, unpruned: &BTreeMap<u64, Chunk>) -> OwnRecords {
+        book.divide(|owners| {
+            self.book.state.records.for_each_raw(book.appended.clone(), |ordinal, record| {
+                let before =
+                    unpruned.get(&(ordinal / CHUNK_ITEMS)).map(|chunk| chunk.get((ordinal % CHUNK_ITEMS) as usize));
+                owners.add(ordinal, before.unwrap_or(record));
+            })
+        })
+    }
+
+    /// Those of an earlier block, wherever they are now.
+    fn own_records(&self, block: &Hash, kept: &Kept) -> OwnRecords {
+        let Some(book) = &kept.source.book else { return OwnRecords::new() };
+        match (&kept.set_aside, self.book.stash(block), self.book.mark(block)) {
+            (Some(own), ..) => own.clone(),
+            (_, Some(stash), _) => book.divide(|owners| {
+                book.appended.clone().zip(&stash.appended).for_each(|(ordinal, record)| owners.add(ordinal, record))
+            }),
+            // The history's unpruned chunks may be another branch's.
+            (_, _, Some(mark)) => {
+                let newest_first = self.book.state.records.chunks_replaced_since(mark.records).rev();
+                let mut unpruned = BTreeMap::new();
+                unpruned.extend(newest_first.map(|(number, chunk)| (number, chunk.clone())));
+                self.records_in_book(book, &unpruned)
+            }
+            _ => self.records_in_book(book, &self.history.unpruned),
+        }
+    }
+
+    /// Keeps the records of the blocks that the book may be about to drop, unless they are `committed`.
+    pub(crate) fn set_forks_aside(&mut self, committed: &BTreeSet<Hash>) {
+        for block in self.book.blocks_if_forked().filter(|block| !committed.contains(block)) {
+            let own = self.history.blocks.get(block).map(|kept| self.own_records(block, kept));
+            self.history.blocks.entry(*block).and_modify(|kept| kept.set_aside = own);
+        }
     }
 
     /// `lists` are empty buffers.
-    fn make_parts(&self, source: &Source, unpruned: &BTreeMap<u64, Chunk>, lists: &mut Vec<Sparse>) -> Made {
-        let mut own = source.book.as_ref().map_or_else(BTreeMap::new, |book| self.own_records(book, unpruned));
+    fn make_parts(&self, source: &Source, own: &OwnRecords, lists: &mut Vec<Sparse>) -> Made {
         let ledgers = self.network.ledgers_of(self.partition);
         lists.resize_with(ledgers.len(), Sparse::new);
         let part = |author: Author, records: extract::Records, party: Party| {
@@ -105,20 +146,21 @@ impl Inventory {
             let standings = shown_to(&author, source.book.as_ref().map_or(&[], |book| &book.standings));
             Part { salt, batches: batches.collect(), records, standings, party }
         };
-        let (mut accounts, mut legs, mut legs_bytes) = (Vec::new(), vec![Vec::new(); source.sides.len()], 0);
+        let (mut accounts, mut legs, mut lacking_bytes) = (Vec::new(), vec![Vec::new(); source.sides.len()], 0);
         for (book, name) in
             source.book.iter().flat_map(|book| book.roster.accounts.keys().map(move |name| (book, name)))
         {
             let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
-            let own = holder.number.and_then(|number| own.remove(&number.into())).unwrap_or_default();
+            let own = records_of(&holder, own);
             legs::cut(&own, ledgers, lists);
+            lacking_bytes += own.len();
             for (all, list) in legs.iter_mut().zip(&mut *lists).filter(|(_, list)| !list.is_empty()) {
-                all.push((holder.clone(), extract::Records { digest: Hash::of_bulk(list), bytes: None }));
-                legs_bytes += list.len();
+                all.push((holder.clone(), extract::Records::digest_of(list)));
+                lacking_bytes += list.len();
                 list.clear();
             }
             let party = Party::Account { holder, is_full: book.full.contains(name) };
-            accounts.push(part(Author::Account(name.clone()), own.into(), party));
+            accounts.push(part(Author::Account(name.clone()), extract::Records::digest_of(&own), party));
         }
         // In a solo block an account has a part only if it has pulled, and that tells it what became of its pulls.
         for (author, _) in source.batches.iter().filter(|_| source.book.is_none()) {
@@ -134,14 +176,15 @@ impl Inventory {
             part(Author::Operator(side.ledger), side.keys.clone(), party)
         };
         let parts: Vec<_> = source.sides.iter().zip(legs).map(ledger).chain(accounts).collect();
-        Made { tree: tree(&source.public, &parts), parts, legs_bytes }
+        Made { tree: tree(&source.public, &parts), parts, lacking_bytes }
     }
 
     /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
     pub(crate) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
-        let Kept { source, made, receipts } = self.history.blocks.get(block)?;
+        let kept @ Kept { source, made, receipts, .. } = self.history.blocks.get(block)?;
         self.history.recent.on_extract(source.time_ms);
-        let remade = made.is_none().then(|| self.make_parts(source, &self.history.unpruned, &mut Vec::new()));
+        let own = self.own_records(block, kept);
+        let remade = made.is_none().then(|| self.make_parts(source, &own, &mut Vec::new()));
         let Made { parts, tree, .. } = made.as_ref().or(remade.as_ref())?;
         let is_shown = |(position, part): &(u32, &Part)| {
             let author = match part.account() {
@@ -151,20 +194,24 @@ impl Inventory {
             let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
             self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
         };
-        let (all, ledgers) = (parts, self.network.ledgers_of(self.partition));
+        let ledgers = self.network.ledgers_of(self.partition);
         let mut parts: Vec<_> =
-            (1..).zip(all).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
+            (1..).zip(parts).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
         let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();
-        for (slot, (_, part)) in parts.iter_mut().map(|shown| (shown.0 as usize - 1, shown)) {
-            let Party::Ledger { legs, .. } = &mut part.party else { continue };
-            // Both lists are in the order of the names.
-            let mut all = all.iter();
-            for (holder, legs) in legs.iter_mut().filter(|(holder, _)| !accounts.contains(&holder.name)) {
-                let own = all.find(|part| part.account() == Some(&holder.name))?.records.bytes.as_ref()?;
-                let mut list = [Sparse::with_capacity(own.len())];
-                legs::cut(own, &ledgers[slot..=slot], &mut list);
-                let [list] = list;
-                legs.bytes = Some(list.into());
+        for (slot, Part { records, party, .. }) in
+            parts.iter_mut().map(|(position, part)| (*position as usize - 1, part))
+        {
+            match party {
+                Party::Account { holder, .. } => records.bytes = Some(records_of(holder, &own)),
+                Party::Ledger { legs, .. } => {
+                    for (holder, legs) in legs.iter_mut().filter(|(holder, _)| !accounts.contains(&holder.name)) {
+                        let own = records_of(holder, &own);
+                        let mut list = [Sparse::with_capacity(own.len())];
+                        legs::cut(&own, &ledgers[slot..=slot], &mut list);
+                        let [list] = list;
+                        legs.bytes = Some(list.into());
+                    }
+                }
             }
         }
         let positions: Vec<u32> = [0].into_iter().chain(parts.iter().map(|(position, _)| *position)).collect();

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use chimera_inventory::{Audience, Inventory, LAPSE_WAIT_MS, View};
 use chimera_ops::*;
-use chimera_types::{Application, Entry, Hash, LedgerId};
+use chimera_types::{Application, Entry, Hash, LedgerId, Views};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -111,6 +112,8 @@ struct Trial {
     promised: BTreeMap<String, Outcome>,
     /// The booking that each of those named in `replaces`.
     originals: BTreeMap<String, String>,
+    /// Those of each block, for the account and for an operator, as they were first made.
+    extracts: BTreeMap<Hash, [Bytes; 2]>,
 }
 
 fn reads(app: &Inventory) -> impl PartialEq + std::fmt::Debug + use<> {
@@ -128,7 +131,14 @@ impl Trial {
         }
         let chain = world.chain(PARTITION);
         let (committed, witness) = (chain.commit(vec![]), inventory(chain.id, 2, 1));
-        let mut trial = Trial { world, witness, committed, promised: BTreeMap::new(), originals: BTreeMap::new() };
+        let mut trial = Trial {
+            world,
+            witness,
+            committed,
+            promised: BTreeMap::new(),
+            originals: BTreeMap::new(),
+            extracts: BTreeMap::new(),
+        };
         trial.step(Step::Restore);
         trial
     }
@@ -249,6 +259,19 @@ impl Trial {
             }
         }
         assert_eq!(reads(&self.world.chain(PARTITION).app), reads(&self.witness));
+        self.compare_extracts();
+    }
+
+    /// A block's extracts stay the same, whether it is applied, undone, committed or void.
+    fn compare_extracts(&mut self) {
+        let chain = self.world.chain(PARTITION);
+        for block in chain.blocks.keys() {
+            let extracts = [ACCOUNT_SEED, 110].map(|seed| chain.app.extract(block, &[secret(seed).identity()]));
+            if let [Some(account), Some(operator)] = extracts {
+                let extracts = [account, operator];
+                assert_eq!(*self.extracts.entry(*block).or_insert(extracts.clone()), extracts);
+            }
+        }
     }
 
     /// Every unit is free in exactly one partition, or held by exactly one booking that its client was told of.

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use chimera_inventory::{PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
-use chimera_types::{Application, Hash, PIECE_BYTES_MAX, Rules};
+use chimera_types::{Application, Hash, PIECE_BYTES_MAX, Rules, Views};
 use serde_json::json;
 
 use crate::harness::*;
@@ -94,6 +94,29 @@ fn keys_are_pruned_seven_days_after_the_last_of_their_pools_is_retired() {
     assert_eq!(chain.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
     assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::UnknownPool));
     assert_eq!(world.send(trip("late", 1)).reason, Some(Reason::Cancelled));
+}
+
+#[test]
+fn a_block_keeps_its_extract_when_a_later_one_prunes_its_records() {
+    let mut world = World::new(u64::MAX);
+    let chain = world.main();
+    let blocks: Vec<_> = (0..5)
+        .map(|batch| {
+            let cancel = |n| amend("cancel", &format!("undo-{batch}-{n}"), &format!("{batch}-{n}"));
+            chain.joint(vec![chain.batch(&(0..1_000).map(cancel).collect::<Vec<_>>())])
+        })
+        .collect();
+    let extract = |chain: &Chain| chain.app.extract(&blocks[0], &[secret(ACCOUNT_SEED).identity()]).unwrap();
+    let before = extract(chain);
+    chain.time_ms += PREEMPTION_MS + RETENTION_MS;
+    for _ in 0..8 {
+        chain.time_ms += 100;
+        chain.joint(vec![]);
+        assert!(extract(chain) == before);
+    }
+    chain.commit(vec![]);
+    assert!(extract(chain) == before);
+    assert_eq!(world.send(trip("0-1", 1)).reason, Some(Reason::UnknownPool), "the preemption was not pruned");
 }
 
 #[test]
