@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP};
+use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP, SHARED_STANDBY_PROMISED};
 
 pub(crate) struct Schedule {
     next_step: Duration,
@@ -49,9 +49,11 @@ impl Schedule {
     }
 
     /// While blocks flow, they wake a replica often enough for its timeouts, and a wake-up costs as much as a message.
-    pub fn deadline(&self, now: Duration, blocks_flow: bool) -> Duration {
+    /// A standby whose blocks are held back waits for its next heartbeat, unless the leader is already silent.
+    pub fn deadline(&self, now: Duration, blocks_flow: bool, are_held_back: bool) -> Duration {
+        let relaxed = if are_held_back && self.look_at.is_some() { SHARED_STANDBY_PROMISED } else { RELAXED_STEP };
         let is_relaxed = blocks_flow && self.next_step > now;
-        let step = if is_relaxed { self.next_step.max(now + RELAXED_STEP) } else { self.next_step };
+        let step = if is_relaxed { self.next_step.max(now + relaxed) } else { self.next_step };
         self.look_at.map_or(step, |at| at.min(step))
     }
 }
@@ -64,13 +66,16 @@ mod tests {
     fn flowing_blocks_put_off_a_routine_step_but_not_a_look_at_the_leader_or_a_step_that_is_due() {
         let now = Duration::from_secs(1);
         let mut schedule = Schedule::new(now);
-        assert_eq!(schedule.deadline(now, true), now);
+        assert_eq!(schedule.deadline(now, true, false), now);
         schedule.on_step(now);
         schedule.on_tick(now, true, None);
-        assert_eq!([false, true].map(|flow| schedule.deadline(now, flow) - now), [BUSY_STEP, RELAXED_STEP]);
+        assert_eq!([false, true].map(|flow| schedule.deadline(now, flow, true) - now), [BUSY_STEP, RELAXED_STEP]);
+        schedule.on_tick(now, true, Some(2 * now));
+        let waits = [false, true].map(|held_back| schedule.deadline(now, true, held_back) - now);
+        assert_eq!(waits, [RELAXED_STEP, SHARED_STANDBY_PROMISED]);
         let look_at = now + BUSY_STEP / 2;
         schedule.on_tick(now, true, Some(look_at));
-        assert_eq!(schedule.deadline(now, true), look_at);
+        assert_eq!(schedule.deadline(now, true, true), look_at);
         assert!(schedule.is_step_due(look_at) && !schedule.is_step_due(now) && !schedule.wants_tick());
     }
 }
