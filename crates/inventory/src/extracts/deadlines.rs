@@ -105,7 +105,9 @@ impl Changes {
 
     /// What the newest records have changed.
     pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
-        let (mut changes, mut begun, mut touched) = (Unsorted::default(), Vec::new(), Vec::new());
+        let count = (appended.end - appended.start) as usize;
+        let (mut changes, mut begun) = (Unsorted(Vec::with_capacity(3 * count)), Vec::with_capacity(count));
+        let mut touched = Vec::new();
         records.for_each_raw(appended.clone(), |ordinal, record| {
             let Some(head) = head_of(record) else { return };
             let hold = match head.role {

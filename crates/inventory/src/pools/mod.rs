@@ -31,6 +31,7 @@ use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, N
 
 const POOL_BYTES: usize = 96;
 const RUN_BYTES: usize = 16;
+const JOURNAL_KEPT_MIN: usize = 1_024;
 /// Beyond this the journal gives back the room that a burst took, such as that of retiring many pools.
 const SPARE_EFFECTS: usize = 1 << 16;
 
@@ -451,6 +452,11 @@ impl Pools {
 
     /// Drops the journal before `position`.
     pub fn forget(&mut self, position: u64) {
+        // A ring passes through all its room, so what one burst needed would stay in memory and never be in the cache.
+        let needed = self.journal.len().max(JOURNAL_KEPT_MIN);
+        if self.journal.capacity() > 4 * needed {
+            self.journal.shrink_to(2 * needed);
+        }
         self.journal.drain(..position.saturating_sub(self.journal_start) as usize);
         self.journal_start = self.journal_start.max(position);
         if self.journal.capacity() > SPARE_EFFECTS.max(4 * self.journal.len()) {
