@@ -9,7 +9,7 @@ use chimera_types::{Application, Hash, Identity, Network, Party, Signature};
 
 use crate::context::Context;
 use crate::durations::{DORMANT_PROBE_INTERVAL, FOLLOWER_LEASE, READER_LEASE};
-use crate::mempool::Payer;
+use crate::mempool::Submitter;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
 const KEYS_PER_FOLLOWER_MAX: usize = 32;
@@ -42,7 +42,7 @@ impl Followers {
 
     /// Whether `peer` is a validator here, or may follow.
     pub fn knows(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> bool {
-        *peer == cx.me || self.payer_of(cx, app, peer).is_some()
+        *peer == cx.me || self.submitter_of(cx, app, peer).is_some()
     }
 
     /// Some may not be accepted, or no longer.
@@ -51,10 +51,10 @@ impl Followers {
     }
 
     /// `None` for an unknown peer.
-    pub fn payer_of(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> Option<Payer> {
+    pub fn submitter_of(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> Option<Submitter> {
         match cx.members.is_validator(peer) {
-            true => Some(Payer::Validator(*peer)),
-            false => self.party_of(app, peer).map(Payer::Party),
+            true => Some(Submitter::Validator(*peer)),
+            false => self.party_of(app, peer).map(Submitter::Party),
         }
     }
 
@@ -88,8 +88,8 @@ impl Followers {
     }
 
     /// When there is no room, a party with more subscriptions than the newcomer's gives one up.
-    pub fn subscribe(&mut self, cx: &Context, peer: Identity, payer: Payer, to_proposals: bool, dormant: bool) {
-        let party = if let Payer::Party(party) = payer { Some(party) } else { None };
+    pub fn subscribe(&mut self, cx: &Context, peer: Identity, submitter: Submitter, to_proposals: bool, dormant: bool) {
+        let party = if let Submitter::Party(party) = submitter { Some(party) } else { None };
         if let Some(party) = party.filter(|_| !self.subscriptions.contains_key(&peer)) {
             let mut held = BTreeMap::<Party, Vec<Identity>>::new();
             for (&peer, subscription) in &self.subscriptions {
@@ -142,7 +142,13 @@ mod tests {
             let key = secret(Stub::OPERATOR_KEYS.start + (number % 4) as u8);
             let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &peer(number)));
             followers.on_introduction(&cx, &app, (peer(number), key.identity(), &signature), |_| None);
-            followers.subscribe(&cx, peer(number), followers.payer_of(&cx, &app, &peer(number)).unwrap(), true, false);
+            followers.subscribe(
+                &cx,
+                peer(number),
+                followers.submitter_of(&cx, &app, &peer(number)).unwrap(),
+                true,
+                false,
+            );
         }
         let admitted = (0..1_024).filter(|&number| followers.party_of(&app, &peer(number)).is_some());
         assert_eq!([admitted.count(), followers.subscribers(true).count()], [FOLLOWERS_PER_PARTY_MAX; 2]);
@@ -155,7 +161,7 @@ mod tests {
             followers.subscribe(
                 &cx,
                 peer(number),
-                Payer::Party(party((number / FOLLOWERS_PER_PARTY_MAX) as u8)),
+                Submitter::Party(party((number / FOLLOWERS_PER_PARTY_MAX) as u8)),
                 true,
                 false,
             );
@@ -163,7 +169,7 @@ mod tests {
         let last = (8 * FOLLOWERS_PER_PARTY_MAX..9 * FOLLOWERS_PER_PARTY_MAX).map(peer);
         assert_eq!(last.filter(|peer| followers.is_subscriber(peer)).count(), SUBSCRIBERS_MAX / 9);
         let validator = secret(1).identity();
-        followers.subscribe(&cx, validator, Payer::Validator(validator), true, false);
+        followers.subscribe(&cx, validator, Submitter::Validator(validator), true, false);
         assert_eq!(followers.subscribers(true).count(), SUBSCRIBERS_MAX + 1);
     }
 }

@@ -19,7 +19,7 @@ const TRACED_GAP_MIN: Micros = 100 * MS;
 const BOOKINGS_PER_BATCH_MAX: usize = 512;
 
 #[derive(Default)]
-struct Desk {
+struct Batcher {
     /// When each booking arrived that is in no batch yet.
     queue: VecDeque<Micros>,
     batches: BTreeMap<u64, Vec<Micros>>,
@@ -32,7 +32,7 @@ struct Desk {
 
 #[derive(Default)]
 pub struct Load {
-    desks: BTreeMap<SeatId, Desk>,
+    batchers: BTreeMap<SeatId, Batcher>,
     batches: u64,
     pub end: Micros,
     /// Until then bookings come at three times the rate.
@@ -45,11 +45,11 @@ pub struct Load {
 
 impl Load {
     pub fn hand_out_bulk(&mut self, entries: usize) {
-        self.desks.values_mut().for_each(|desk| desk.bulk = entries);
+        self.batchers.values_mut().for_each(|batcher| batcher.bulk = entries);
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = SeatId> {
-        self.desks.keys().copied()
+        self.batchers.keys().copied()
     }
 
     pub fn next_number(&mut self) -> u64 {
@@ -59,7 +59,10 @@ impl Load {
 
     /// When each booking arrived that is still waiting.
     pub fn waiting(&self) -> impl Iterator<Item = Micros> {
-        self.desks.values().flat_map(|desk| desk.queue.iter().chain(desk.batches.values().flatten())).copied()
+        self.batchers
+            .values()
+            .flat_map(|batcher| batcher.queue.iter().chain(batcher.batches.values().flatten()))
+            .copied()
     }
 }
 
@@ -68,7 +71,7 @@ impl World {
         self.load.end = end;
         for seat in 0..self.seats.len() {
             if self.layout.processes[self.seats[seat].process].is_gateway() {
-                self.load.desks.insert(seat, Desk::default());
+                self.load.batchers.insert(seat, Batcher::default());
                 let phase = self.draw(SEAL_INTERVAL);
                 self.schedule(self.now + phase, Event::Seal(seat));
             }
@@ -91,31 +94,31 @@ impl World {
         let trials = TRIALS.max(4 * expected / SECOND);
         let count = (0..trials).filter(|_| self.draw(trials * SECOND) < expected).count();
         let arrivals: Vec<_> = (0..count).map(|_| self.now - self.draw(SEAL_INTERVAL)).collect();
-        let desk = self.load.desks.entry(seat).or_default();
-        desk.queue.extend(arrivals);
-        if !desk.queue.is_empty() {
-            desk.seal_due = true;
+        let batcher = self.load.batchers.entry(seat).or_default();
+        batcher.queue.extend(arrivals);
+        if !batcher.queue.is_empty() {
+            batcher.seal_due = true;
             self.wake(seat, self.now);
         }
         self.schedule(self.now + SEAL_INTERVAL, Event::Seal(seat));
     }
 
     pub fn submit_batches(&mut self, seat: SeatId) {
-        let Some(desk) = self.load.desks.get_mut(&seat).filter(|desk| desk.seal_due) else { return };
-        desk.seal_due = false;
+        let Some(batcher) = self.load.batchers.get_mut(&seat).filter(|batcher| batcher.seal_due) else { return };
+        batcher.seal_due = false;
         let replica = &mut self.seats[seat].replica;
         // Each booking brings reads, and some of those are linearizable.
         replica.begin_read();
-        for _ in 0..std::mem::take(&mut desk.bulk) {
+        for _ in 0..std::mem::take(&mut batcher.bulk) {
             self.load.batches += 1;
             replica.submit(batch(self.load.batches, BOOKINGS_PER_BULK_ENTRY)).expect("there is room for them");
-            desk.batches.insert(self.load.batches, Vec::new());
+            batcher.batches.insert(self.load.batches, Vec::new());
         }
-        let count = desk.queue.len().min(BOOKINGS_PER_BATCH_MAX).min(BOOKINGS_IN_FLIGHT_MAX - desk.in_flight);
+        let count = batcher.queue.len().min(BOOKINGS_PER_BATCH_MAX).min(BOOKINGS_IN_FLIGHT_MAX - batcher.in_flight);
         self.load.batches += 1;
         if count > 0 && replica.submit(batch(self.load.batches, count)).is_ok() {
-            desk.in_flight += count;
-            desk.batches.insert(self.load.batches, desk.queue.drain(..count).collect());
+            batcher.in_flight += count;
+            batcher.batches.insert(self.load.batches, batcher.queue.drain(..count).collect());
         }
     }
 
@@ -148,16 +151,16 @@ impl World {
     }
 
     pub fn on_committed(&mut self, seat: SeatId, block: &Block, at: Micros) {
-        let Some(desk) = self.load.desks.get_mut(&seat) else { return };
+        let Some(batcher) = self.load.batchers.get_mut(&seat) else { return };
         let mut gap = 0;
-        if let Some(&oldest) = desk.batches.values().flatten().next() {
-            gap = at - desk.committed_at.max(oldest);
+        if let Some(&oldest) = batcher.batches.values().flatten().next() {
+            gap = at - batcher.committed_at.max(oldest);
         }
-        (desk.committed_at, self.load.longest_gap) = (at, self.load.longest_gap.max(gap));
+        (batcher.committed_at, self.load.longest_gap) = (at, self.load.longest_gap.max(gap));
         let finished = self.load.waits.len();
         for (number, _) in block.entries.iter().filter_map(contents) {
-            let arrivals = desk.batches.remove(&number).unwrap_or_default();
-            desk.in_flight -= arrivals.len();
+            let arrivals = batcher.batches.remove(&number).unwrap_or_default();
+            batcher.in_flight -= arrivals.len();
             self.load.waits.extend(arrivals.into_iter().map(|arrival| (arrival, at - arrival)));
         }
         if self.load.waits.len() > finished {

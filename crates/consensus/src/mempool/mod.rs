@@ -26,7 +26,7 @@ use crate::outbox::Outbox;
 use crate::safety::tree::{Node, Tree};
 use crate::{Message, Output};
 
-/// What a leader queues for one payer, and what a replica holds of its own. The work takes about two seconds.
+/// What a leader queues for one submitter, and what a replica holds of its own. The work takes about two seconds.
 const QUEUED_MAX: Usage = Usage { count: 1 << 17, bytes: 64 << 20, cost: 10_000_000 };
 /// Screening far more than a throttled account can get ordered would hold the others up.
 const QUEUED_THROTTLED_MAX: Usage = Usage { cost: 250_000, ..QUEUED_MAX };
@@ -55,7 +55,7 @@ pub enum Refusal {
 
 /// Whose share a message uses. New keys cost nothing, so a party pays for all of its followers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Payer {
+pub(crate) enum Submitter {
     Validator(Identity),
     Party(Party),
 }
@@ -230,14 +230,14 @@ impl Mempool {
     }
 
     /// The sender offers an entry again if it is refused. So one that is early isn't kept, to be screened again and again.
-    pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, payer: Payer, entry: Entry) {
-        let limit = if self.queue.throttle.applies_to(payer) { QUEUED_THROTTLED_MAX } else { QUEUED_MAX };
-        if !self.queue.usage_of(&payer).is_below(limit) || !around.may_send(&from, &entry) {
+    pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, submitter: Submitter, entry: Entry) {
+        let limit = if self.queue.throttle.applies_to(submitter) { QUEUED_THROTTLED_MAX } else { QUEUED_MAX };
+        if !self.queue.usage_of(&submitter).is_below(limit) || !around.may_send(&from, &entry) {
             return;
         }
         let hash = entry.hash();
         if self.queue.contains(&hash) {
-            if let Payer::Validator(validator) = payer {
+            if let Submitter::Validator(validator) = submitter {
                 self.queue.expedite(&hash, validator);
             }
         } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
@@ -248,27 +248,34 @@ impl Mempool {
             let leader = cx.members.leader(&route.ballot);
             // A follower may have lost only its own link to the leader, and learns late that the leader hands off.
             if let Some(next) =
-                route.heir.or(Some(leader)).filter(|&next| next != cx.me && matches!(payer, Payer::Party(_)))
+                route.heir.or(Some(leader)).filter(|&next| next != cx.me && matches!(submitter, Submitter::Party(_)))
             {
                 around.outbox.send([next], Message::Submit(entry.clone()));
             }
-            self.queue.push(Queued { entry, hash, bytes, admission, sender: from, payer, carried: false, born_at });
+            self.queue.push(Queued { entry, hash, bytes, admission, sender: from, submitter, carried: false, born_at });
         }
     }
 
-    pub fn on_complaint(&mut self, around: &mut Surroundings, from: Identity, payer: Payer, entry: Entry, hash: Hash) {
+    pub fn on_complaint(
+        &mut self,
+        around: &mut Surroundings,
+        from: Identity,
+        submitter: Submitter,
+        entry: Entry,
+        hash: Hash,
+    ) {
         let (cx, now) = (around.cx, around.cx.now.monotonic);
         let raised_until = now + RAISED_TIMEOUTS * around.patience;
         if let Some(item) = self.get_mut(&hash) {
             item.raised_until.get_or_insert(raised_until);
             return;
         }
-        let has_room = self.watched(|item| item.role == Role::Watched(payer)).is_below(WATCHED_MAX);
+        let has_room = self.watched(|item| item.role == Role::Watched(submitter)).is_below(WATCHED_MAX);
         if cx.mine().is_empty() || !has_room || !around.may_send(&from, &entry) || !around.may_send(&cx.me, &entry) {
             return;
         }
         let Some(admission) = self.screen_for_peer(around, &entry) else { return };
-        let mut item = Tracked::new(entry, hash, Role::Watched(payer), Some(admission), now);
+        let mut item = Tracked::new(entry, hash, Role::Watched(submitter), Some(admission), now);
         // In the leader's queue every validator's lane gets as much as this one's, and the author's backlog as much as all.
         let in_lane =
             self.watched(|other| other.author() == admission.author).cost + cost_of(admission.work, item.bytes);
@@ -394,9 +401,9 @@ impl Mempool {
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
-            let (sender, payer) = (cx.me, Payer::Validator(cx.me));
+            let (sender, submitter) = (cx.me, Submitter::Validator(cx.me));
             self.queue.expedite(hash, sender);
-            self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, payer, carried, born_at: now });
+            self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, submitter, carried, born_at: now });
         }
         around.outbox.send(to, Message::Submit(item.entry.clone()));
     }

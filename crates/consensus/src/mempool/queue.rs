@@ -9,7 +9,7 @@ use std::time::Duration;
 use chimera_types::{Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party};
 
 use super::throttle::Throttle;
-use super::{Payer, Usage, cost_of};
+use super::{Submitter, Usage, cost_of};
 
 use crate::durations::QUEUED_ENTRY_LIFETIME;
 
@@ -60,16 +60,16 @@ pub(super) struct Queued {
     pub bytes: usize,
     pub admission: Admission,
     pub sender: Identity,
-    pub payer: Payer,
+    pub submitter: Submitter,
     pub carried: bool,
     pub born_at: Duration,
 }
 
 impl Queued {
     fn place(&self) -> (Flow, LaneId) {
-        let flow = match self.payer {
-            Payer::Party(party) => Flow::Direct(party),
-            Payer::Validator(_) => Flow::Relayed(self.admission.author),
+        let flow = match self.submitter {
+            Submitter::Party(party) => Flow::Direct(party),
+            Submitter::Validator(_) => Flow::Relayed(self.admission.author),
         };
         (flow, (self.sender, self.admission.owner))
     }
@@ -101,7 +101,7 @@ pub(super) struct Queue {
     flows: BTreeMap<Flow, FlowQueue>,
     /// How much the flow that went last had been served.
     clock: u64,
-    usage: BTreeMap<Payer, Usage>,
+    usage: BTreeMap<Submitter, Usage>,
     pub throttle: Throttle,
 }
 
@@ -131,8 +131,8 @@ impl Queue {
         self.by_hash.contains_key(hash)
     }
 
-    pub fn usage_of(&self, payer: &Payer) -> Usage {
-        self.usage.get(payer).copied().unwrap_or_default()
+    pub fn usage_of(&self, submitter: &Submitter) -> Usage {
+        self.usage.get(submitter).copied().unwrap_or_default()
     }
 
     pub fn push(&mut self, queued: Queued) {
@@ -144,7 +144,7 @@ impl Queue {
         let flow = self.flows.entry(flow).or_insert_with(|| FlowQueue { served: self.clock, ..FlowQueue::default() });
         let lane = flow.lanes.entry(lane).or_insert(Lane { served: flow.clock, arrivals: BTreeSet::new() });
         lane.arrivals.insert(self.arrivals);
-        self.usage.entry(queued.payer).or_default().add(queued.bytes, queued.cost());
+        self.usage.entry(queued.submitter).or_default().add(queued.bytes, queued.cost());
         self.by_hash.insert(queued.hash, self.arrivals);
         self.entries.insert(self.arrivals, queued);
     }
@@ -152,11 +152,11 @@ impl Queue {
     /// A validator passes on an entry that is waiting already. Since the validator will want another leader if it waits
     /// much longer, it leaves its party's backlog for that validator's lane.
     pub fn expedite(&mut self, hash: &Hash, validator: Identity) {
-        let is_direct = |arrival: &u64| matches!(self.entries[arrival].payer, Payer::Party(_));
+        let is_direct = |arrival: &u64| matches!(self.entries[arrival].submitter, Submitter::Party(_));
         if self.by_hash.get(hash).is_some_and(is_direct)
             && let Some(queued) = self.remove(hash)
         {
-            self.push(Queued { sender: validator, payer: Payer::Validator(validator), ..queued });
+            self.push(Queued { sender: validator, submitter: Submitter::Validator(validator), ..queued });
         }
     }
 
@@ -173,8 +173,8 @@ impl Queue {
         if flow.lanes.is_empty() {
             self.flows.remove(&flow_id);
         }
-        if self.usage.get_mut(&queued.payer)?.subtract(queued.bytes, queued.cost()) {
-            self.usage.remove(&queued.payer);
+        if self.usage.get_mut(&queued.submitter)?.subtract(queued.bytes, queued.cost()) {
+            self.usage.remove(&queued.submitter);
         }
         Some(queued)
     }
@@ -246,14 +246,15 @@ mod tests {
     fn push(queue: &mut Queue, [account, sender]: [u8; 2], work: u64) -> Hash {
         let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
         let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, essential: false };
-        let (hash, sender, payer) = (entry.hash(), Identity([sender; 32]), Payer::Party(Party::Operator(account)));
+        let (hash, sender, submitter) =
+            (entry.hash(), Identity([sender; 32]), Submitter::Party(Party::Operator(account)));
         queue.push(Queued {
             entry,
             hash,
             bytes: 10,
             admission,
             sender,
-            payer,
+            submitter,
             carried: false,
             born_at: Duration::ZERO,
         });

@@ -45,13 +45,13 @@ impl Bench {
     }
 
     fn submit(&mut self, from: u8, entry: Entry) {
-        let (from, payer) = (secret(from).identity(), Payer::Party(party(from)));
-        self.with(|mempool, around| mempool.on_submit(around, from, payer, entry));
+        let (from, submitter) = (secret(from).identity(), Submitter::Party(party(from)));
+        self.with(|mempool, around| mempool.on_submit(around, from, submitter, entry));
     }
 
     fn complain(&mut self, from: u8, account: u8, entry: Entry) {
-        let (from, payer, hash) = (secret(from).identity(), Payer::Party(party(account)), entry.hash());
-        self.with(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
+        let (from, submitter, hash) = (secret(from).identity(), Submitter::Party(party(account)), entry.hash());
+        self.with(|mempool, around| mempool.on_complaint(around, from, submitter, entry, hash));
     }
 
     fn wait(&mut self, time: Duration) {

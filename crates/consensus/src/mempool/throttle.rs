@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Party};
 
-use super::Payer;
+use super::Submitter;
 use super::queue::Flow;
 use crate::WINDOW;
 use crate::durations::{ACCOUNT_ACTIVE_FOR, THROTTLE_SAVINGS, THROTTLED_FROM};
@@ -37,9 +37,9 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    /// Whether the payer is an account, and another is active.
-    pub fn applies_to(&self, payer: Payer) -> bool {
-        matches!(payer, Payer::Party(party @ Party::Account(_)) if self.active.keys().any(|other| *other != party))
+    /// Whether the submitter is an account, and another is active.
+    pub fn applies_to(&self, submitter: Submitter) -> bool {
+        matches!(submitter, Submitter::Party(party @ Party::Account(_)) if self.active.keys().any(|other| *other != party))
     }
 
     pub fn allows(&self, flow: Flow, now: Duration) -> bool {

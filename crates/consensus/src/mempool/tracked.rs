@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party};
 
-use super::Payer;
+use super::Submitter;
 use super::queue::BLOCK_WORK_AIM;
 use crate::context::Context;
 use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX};
@@ -23,7 +23,7 @@ pub(super) enum Role {
     /// The same, but done with only once it is stale. A leader may order it before what it depends on, to no effect.
     Carried,
     /// Another's, and who complained of it.
-    Watched(Payer),
+    Watched(Submitter),
 }
 
 pub(super) struct Tracked {

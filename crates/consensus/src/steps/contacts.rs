@@ -35,8 +35,8 @@ impl<D: Disk> Contacts<'_, D> {
     }
 
     pub fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
-        if let Some(payer) = self.followers.payer_of(self.cx, self.app, &from) {
-            self.followers.subscribe(self.cx, from, payer, proposals, dormant);
+        if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from) {
+            self.followers.subscribe(self.cx, from, submitter, proposals, dormant);
         }
         self.overlay.release(self.outbox, &from);
         if !dormant {

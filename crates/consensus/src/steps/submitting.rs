@@ -37,9 +37,9 @@ impl<D: Disk> Submitting<'_, D> {
             gossiping!(self).prompt(from);
         }
         if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(self.cx, ledger)))
-            && let Some(payer) = self.followers.payer_of(self.cx, self.app, &from)
+            && let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from)
         {
-            self.with_mempool(|mempool, around| mempool.on_submit(around, from, payer, entry));
+            self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry));
         }
     }
 
@@ -48,8 +48,8 @@ impl<D: Disk> Submitting<'_, D> {
         if gossip::should_tell_complainer(self.cx, &from, &hash) {
             gossiping!(self).prompt(from);
         }
-        if let Some(payer) = self.followers.payer_of(self.cx, self.app, &from) {
-            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, payer, entry, hash));
+        if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from) {
+            self.with_mempool(|mempool, around| mempool.on_complaint(around, from, submitter, entry, hash));
         }
     }
 
