@@ -25,7 +25,7 @@ That left `replica.rs` with 1,452 lines, since the order in which things follow 
 Reading its calls showed that only one knot is really recursive: a quorum enters a view, the view has polkas verified, and a decision
 adopts a handover, which is a new ballot too. Everything else either calls into that knot or is called from it. So the knot became
 `steps/deciding.rs`, and the rest became ten more steps below and above it, one to a commit. To get `views.rs` out of the knot, it returns
-the ledgers whose ballot changed, and `deciding.rs` verifies the polkas. `replica.rs` has 565 lines, about half of them its public interface.
+the ledgers whose ballot changed, and `deciding.rs` verifies the polkas. `replica.rs` has 565 lines.
 
 The table above had rejected steps that call each other, since a cycle could hide in them. `.ci/imports` now fails on one. The other
 objection stands: a quorum concerns every module, so `deciding.rs` and the four steps above it borrow them all. The eleven below name

@@ -4,6 +4,7 @@
 //! to every validator. Those pass the entry on and watch it, and the pacemaker learns from them how long it has waited.
 //! A leader keeps what it is offered in a [`queue`] that is fair among accounts.
 
+mod chasing;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -21,10 +22,10 @@ use chimera_types::{
 pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
 use self::tracked::{Freshness, Role, Tracked};
+use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::safety::tree::{Node, Tree};
-use crate::{Message, Output};
 
 /// What a leader queues for one submitter, and what a replica holds of its own. The work takes about two seconds.
 const QUEUED_MAX: Usage = Usage { count: 1 << 17, bytes: 64 << 20, cost: 10_000_000 };
@@ -36,15 +37,10 @@ const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOC
 /// An entry's bytes count as work too, so that one with neither can't be had for nothing.
 const BYTES_PER_WORK: usize = 32;
 const WORK_PER_ENTRY: u64 = 16;
-/// A narrow link may take this long to order a replica's own entries, and to carry a complaint to one more validator.
-const ORDERING_TIME_PER_BYTE: Duration = Duration::from_nanos(500);
-const COMPLAINING_TIME_PER_BYTE: Duration = Duration::from_nanos(40);
 /// How many validators carry a ledger's entries at once when the leader isn't one of that ledger's.
 const STAND_INS: usize = 2;
 /// For how many timeouts a complaint needn't be repeated, at most.
 const RAISED_TIMEOUTS: u32 = 4;
-/// Validators that have a block give it one timeout to be decided, so after this many they probably lack it.
-const DECIDING_TIMEOUTS: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Refusal {
@@ -383,166 +379,6 @@ impl Mempool {
             }
         }
     }
-}
-
-/// Chasing the leader.
-impl Mempool {
-    /// Sends an entry to the leader that can order it, if there is one.
-    fn offer(&mut self, around: &mut Surroundings, hash: &Hash) {
-        let (cx, now) = (around.cx, around.cx.now.monotonic);
-        let Some(item) = self.by_hash.get(hash).and_then(|arrival| self.tracked.get_mut(arrival)) else { return };
-        let route = &around.routes[&item.ledger(cx)];
-        let is_joint = route.ballot.is_joint() && route.is_current;
-        let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
-        let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
-        item.offered_at.get_or_insert(now.saturating_sub(arrears));
-        item.offer_at =
-            now + route.timeout / 2 + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
-        let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
-        if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
-            let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
-            let (sender, submitter) = (cx.me, Submitter::Validator(cx.me));
-            self.queue.expedite(hash, sender);
-            self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, submitter, carried, born_at: now });
-        }
-        around.outbox.send(to, Message::Submit(item.entry.clone()));
-    }
-
-    /// Offers again what no block holds, since somebody else is about to lead.
-    pub fn on_heirs(&mut self, cx: &Context, heirs: Vec<Identity>) {
-        if heirs.iter().any(|heir| !self.heirs.contains(heir)) {
-            let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
-            offered.for_each(|item| item.offer_at = cx.now.monotonic);
-        }
-        self.heirs = heirs;
-    }
-
-    /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's
-    /// entries keep their waiting time, or a partner that kept changing leaders could shield a censor.
-    pub fn on_new_leaders(&mut self, around: &mut Surroundings, ledgers: &[LedgerId]) {
-        let (now, is_first) = (around.cx.now.monotonic, around.carries_first());
-        for item in self.tracked.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
-            let delay =
-                if item.role == Role::Carried && !is_first { item.turn_delay(around.cx) } else { Duration::ZERO };
-            (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
-        }
-        self.arrears.clear();
-        self.queue.throttle = Default::default();
-        self.on_timer(around);
-    }
-
-    /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores this replica.
-    pub fn on_timer(&mut self, around: &mut Surroundings) {
-        let now = around.cx.now.monotonic;
-        let restricted: Vec<_> =
-            around.routes.iter().filter(|(_, route)| route.is_restricted).map(|(&l, _)| l).collect();
-        self.queue.sweep(now, &restricted);
-        for (&ledger, route) in &around.routes {
-            let decided = around.tree.get(&route.decided).map_or(0, Node::height);
-            self.freshness.entry(ledger).or_default().update(decided, route.lacks, now);
-        }
-        let mut due = Vec::new();
-        for (&arrival, item) in &mut self.tracked {
-            let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
-            if item
-                .admission
-                .take_if(|a| !a.essential && a.owner.is_some_and(|owner| restricted.contains(&owner)))
-                .is_some()
-            {
-                (item.offered_at, item.included_in) = (None, None);
-            }
-            item.included_in.take_if(|block| !around.is_alive(ledger, block));
-            if item.offered_at.is_some() && around.routes[&ledger].lacks.is_some() {
-                // The blocks that a validator lacks may well hold it, so its time hasn't begun to run. A follower's runs
-                // on, or a leader that kept it a little behind would never be complained of.
-                item.offered_at = item.offered_at.filter(|_| around.cx.mine().is_empty()).or(Some(now));
-            } else if item.included_in.is_none()
-                && ((now >= item.offer_at && !is_queued) || item.may_be_done(around.cx))
-            {
-                due.push(item.hash);
-            }
-        }
-        due.into_iter().for_each(|hash| self.review(around, hash));
-        self.complain(around);
-    }
-
-    fn review(&mut self, around: &mut Surroundings, hash: Hash) {
-        let now = around.cx.now.monotonic;
-        let Some(item) = self.get_mut(&hash) else { return };
-        let (is_offer_due, retry_at) = (now >= item.offer_at, now + around.cx.config.timing.timeout / 5);
-        item.screened_at = now;
-        match around.screen(&item.entry) {
-            Ok(admission) if !item.is_own() && admission.owner.is_none() && !around.is_joint() => self.remove(&hash),
-            Ok(_) if !is_offer_due => {}
-            Ok(admission) => {
-                (item.admission, item.offer_at) = (Some(admission), retry_at);
-                self.offer(around, &hash);
-            }
-            Err(Rejection::Early) if item.is_own() => {
-                (item.admission, item.offered_at, item.offer_at) = (None, None, retry_at.max(item.offer_at));
-                self.queue.remove(&hash);
-            }
-            Err(rejection) => {
-                if item.is_own() {
-                    around.outbox.emit(Output::Dropped(hash));
-                }
-                // The author signs it again for the new era, and the clock runs on. A correct leader's merge may have
-                // taken long, though, so half of its time is always left.
-                let waited = item.offered_at.map(|since| (now - since).min(around.patience / 2));
-                let arrears = item.author().zip(waited).filter(|_| rejection == Rejection::Stale);
-                self.arrears.extend(arrears);
-                self.remove(&hash);
-            }
-        }
-    }
-
-    /// Shows every validator the oldest entry that each leader has ignored.
-    fn complain(&mut self, around: &mut Surroundings) {
-        let (cx, now) = (around.cx, around.cx.now.monotonic);
-        if now < self.complained_at + around.patience {
-            return;
-        }
-        let (mut oldest, backlog) = (BTreeMap::new(), ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32);
-        let unserved =
-            self.tracked.iter_mut().filter(|(arrival, item)| !is_queued(self.served, **arrival, item, around));
-        let as_of = |item: &Tracked| self.freshness[&item.ledger(cx)].as_of;
-        for (_, item) in unserved.filter(|(_, item)| item.is_own() && is_ignored(around, item, backlog, as_of(item))) {
-            oldest.entry(item.owner()).or_insert(item);
-        }
-        for item in oldest.into_values().filter(|item| item.raised_until.is_none_or(|until| now >= until)) {
-            item.raised_until = Some(now + (now - item.born_at).min(2 * RAISED_TIMEOUTS * around.patience) / 2);
-            self.complained_at = now;
-            let members = cx.members.placement(&around.routes[&item.ledger(cx)].ballot).members();
-            around.outbox.send(members.filter(|member| *member != cx.me), Message::Complain(item.entry.clone()));
-        }
-    }
-}
-
-/// Whether an own entry waits behind an older one that the present leader has just ordered.
-fn is_queued((served, at): (u64, Duration), arrival: u64, item: &Tracked, around: &Surroundings) -> bool {
-    let stays = around.routes[&item.ledger(around.cx)].heir.is_none();
-    item.is_own()
-        && item.offered_at.is_some()
-        && stays
-        && arrival > served
-        && around.cx.now.monotonic < at + around.patience
-}
-
-/// `backlog` is how long the replica's entries may take for their size alone, and it has the blocks `as_of` that time.
-fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: Duration) -> bool {
-    let (cx, route) = (around.cx, &around.routes[&item.ledger(around.cx)]);
-    let Some(offered_at) = item.offered_at.filter(|_| item.admission.is_some()) else { return false };
-    // A block is no excuse for ever, since the leader may have shown it to this replica alone.
-    let deciding = DECIDING_TIMEOUTS * route.timeout * u32::from(item.included_in.is_some());
-    let waited = as_of.saturating_sub(offered_at + route.lag + deciding);
-    // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
-    // They take turns, since each complaint goes to all.
-    let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
-    if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
-        return waited >= 3 * around.patience + item.turn_delay(cx);
-    }
-    let complaining = COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32;
-    waited >= around.patience + backlog.max(complaining) || (route.leader_is_down && item.included_in.is_none())
 }
 
 /// What the other modules ask.
