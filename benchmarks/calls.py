@@ -26,6 +26,11 @@ def holds(count: int, units: int) -> Callable[[Json], bool]:
     return lambda outcome: [len(hold["units"]) for hold in outcome["holds"]] == [units] * count
 
 
+def is_one_stay(nights: int, first: int) -> Callable[[Json], bool]:
+    """Whether the holds from `first` on are the same units of that many pools."""
+    return lambda outcome: [hold["units"] for hold in outcome["holds"][first:]] == [outcome["holds"][-1]["units"]] * nights
+
+
 class Calls:
     """Every call gets pools of its own, so none can profit from the one before."""
 
@@ -39,9 +44,9 @@ class Calls:
         assert outcome["status"] == "committed", outcome
         return op
 
-    def pools(self, ledger: str, count: int, units: int = 40) -> list[str]:
+    def pools(self, ledger: str, count: int, units: int = 40, partition: str = PARTITION) -> list[str]:
         names = [f"Zürich/{uuid.uuid4().hex[:8]}/Doppelzimmer/night-{night}" for night in range(count)]
-        self.prepare(write("stock", ledger=ledger, pools=names, units=f"1-{units}", partition=PARTITION))
+        self.prepare(write("stock", ledger=ledger, pools=names, units=f"1-{units}", partition=partition))
         return names
 
     def trip(self, nights: int = 3, units: int = 40, **fields: object) -> Json:
@@ -72,6 +77,34 @@ class Calls:
             self.prepare(write("withdraw", ledger="hotel", partition=PARTITION, pools=[night], units=gone))
         trip["legs"][1] = room
         return Call([trip], lambda outcome: len({hold["units"][0] for hold in outcome["holds"][1:]}) == 1, self.account)
+
+    def scattered(self, nights: int, rooms: int, partition: str) -> tuple[list[str], int]:
+        """Nights that have each lost a random quarter of their rooms, and how many rooms are free in all of them."""
+        names, kept = self.pools("hotel", nights, rooms, partition), set(range(1, rooms + 1))
+        for group in range(4):
+            gone = random.sample(range(1, rooms), rooms // 4)
+            kept -= set(gone)
+            for at in range(group, nights, 4 * 32):
+                some = names[at : at + 4 * 32 : 4]
+                self.prepare(write("withdraw", ledger="hotel", partition=partition, pools=some, units=gone))
+        return names, len(kept)
+
+    def search_together(self, nights: int, rooms: int) -> Call:
+        names, free = self.scattered(nights, rooms, PARTITION)
+        op = {"op": "search", "partition": PARTITION, "ledger": "hotel", "pools": names, "same_units": True}
+        return Call([op | {"consistency": "local"}], lambda page: page["free"] == free, self.account)
+
+    def move_together(self, nights: int, rooms: int) -> Call:
+        route = {"from": PARTITION, "to": "hotel", "count": 2, "same_units": True, "all_or_none": True}
+        move = write("move", ledger="hotel", pools=self.scattered(nights, rooms, PARTITION)[0], **route)
+        return Call([move], is_one_stay(nights, 0), self.operators["hotel"])
+
+    def stay(self, nights: int, rooms: int, partition: str, **rules: object) -> Call:
+        """A seat and one room for all nights, which begin in this partition."""
+        trip, names = self.trip(), self.scattered(nights, rooms, partition)[0]
+        self.prepare(write("set_rules", ledger="hotel", pools=names, rules=rules))
+        trip["legs"][1] |= {"pools": names, "same_units": True}
+        return Call([trip], is_one_stay(nights, 1), self.account)
 
     def largest(self) -> Call:
         """Eight legs of 31 pools and 16 units, each after 15 options that are too small."""

@@ -4,6 +4,7 @@
 //!
 //! With `--leader` each batch is admitted first. With `--warm` or `--brief` it stops after the bookings on warm or on cold caches.
 //! With `--holds` 40% of the bookings are holds, as in the workload `rush`.
+//! With `--ruled` each ledger has a shared pool with a cap, which nobody books.
 //! With `--gateways` two follow: that of the account which books, and one that has no part in the bookings.
 //! The hash of the last block shows whether two builds have the same outcomes.
 //! Times are the thread's CPU time, but for the restart's. Snapshots go to the temporary directory, at about 110 bytes a booking.
@@ -15,7 +16,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use chimera_inventory::View;
-use chimera_ops::{Author, BatchSigner, Operation, Stock};
+use chimera_ops::{Author, BatchSigner, Operation, PoolRules, SetRules, Stock};
 use chimera_types::{Application, Entry, Header, LedgerId, Sets};
 
 use crate::replica::{Gateway, JOINT, LEDGERS, Replica, cpu_time, network, secret};
@@ -39,6 +40,12 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
     let mut base = Replica::new(network, network.base_chain(ledger));
     let mut signer = BatchSigner::new(network.clone(), base.partition, Author::Operator(ledger), secret());
     let [sets, joint_sets] = [base.partition, JOINT].map(|partition| Sets::new(network.clone(), partition));
+    if has_flag("--ruled") {
+        let rules = PoolRules { shared: true, max_per_account: Some(2), ..PoolRules::default() };
+        let (key, name, pools) = ("rules".into(), LEDGERS[usize::from(ledger)].into(), vec!["ruled".into()]);
+        let op = Operation::SetRules(SetRules { key, ledger: name, pools, rules, create: true });
+        base.extend(&[signer.seal(0, [&op.compile(network, None).unwrap()]).0], 0);
+    }
     for (round, numbers) in (0..pools).collect::<Vec<_>>().chunks(1_000).enumerate() {
         let op = Operation::Stock(Stock {
             key: round.to_string(),
