@@ -211,8 +211,9 @@ impl World {
         let is_due = |order: &mut (_, _, _)| {
             committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height
         };
-        let revoked: Vec<_> = self.books.orders.extract_if(.., is_due).collect();
-        revoked.iter().for_each(|(.., booking)| self.books.end(booking));
+        let mut revoked = if committed { self.judge_swept(hash)? } else { BTreeSet::new() };
+        revoked.extend(self.books.orders.extract_if(.., is_due).map(|(.., booking)| booking));
+        revoked.iter().for_each(|booking| self.books.end(booking));
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
         }
@@ -244,6 +245,7 @@ impl World {
                 continue;
             }
             time_ms = time_ms.max(draft.time_ms);
+            keys.extend(known.swept.iter().cloned());
             for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
                 keys.extend(match self.clients.operation(&leaf.key.to_string()) {
                     Some(Operation::Book(book)) => book.replaces.clone(),
@@ -354,13 +356,25 @@ impl World {
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
                 let resold = self.books.take_out(key, &units, draft.partition)?;
+                let of = |name: &String| Vec::from_iter(units.iter().filter(|u| u.1 == pool_named(name)).map(|u| u.2));
+                let lots: Vec<_> = moved.pools.iter().map(of).collect();
+                let fits = |lot: &Vec<u16>| {
+                    (!moved.same_units || *lot == lots[0])
+                        && (!moved.all_or_none || Some(lot.len() as u32) == moved.count)
+                };
+                ensure!(lots.iter().all(fits), "{key} took {units:?}, against its conditions");
                 self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
-                Some(if resold { Path::HoldLapsed } else { Path::Moved })
+                let path = if moved.same_units { Path::MovedTogether } else { Path::Moved };
+                Some(if resold { Path::HoldLapsed } else { path })
             }
             Operation::Withdraw(_) => {
                 self.books.take_out(key, &units, draft.partition)?;
                 self.books.places.retain(|unit, _| !units.contains(unit));
                 Some(Path::Withdrawn)
+            }
+            Operation::Revoke(revoke) if revoke.booking.is_none() => {
+                self.enter_sweep(ledger, &revoke);
+                None
             }
             Operation::Revoke(revoke) => {
                 self.books.orders.extend(revoke.booking.map(|booking| (draft.partition, draft.height, booking)));

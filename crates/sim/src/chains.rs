@@ -25,6 +25,8 @@ pub struct Known {
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
+    /// The bookings that it revokes with their pools.
+    pub swept: BTreeSet<String>,
 }
 
 /// One ledger's chain in one partition.
@@ -166,9 +168,8 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        self.chains
-            .blocks
-            .insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders: BTreeSet::new() });
+        let (deciders, swept) = Default::default();
+        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders, swept });
     }
 
     /// A correct validator sends a vote.

@@ -31,6 +31,8 @@ paths! {
     ConfirmedTooLate,
     KeyRepeated,
     Moved,
+    /// A move took the same units of two pools.
+    MovedTogether,
     Withdrawn,
     Retired,
     /// An operator closed or reopened units.
@@ -43,6 +45,8 @@ paths! {
     QuotaPulled,
     RefusedByCap,
     Revoked,
+    /// A booking was revoked with its pool.
+    PoolRevoked,
     /// A key got a second outcome, a week after its pools were retired.
     KeyPruned,
     /// A replica read records that it had dropped from memory.

@@ -29,6 +29,7 @@ mod retired;
 mod rules;
 mod sabotage;
 mod script;
+mod suppliers;
 mod survey;
 mod tampering;
 mod theme;

@@ -137,7 +137,7 @@ impl World {
         Ok(())
     }
 
-    fn units_in(&self, holds: &[Hold]) -> BTreeSet<Unit> {
+    pub fn units_in(&self, holds: &[Hold]) -> BTreeSet<Unit> {
         let ledger = |hold: &Hold| self.network.ledger_named(&hold.ledger).expect("a read names real ledgers");
         holds
             .iter()

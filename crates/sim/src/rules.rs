@@ -316,10 +316,13 @@ impl World {
                 book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
             is_ruled
                 && (rules.sale.min_pools.is_some()
+                    || rules.sale.sell_until_ms.is_some()
                     || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most)))
         };
         let (justified, path) = match verdict.reason {
-            Some(Reason::MinPools | Reason::MaxHoldMs) if !deed.repeat => (may_any(&breaks), Path::RefusedByRule),
+            Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs) if !deed.repeat => {
+                (may_any(&breaks), Path::RefusedByRule)
+            }
             _ if deed.repeat => return Ok(None),
             Some(Reason::MaxPerAccount) => {
                 (may_any(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)

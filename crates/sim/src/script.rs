@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_inventory::{LAPSE_WAIT_MS, View};
-use chimera_ops::{Author, Book, Leg, Operation};
+use chimera_ops::{Author, Book, Leg, Operation, PoolRules};
 use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
 use crate::clients::Order;
@@ -266,7 +266,8 @@ impl World {
         self.await_witnesses(home, ledger)?;
         let free = |name: &&str| {
             let pool = self.gateway(home).read_pool(View::Decided, ledger, name);
-            !pool.free.is_empty() && pool.rules.min_pools.is_none() && pool.rules.max_per_account.is_none()
+            let PoolRules { min_pools, max_per_account, sell_until_ms, .. } = pool.rules;
+            !pool.free.is_empty() && (min_pools, max_per_account, sell_until_ms) == (None, None, None)
         };
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let name = self.network.ledger(ledger).name.clone();
@@ -302,7 +303,10 @@ impl World {
         }
         self.demand("new bundles are answered", |world| world.all_answered(promised))?;
         for ledger in self.cast.ledgers().filter(|&ledger| rogue != Some(ledger)) {
+            // Carrying them out needs every partner.
+            let sweeps = if rogue.is_none() { self.open_sweeps(ledger) } else { 0 };
             self.await_transfers("transfers arrive", ledger)?;
+            self.await_sweeps(ledger, sweeps)?;
             self.demand("handovers are recorded", |world| world.handovers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {
                 self.await_witnesses(partition, ledger)?;

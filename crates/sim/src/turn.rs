@@ -107,7 +107,10 @@ impl World {
                 let host = self.host(seat);
                 host.held.push_back((host.replica.disk_mut().ticket(), to, message));
             }
-            Output::Executed { hash, block } => self.record_block(seat, hash, &block),
+            Output::Executed { hash, block } => {
+                self.record_block(seat, hash, &block);
+                self.note_swept(seat, hash);
+            }
             Output::Decided { ledger, hash, block } => {
                 self.digest = Hash::of("run", &(self.digest, self.now, seat.process as u64, hash));
                 self.check_decided(ledger, hash, &block)?;

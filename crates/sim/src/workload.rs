@@ -67,7 +67,8 @@ impl World {
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),
             0..56 => self.order_for_an_account(partition),
-            62..65 => self.order_a_revocation(ledger, partition),
+            62..64 => self.order_a_revocation(ledger, partition),
+            64 => self.order_a_sweep(ledger),
             65..72 => self.order_units_out(ledger, partition),
             72..80 => self.order_new_rules(ledger),
             80..85 => self.repeat_an_order(),
@@ -134,11 +135,23 @@ impl World {
         let Some(to) = self.dice.any(others).map(|to| self.network.partition_name(to).into()) else { return };
         let (key, ledger, from) = self.names(ledger, partition);
         let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));
-        let operation = match self.dice.percent(85) {
-            true => Operation::Move(Move { key, ledger, pools, count, from, to, ..Move::default() }),
-            false => {
-                Operation::Withdraw(Withdraw { key, ledger, pools, count, partition: from, ..Withdraw::default() })
+        let operation = match self.dice.below(100) {
+            0..65 => Operation::Move(Move { key, ledger, pools, count, from, to, ..Move::default() }),
+            draw @ 65..85 => {
+                let (pools, same_units, all_or_none) = (vec![POOLS[0].into(), RULED.into()], draw < 80, draw >= 73);
+                Operation::Move(Move {
+                    key,
+                    ledger,
+                    pools,
+                    count,
+                    from,
+                    to,
+                    same_units,
+                    all_or_none,
+                    ..Move::default()
+                })
             }
+            _ => Operation::Withdraw(Withdraw { key, ledger, pools, count, partition: from, ..Withdraw::default() }),
         };
         self.order(operation);
     }
@@ -159,7 +172,7 @@ impl World {
                     cancel_until_ms: cancel_until_ms.then_some(1),
                     shared: self.dice.percent(70),
                     max_per_account: self.dice.pick(&[None, Some(1), Some(3), Some(6)]),
-                    sell_until_ms: None,
+                    sell_until_ms: self.dice.percent(10).then_some(1),
                 };
                 Operation::SetRules(SetRules { key, ledger, pools, rules, create: false })
             }

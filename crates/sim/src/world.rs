@@ -22,6 +22,7 @@ use crate::pulling::Pulls;
 use crate::restarts::Restarts;
 use crate::rules::Rules;
 use crate::sabotage::Plot;
+use crate::suppliers::Sweep;
 use crate::theme::Theme;
 use crate::wire::Wire;
 use crate::{Coverage, Verdict, ensure};
@@ -81,6 +82,7 @@ pub struct World {
     pub books: Books,
     pub pulls: Pulls,
     pub sightings: Sightings,
+    pub sweeps: Vec<Sweep>,
     pub restarts: Restarts,
     pub rules: Rules,
     /// Some replica has read records back from its snapshot.
@@ -118,6 +120,7 @@ impl World {
             books: Books::default(),
             pulls: Pulls::default(),
             sightings: Sightings::default(),
+            sweeps: Vec::new(),
             restarts: Restarts::default(),
             rules: Rules::new(&cast.network),
             read_cold: Arc::default(),

@@ -13,7 +13,7 @@ use chimera_ops::{
 use chimera_types::Hash;
 
 use super::output::{EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
-use super::target::{Connection, Key, Target};
+use super::target::{Accept, Connection, Key, Target};
 use crate::files;
 
 const LOOKUP_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -41,6 +41,8 @@ pub struct BookArgs {
     #[command(flatten)]
     key: Key,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -56,7 +58,7 @@ pub fn parse_leg(text: &str) -> Result<Leg> {
 }
 
 pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, key, target } = args;
+    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, key, accept, target } = args;
     let mut merged: Vec<Leg> = Vec::new();
     for leg in legs {
         let continues = |last: &&mut Leg| {
@@ -69,7 +71,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         }
     }
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
-    show(&target.connect().await?.send(Operation::Book(book)).await?, target.json)
+    show(&target.connect().await?.accepting(accept).send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]
@@ -79,6 +81,8 @@ pub struct BookingArgs {
     /// The booking's partition, such as hotel+rail
     #[arg(long)]
     partition: String,
+    #[command(flatten)]
+    accept: Accept,
     #[command(flatten)]
     target: Target,
 }
@@ -106,7 +110,7 @@ pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<Exit
 
 /// `operation` makes a cancel or a confirm.
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
-    let connection = of.target.connect().await?;
+    let connection = of.target.connect().await?.accepting(of.accept);
     let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;
@@ -156,7 +160,7 @@ pub struct ReadArgs {
 }
 
 pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode> {
-    let connection = of.target.connect().await?;
+    let connection = of.target.connect().await?.accepting(of.accept);
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let read = ReadBooking { partition: connection.partition(&of.partition)?, booking: of.booking, ledger, account };
     show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
@@ -175,11 +179,13 @@ pub struct ListArgs {
     #[arg(long)]
     partition: Option<String>,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     target: Target,
 }
 
-pub async fn list(ListArgs { pools, ledger, units, partition, target }: ListArgs) -> Result<()> {
-    let connection = target.connect().await?;
+pub async fn list(ListArgs { pools, ledger, units, partition, accept, target }: ListArgs) -> Result<()> {
+    let connection = target.connect().await?.accepting(accept);
     let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
     let partition = partition.map(|name| connection.partition(&name)).transpose()?;
     let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };

@@ -5,7 +5,7 @@ use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation, Request};
 
 use super::output::{hold_line, pool_and_units, print_json, printable, succeeded, words};
-use super::target::Target;
+use super::target::{Accept, Target};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,20 +21,21 @@ pub struct Args {
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     target: Target,
 }
 
 /// Prints every change up to now. As JSON each page is a line, whose `next` resumes after it.
-pub async fn run(Args { partition, ledger, cursor, follow, target }: Args) -> Result<()> {
-    let connection = target.connect().await?;
+pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Args) -> Result<()> {
+    let connection = target.connect().await?.accepting(accept);
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
-    let client = ledger.as_ref().map_or(&connection.client, |ledger| connection.operator(ledger));
     let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
     // Only the first page asks a quorum: the rest follow its token.
     let mut consistency = Consistency::Latest;
     loop {
         let request = Request { consistency: Some(consistency), ..Operation::Feed(feed.clone()).into() };
-        let page = succeeded(client.send(request).await?)?;
+        let page = succeeded(connection.send(request).await?)?;
         match target.json {
             true => print_json(&page)?,
             false => {

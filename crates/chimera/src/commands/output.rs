@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use chimera_ops::{Hold, Outcome, Reason, Status, Units};
+use chimera_ops::{Assurance, Hold, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
 pub const EXIT_REFUSED: u8 = 3;
@@ -15,6 +15,9 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
         (true, _) => print_json(outcome)?,
         (false, Status::Error) => bail!("{}", headline(outcome)),
         (false, _) => println!("{}", describe(outcome)),
+    }
+    if outcome.assurance == Some(Assurance::Overlap) && !json {
+        println!("  this has only overlap assurance");
     }
     if !outcome.passed_over.is_empty() && !json {
         let sources = printable(&outcome.passed_over.join(", "));

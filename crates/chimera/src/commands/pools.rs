@@ -8,7 +8,7 @@ use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units
 use futures_util::future::try_join_all;
 
 use super::output::{print_json, print_table, show, succeeded};
-use super::target::Target;
+use super::target::{Accept, Target};
 
 #[derive(clap::Args)]
 pub struct PoolArgs {
@@ -19,11 +19,13 @@ pub struct PoolArgs {
     #[arg(long)]
     partition: Option<String>,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     target: Target,
 }
 
-pub async fn pool(PoolArgs { pool, ledger, partition, target }: PoolArgs) -> Result<ExitCode> {
-    let connection = target.connect().await?;
+pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs) -> Result<ExitCode> {
+    let connection = target.connect().await?.accepting(accept);
     let (id, ledger) = connection.ledger(&ledger)?;
     let partitions = match &partition {
         Some(name) => vec![connection.partition(name)?],
@@ -89,12 +91,14 @@ pub struct SearchArgs {
     #[arg(long)]
     cursor: Option<String>,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     target: Target,
 }
 
 pub async fn search(args: SearchArgs) -> Result<ExitCode> {
-    let SearchArgs { pools, ledger, partition, prefix, containing, same_units, limit, cursor, target } = args;
-    let connection = target.connect().await?;
+    let SearchArgs { pools, ledger, partition, prefix, containing, same_units, limit, cursor, accept, target } = args;
+    let connection = target.connect().await?.accepting(accept);
     let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
     let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
     let mut search = Search { partition, ledger, pools, prefix, containing, same_units, cursor, limit: Some(limit) };

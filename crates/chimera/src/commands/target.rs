@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Config, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Outcome, Request};
+use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 
 use super::known_sets::KnownSets;
@@ -50,6 +50,14 @@ pub struct Target {
     /// Prints JSON
     #[arg(long, help_heading = None)]
     pub json: bool,
+}
+
+/// For the commands whose answers can come sooner, or at all, while a partner is dark.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Accept {
+    /// Also counts what has only overlap assurance, because a partner went dark before deciding it
+    #[arg(long)]
+    accept_overlap: bool,
 }
 
 impl Target {
@@ -122,6 +130,8 @@ pub struct Connection {
     pub network: Arc<Network>,
     pub client: Client,
     config: Config,
+    /// What a request accepts unless it says so itself.
+    assurance: Option<Assurance>,
     _known: Option<Arc<KnownSets>>,
     /// On a localnet, a client with each ledger's operator token.
     operators: BTreeMap<String, Client>,
@@ -143,7 +153,7 @@ impl Connection {
             Ok((ledger, client))
         };
         let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
-        Ok(Connection { network: client.network().clone(), client, config, _known: None, operators })
+        Ok(Connection { network: client.network().clone(), client, config, assurance: None, _known: None, operators })
     }
 
     pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
@@ -155,6 +165,10 @@ impl Connection {
 
     pub fn urls(&self) -> &[String] {
         &self.config.gateways
+    }
+
+    pub fn accepting(self, Accept { accept_overlap }: Accept) -> Connection {
+        Connection { assurance: accept_overlap.then_some(Assurance::Overlap), ..self }
     }
 
     /// A client of one process, which gives up at the first failure.
@@ -169,7 +183,8 @@ impl Connection {
     }
 
     pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome> {
-        let request = request.into();
+        let mut request = request.into();
+        request.assurance = request.assurance.or(self.assurance);
         let op = &request.op;
         op.validate()?;
         let client = op.operator_role().map_or(&self.client, |ledger| self.operator(ledger));

@@ -1,0 +1,171 @@
+//! Revocations of whole pools, and what the back office reads: lists of bookings, accounts' usage and notes in feeds.
+//!
+//! No outcome says which block carries a pool's revocation out. So a validator is asked whom each block has revoked, and
+//! the books then see that those were covered, and that none was left.
+
+use std::collections::BTreeSet;
+
+use chimera_inventory::{Audience, View};
+use chimera_ops::{Author, BookingState, FeedCursor, Operation, Revoke, UnitList};
+use chimera_types::{Hash, LedgerId};
+
+use crate::books::{Booking, Unit};
+use crate::cast::ACCOUNTS;
+use crate::workload::{PAST, POOLS, pool_named, stock_of};
+use crate::world::{Seat, World};
+use crate::{Path, Verdict, ensure};
+
+const REASON: &str = "the whole pool";
+
+/// An order to revoke the bookings of some units, from its base chain's decision until it is known to be carried out.
+pub struct Sweep {
+    ledger: LedgerId,
+    units: BTreeSet<Unit>,
+    /// Those that stood when it was decided.
+    bookings: Vec<String>,
+}
+
+impl Sweep {
+    fn covers(&self, booking: &Booking) -> bool {
+        booking.units.iter().any(|unit| self.units.contains(unit))
+    }
+}
+
+impl World {
+    pub fn order_a_sweep(&mut self, ledger: LedgerId) {
+        let pools = Vec::from_iter(self.dice.any(POOLS.into_iter().filter(|&pool| pool != PAST)).map(String::from));
+        let count = self.dice.pick(&[1, 3, 8]);
+        let units = Some(UnitList::Numbers((0..8).flat_map(|partition| stock_of(partition).take(count)).collect()));
+        let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
+        self.order(Operation::Revoke(Revoke { key, ledger, pools, units, reason: REASON.into(), ..Revoke::default() }));
+    }
+
+    pub fn enter_sweep(&mut self, ledger: LedgerId, revoke: &Revoke) {
+        let numbers = revoke.units.as_ref().and_then(|units| units.parse().ok()).unwrap_or_default();
+        let units =
+            revoke.pools.iter().flat_map(|pool| numbers.iter().map(move |unit| (ledger, pool_named(pool), unit)));
+        let mut sweep = Sweep { ledger, units: units.collect(), bookings: Vec::new() };
+        let covered = self.books.bookings.iter().filter(|(_, booking)| sweep.covers(booking));
+        sweep.bookings = covered.map(|(key, _)| key.clone()).collect();
+        self.sweeps.push(sweep);
+    }
+
+    /// A validator has just executed the block.
+    pub fn note_swept(&mut self, seat: Seat, hash: Hash) {
+        let process = &self.processes[seat.process];
+        let app = process.hosts[&seat.partition].replica.app();
+        let Some((known, height)) = self.chains.blocks.get_mut(&hash).zip(app.assured_height(&hash)) else { return };
+        for &ledger in self.network.ledgers_of(seat.partition).iter().filter(|_| process.validator.is_some()) {
+            let (audience, mut more) = (Audience::Ledger(ledger), true);
+            let mut cursor = app.feed(audience, FeedCursor::NOW, 1).next;
+            while more {
+                let page = app.feed_in(View::Assured(hash), audience, cursor, usize::MAX);
+                let swept =
+                    page.changes.into_iter().filter(|c| c.height == height && c.reason.as_deref() == Some(REASON));
+                known.swept.extend(swept.map(|change| change.booking));
+                (cursor, more) = (page.next, page.more);
+            }
+        }
+    }
+
+    /// The bookings that a committed block has revoked with their pools. Each must have been covered.
+    pub fn judge_swept(&mut self, hash: Hash) -> Result<BTreeSet<String>, String> {
+        let swept = self.chains.blocks[&hash].swept.clone();
+        for (key, booking) in swept.iter().filter_map(|key| Some((key, self.books.bookings.get(key)?))) {
+            // A held replacement ends with its original.
+            let is_covered = self.sweeps.iter().any(|sweep| sweep.covers(booking))
+                || booking.original.as_ref().is_some_and(|original| swept.contains(original));
+            ensure!(is_covered, "{key} was revoked, and no order covers {booking:?}");
+            self.coverage.reach(Path::PoolRevoked);
+        }
+        Ok(swept)
+    }
+
+    /// The ledger's first `count` sweeps have arrived everywhere. They must be carried out, and then cover no more.
+    pub fn await_sweeps(&mut self, ledger: LedgerId, count: usize) -> Verdict {
+        for partition in self.partitions_of(ledger).into_iter().filter(|_| count > 0) {
+            self.demand("revocations are carried out", |world| {
+                let replica = world.replica(world.gateway_seat(partition)).ok_or("the gateway isn't running")?;
+                let (ordered, done) = replica.app().revocations(ledger);
+                ensure!(ordered == done, "{done} of ledger {ledger}'s {ordered} are, in partition {partition}");
+                Ok(())
+            })?;
+        }
+        for sweep in self.sweeps.extract_if(.., |sweep| sweep.ledger == ledger).take(count) {
+            let stands = |key: &&String| self.books.bookings.get(*key).is_some_and(|booking| sweep.covers(booking));
+            sweep
+                .bookings
+                .iter()
+                .find(stands)
+                .map_or(Ok(()), |key| Err(format!("{key} outlived its pool's revocation")))?;
+        }
+        Ok(())
+    }
+
+    pub fn open_sweeps(&self, ledger: LedgerId) -> usize {
+        self.sweeps.iter().filter(|sweep| sweep.ledger == ledger).count()
+    }
+
+    /// At a replica that has every committed block, those reads agree with the books.
+    pub fn check_back_office(&self, seat: Seat) -> Verdict {
+        let app = self.processes[seat.process].hosts[&seat.partition].replica.app();
+        if app.height(None) != self.books.latest(seat.partition) || app.pruned_ms().is_some() {
+            return Ok(());
+        }
+        for &ledger in self.network.ledgers_of(seat.partition) {
+            if self.covers(seat, &Author::Operator(ledger))? {
+                self.check_list(seat, ledger)?;
+                self.check_notes(seat, ledger)?;
+            }
+            for account in ACCOUNTS {
+                let author = Author::Account(account.into());
+                let Some(shown) = app.read_account(ledger, account) else { continue };
+                let own = self.books.bookings.values().filter(|b| b.partition == seat.partition && b.author == author);
+                let units: BTreeSet<_> =
+                    own.flat_map(|booking| &booking.units).filter(|unit| unit.0 == ledger).collect();
+                // A unit stops counting some time after its pool is retired.
+                let least = units.iter().filter(|unit| self.rules.retired_ms(ledger, unit.1).is_none()).count();
+                let agrees = (least..=units.len()).contains(&(shown.units as usize)) || !self.covers(seat, &author)?;
+                ensure!(agrees, "P4: {seat:?} shows {shown:?} on ledger {ledger}, and the books have {units:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// A list has the bookings that stand, each with this ledger's units.
+    fn check_list(&self, seat: Seat, ledger: LedgerId) -> Verdict {
+        let (app, pools) = (self.processes[seat.process].hosts[&seat.partition].replica.app(), POOLS.map(String::from));
+        let page = app.list_bookings((ledger, &pools, None), 0, usize::MAX, View::Committed);
+        for listed in page.bookings.iter().filter(|listed| listed.details.state != BookingState::Pending) {
+            let all = self.books.bookings.get(&listed.booking).into_iter().flat_map(|booking| &booking.units);
+            let right: BTreeSet<_> = all.filter(|unit| unit.0 == ledger).copied().collect();
+            ensure!(self.units_in(&listed.details.holds) == right, "P4: {seat:?} lists {listed:?} for {right:?}");
+        }
+        let is_missing = |(key, booking): &(&String, &Booking)| {
+            (booking.partition == seat.partition && booking.lapsed.is_empty() && page.next.is_none())
+                && booking.units.iter().any(|unit| unit.0 == ledger)
+                && page.bookings.iter().all(|listed| listed.booking != **key)
+        };
+        let missing = self.books.bookings.iter().find(is_missing);
+        missing.map_or(Ok(()), |missing| Err(format!("P4: ledger {ledger}'s list at {seat:?} lacks {missing:?}")))
+    }
+
+    /// A change has the time of its block, and a replaced booking names the one that took its place.
+    fn check_notes(&self, seat: Seat, ledger: LedgerId) -> Verdict {
+        let app = self.processes[seat.process].hosts[&seat.partition].replica.app();
+        let original = |key: &str| match self.clients.operation(key) {
+            Some(Operation::Book(book)) => book.replaces.as_deref(),
+            _ => None,
+        };
+        for change in app.feed(Audience::Ledger(ledger), FeedCursor::default(), 1_000).changes {
+            let replaced = change.replaced_by.as_deref().and_then(original);
+            // A held replacement ends with its original.
+            let is_named = change.state != BookingState::Replaced
+                || replaced.is_some_and(|old| old == change.booking || Some(old) == original(&change.booking));
+            let made = self.books.outcomes(&change.booking).iter().find(|leaf| leaf.height.0 == change.height);
+            let is_timed = made.and_then(|leaf| leaf.notes).is_none_or(|notes| Some(notes.time_ms.0) == change.time_ms);
+            ensure!(is_named && is_timed && change.time_ms.is_some(), "P4: {seat:?} has {change:?} in a feed");
+        }
+        Ok(())
+    }
+}
