@@ -156,6 +156,9 @@ ever (seed 10063867). What that stretch lacks is now found by following the chai
 A gateway that started afresh always drew the same block to fetch first. It lay on a Byzantine ledger's fork, whose validators didn't know of a key's admission and left out its
 parts, so the gateway started afresh 181 times (seed 10058327). The draws now depend on the start's nonce.
 
+A restricted ledger waited twice as long after each failed merge, to spare its quota. But one faulty leader is enough to fail a merge, and five in a row put the next off for
+minutes (seeds 12730061 and 4307163339). The wait now doubles once for each cycle of six leaders, which costs a few MB of the quota at most.
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

@@ -31,6 +31,9 @@ const LOG_LONG: u64 = 64;
 const LOG_SPARING_LEADER: u64 = 104;
 const LOG_SPARING_VOTER: u64 = 112;
 const LOG_MAX: u64 = 128;
+/// A merge also fails when its leader is faulty or gone, so a whole cycle of leaders gets to try at each pace. Years of
+/// failures still cost under 200 blocks.
+const MERGES_PER_DOUBLING: u32 = 6;
 
 /// Whose word made a replica keep something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -163,7 +166,7 @@ impl Quota {
 
     /// How many times as long as usual a ledger stays solo. Each failed merge costs it a block.
     pub fn reluctance(&self, ledger: LedgerId) -> u32 {
-        self.restricted.get(&ledger).map_or(1, |&attempts| 2u32.saturating_pow(attempts))
+        self.restricted.get(&ledger).map_or(1, |&attempts| 2u32.saturating_pow(attempts / MERGES_PER_DOUBLING))
     }
 
     /// Who pays for a block in the ordinary course.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Note, Timing};
+use chimera_consensus::{Message, Note, Timing};
 use chimera_types::{Entry, Hash};
 
 use crate::cluster::{A, Cluster, GATEWAY};
@@ -31,8 +31,7 @@ fn a_chain_longer_than_its_partner_can_hold_unexecuted_is_merged() {
     merges_again(&mut cluster);
 }
 
-#[test]
-fn a_ledger_keeps_half_of_its_quota_for_its_own_business() {
+fn with_a_restricted_ledger() -> Cluster {
     let mut cluster = disjoint();
     cluster.restart_with(Timing { quota_bytes: 4 << 20, ..Timing::default() });
     cluster.cut.extend(4..8);
@@ -43,6 +42,26 @@ fn a_ledger_keeps_half_of_its_quota_for_its_own_business() {
         cluster.run(1_000);
     }
     assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Restricted(A)));
+    cluster
+}
+
+#[test]
+fn a_few_faulty_leaders_in_a_row_do_not_put_off_a_restricted_ledgers_merge() {
+    let mut cluster = with_a_restricted_ledger();
+    let term = |cluster: &mut Cluster| cluster.replica(GATEWAY).status().ledgers[0].term;
+    let first = term(&mut cluster);
+    cluster.losing = Some(|_, message| matches!(message, Message::Proposal(proposal) if proposal.ballot.is_joint()));
+    cluster.cut.clear();
+    while term(&mut cluster) < first + 5 || cluster.replica(GATEWAY).is_joint() {
+        cluster.run(100);
+    }
+    cluster.losing = None;
+    merges_again(&mut cluster);
+}
+
+#[test]
+fn a_ledger_keeps_half_of_its_quota_for_its_own_business() {
+    let mut cluster = with_a_restricted_ledger();
     assert!(cluster.replica(GATEWAY).decided(A).0 < 700);
     for number in 0..300 {
         let own = cluster.submit(Command::Own(A, number));
