@@ -166,6 +166,7 @@ impl Facts<'_> {
     /// What the pacemaker judges a ledger's view by.
     pub fn situation(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> Situation {
         let (cx, ballot, is_ready) = (self.cx, self.ballot(ledger), self.rejoin.is_ready(ledger));
+        let is_needed = || self.rejoin.is_needed(cx.sets().latest(ledger), cx.me);
         Situation {
             rejoining: !is_ready,
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
@@ -173,7 +174,7 @@ impl Facts<'_> {
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
             refusing_since: self.offers.refusing_since(&ballot),
-            restarted: is_ready && self.voter.is_spent(ledger, &ballot),
+            restarted: (is_ready || is_needed()) && self.voter.is_spent(ledger, &ballot),
             lag: self.lag(ledger),
             shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),
             lacks_partner: self.overlay.lacks_partner(cx, &ballot, ledger),

@@ -157,6 +157,14 @@ impl Pacemaker {
         pace.history.partly_rejoining = situation.partly_rejoining;
         if situation.rejoining {
             (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
+            // The view can't go on, so it is changed while the last witnesses are awaited. The next leader may be one.
+            let (view, exit) = (pace.view, Exit::first_from(pace.view));
+            if situation.restarted
+                && !situation.shunned
+                && let Some(attempt) = pace.timeouts(exit).take_turn(1, detector.ambient_delay(), now)
+            {
+                timeouts::cast(cx, outbox, &Address { ledger, view, aggregators }, exit, 1, attempt);
+            }
             return;
         }
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();

@@ -52,7 +52,7 @@ pub(crate) struct Situation {
     pub omitted_since: Option<Duration>,
     /// Since when this validator has refused the leader's blocks as too old, or as on a dead fork.
     pub refusing_since: Option<Duration>,
-    /// This validator has come back on the strength of its log, and may not vote again in the view.
+    /// This validator has come back on the strength of its log, or is about to, and may not vote again in the view.
     pub restarted: bool,
     /// How late this validator is sent blocks, as a standby.
     pub lag: Duration,

@@ -175,21 +175,29 @@ impl Rejoin {
         members.filter(|member| !hearing.standings.contains_key(member)).collect()
     }
 
+    /// The weight of the members but `me` whose standing `counts`. That of an unheard one is `None`.
+    fn weight(&self, set: &ValidatorSet, me: Identity, counts: impl Fn(Option<Standing>) -> bool) -> u64 {
+        let standing = |member: &Identity| self.hearings.get(&set.id)?.standings.get(member).copied();
+        let others = set.validators.iter().filter(|validator| validator.card.identity != me);
+        others.filter(|other| counts(standing(&other.card.identity))).map(|other| u64::from(other.weight)).sum()
+    }
+
+    /// Whether `me` has an intact log, and so many are starting that the ledger has no quorum without some of them.
+    pub fn is_needed(&self, set: &ValidatorSet, me: Identity) -> bool {
+        self.standing(set.id.ledger) == Standing::Starting
+            && self.weight(set, me, |standing| standing.is_none_or(|s| s == Standing::Ready)) < quorum_of(set)
+    }
+
     /// Whether the witnesses have had their say, and the ledger needs `me` or has stood still since `progressed_at`.
     fn may_trust_log(&self, set: &ValidatorSet, me: Identity, progressed_at: Duration, now: Duration) -> bool {
-        let hearing = self.hearings.get(&set.id);
-        let weight = |counts: &dyn Fn(Option<Standing>) -> bool| -> u64 {
-            let others = set.validators.iter().filter(|validator| validator.card.identity != me);
-            let standing = |member: &Identity| hearing?.standings.get(member).copied();
-            others.filter(|other| counts(standing(&other.card.identity))).map(|other| u64::from(other.weight)).sum()
-        };
-        let own = u64::from(set.weight_of(&me));
-        let quorum = chimera_types::trust::quorum(own + weight(&|_| true));
-        let heard = own + weight(&|standing| standing.is_some_and(|standing| standing != Standing::Lost)) >= quorum;
-        let waited = hearing.and_then(|hearing| hearing.asked_at).is_some_and(|at| now >= at + WITNESS_WAIT);
-        let needed = weight(&|standing| standing.is_none_or(|standing| standing == Standing::Ready)) < quorum;
+        let intact = self.weight(set, me, |standing| standing.is_some_and(|standing| standing != Standing::Lost));
+        let heard = u64::from(set.weight_of(&me)) + intact >= quorum_of(set);
+        let asked_at = self.hearings.get(&set.id).and_then(|hearing| hearing.asked_at);
+        let waited = asked_at.is_some_and(|at| now >= at + WITNESS_WAIT);
         let stalled = self.since.is_some_and(|since| now >= since.max(progressed_at) + REJOIN_PATIENCE);
-        heard && (waited || weight(&|standing| standing.is_none()) == 0) && (needed || stalled)
+        heard
+            && (waited || self.weight(set, me, |standing| standing.is_none()) == 0)
+            && (self.is_needed(set, me) || stalled)
     }
 
     /// It votes for a ledger again. Returns its marker, if one is still on offer.
@@ -199,6 +207,10 @@ impl Rejoin {
         self.hearings.retain(|set, _| set.ledger != ledger);
         self.markers.remove(&ledger)
     }
+}
+
+fn quorum_of(set: &ValidatorSet) -> u64 {
+    chimera_types::trust::quorum(set.validators.iter().map(|validator| u64::from(validator.weight)).sum())
 }
 
 #[cfg(test)]

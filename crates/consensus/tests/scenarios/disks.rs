@@ -99,6 +99,23 @@ fn old_disks_wait_for_a_witness_that_is_slow_to_answer() {
 }
 
 #[test]
+fn after_a_restart_of_all_the_view_changes_while_the_last_witness_is_awaited() {
+    let mut cluster = four();
+    cluster.load(100, |_, _| {});
+    let term = |cluster: &mut Cluster| cluster.replica(0).status().ledgers[0].term;
+    let before = term(&mut cluster);
+    (0..4).for_each(|index| cluster.kill(index));
+    cluster.run(100);
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run(2_000);
+    assert_eq!(term(&mut cluster), before + 1);
+    assert!((0..3).all(|index| !is_ready(&mut cluster, index)));
+    cluster.start(3);
+    assert!(cluster.load(100, |_, _| {}) < 500);
+    assert_eq!(term(&mut cluster), before + 1);
+}
+
+#[test]
 fn a_resumed_virtual_machine_stops_and_rejoins() {
     let mut cluster = four();
     let victim = (cluster.leader() + 1) % 4;
