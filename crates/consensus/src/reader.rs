@@ -87,7 +87,7 @@ impl Reader {
             return Some(self.asked_at + gap + facts.detector.ambient_delay());
         }
         let waiting = cx.ledgers().iter().any(|&ledger| !self.is_fresh(self.needed, ledger));
-        (waiting && self.is_active(cx)).then(|| self.asked_at + facts.patience())
+        (waiting && self.is_active(cx)).then(|| self.asked_at + facts.patience().min(READER_ACTIVE_FOR / 3))
     }
 
     pub fn on_tick(&mut self, facts: Facts, outbox: &mut Outbox) {
@@ -111,8 +111,8 @@ impl Reader {
         self.index.sweep(cx, READER_ACTIVE_FOR);
     }
 
-    /// The fewest validators that make a quorum soonest, with some to spare. Now and then all of a ledger's are asked,
-    /// if those who answer aren't enough or a round is repeated.
+    /// The fewest validators that make a quorum soonest, with some to spare. All of a ledger's are asked if a round is
+    /// repeated, and now and then if those who answer aren't enough.
     fn whom_to_ask(&mut self, facts: Facts) -> Vec<Identity> {
         let (everyone, now, patience) = (facts.cx.members.everyone(), facts.cx.now.monotonic, facts.patience());
         let (members, responsive) = (everyone.committee.members(), self.responsive(facts));
@@ -126,7 +126,8 @@ impl Reader {
             let nearest = everyone.nearest_quorum(slot, &responsive);
             // A steady reader repeats no round, and would never get past a validator that answers with false heights.
             let overdue = self.index.waiting_since(ledger).is_some_and(|since| now >= since + patience);
-            if (repeated || overdue || nearest.is_none()) && may_widen {
+            // If a quorum answers and the read still waits, there is no outage, and only others can outweigh such a one.
+            if (repeated && nearest.is_some()) || ((overdue || nearest.is_none()) && may_widen) {
                 self.widened_at = now;
                 seats.extend((0..members.len()).filter(|&seat| members[seat].weights[slot] > 0));
             }
@@ -216,5 +217,25 @@ mod tests {
         reader.on_tick(facts!(modules), &mut modules.outbox);
         let asked = modules.outbox.take_messages();
         assert!(asked.len() == 4 && asked.iter().all(|(peer, _)| is_of(B, peer)));
+    }
+
+    #[test]
+    fn every_read_that_false_heights_hold_up_is_repeated_to_all() {
+        let ((mut modules, []), mut reader) = (Modules::with_blocks(9), Reader::new(&Hash::ZERO));
+        for _ in 0..3 {
+            reader.begin(&modules.cx);
+            let mut ask = || {
+                modules.cx.now.monotonic = reader.deadline(facts!(modules)).unwrap();
+                reader.on_tick(facts!(modules), &mut modules.outbox);
+                let asked = modules.outbox.take_messages();
+                for (peer, message) in &asked {
+                    let Message::Ask { round } = message else { panic!("{message:?}") };
+                    reader.on_answer(&modules.cx, *peer, *round, &[(A, 9), (B, 9)]);
+                }
+                asked.into_iter().map(|(peer, _)| peer).collect::<std::collections::BTreeSet<_>>().len()
+            };
+            ask();
+            assert_eq!(ask(), modules.cx.members.everyone().members().count());
+        }
     }
 }
