@@ -158,6 +158,8 @@ parts, so the gateway started afresh 181 times (seed 10058327). The draws now de
 
 A restricted ledger waited twice as long after each failed merge, to spare its quota. But one faulty leader is enough to fail a merge, and five in a row put the next off for
 minutes (seeds 12730061 and 4307163339). The wait now doubles once for each cycle of six leaders, which costs a few MB of the quota at most.
+A read was repeated to every validator at most once in four timeouts, and a liar with false heights was in the nearest quorum. With a timeout of 5.7 s the read lapsed first
+(seed 12444124). That ration is for outages, so it no longer applies while a quorum answers, and a read is repeated at least every 3.3 s.
 
 ### Reaching the rare paths
 

@@ -34,6 +34,8 @@ impl<D: Disk> Rejoining<'_, D> {
                 }
                 Some(Step::TrustLog) => {
                     self.resume(ledger, true);
+                    // The leader may have been the last witness, and missed all that it was offered.
+                    submitting!(self).on_new_leaders(&[ledger]);
                     gossiping!(self).begin_read();
                 }
                 Some(Step::Ask) => {

@@ -112,7 +112,7 @@ fn after_a_restart_of_all_the_view_changes_while_the_last_witness_is_awaited() {
     assert!((0..3).all(|index| !is_ready(&mut cluster, index)));
     cluster.start(3);
     assert!(cluster.load(100, |_, _| {}) < 500);
-    assert_eq!(term(&mut cluster), before + 1);
+    assert_eq!(term(&mut cluster), before + 1, "{:?}", cluster.notes);
 }
 
 #[test]
