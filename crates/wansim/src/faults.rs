@@ -169,7 +169,8 @@ impl World {
     fn kill_for(&mut self, processes: &[usize], time: Micros) {
         for &process in processes {
             self.kill(process);
-            let at = self.now + time + self.draw(100 * MS);
+            let half_replay = self.scenario.replay_ms * MS / 2;
+            let at = self.now + time + half_replay + self.draw(half_replay + 100 * MS);
             self.schedule(at, Event::Restart(process));
         }
     }

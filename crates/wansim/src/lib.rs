@@ -68,6 +68,9 @@ pub struct Scenario {
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
+    /// The longest that a restart takes to replay its log. Each takes at least half as long.
+    #[arg(long, default_value_t = 0)]
+    pub replay_ms: u64,
     /// How long the load goes on after the fault.
     #[arg(long, default_value_t = 6)]
     pub seconds: u64,
@@ -97,6 +100,7 @@ impl Default for Scenario {
             together: false,
             disks: false,
             block_interval_ms: None,
+            replay_ms: 0,
             seconds: 6,
             settle_seconds: 3,
             seed: 0,
