@@ -183,6 +183,12 @@ fn a_clean_path_adds_no_wait_and_few_bytes() {
 }
 
 #[test]
+fn a_lone_message_on_a_clean_path_takes_one_packet_and_its_acknowledgement() {
+    let outcome = run(&far(0.0), 1, &[250], ms(500), 50);
+    assert!(outcome.packets < 220, "{}", outcome.packets);
+}
+
+#[test]
 fn random_loss_costs_no_round_trip() {
     for (loss, share) in [(0.001, 1.0), (0.01, 0.999), (0.05, 0.99)] {
         let outcome = run(&far(loss), 1, BLOCKS_AND_VOTES, ms(4), 60);

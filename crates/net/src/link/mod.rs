@@ -233,7 +233,7 @@ impl Link {
     }
 
     fn copy_due(&self) -> Option<Time> {
-        Some(self.sender.copy_since()? + self.congestion.redundancy.copy_wait())
+        Some(self.sender.copy_since()? + self.congestion.redundancy.copy_wait(self.timeout()))
     }
 
     fn tail_probe_at(&self) -> Option<Time> {

@@ -13,10 +13,7 @@ const NEAR_RISK: f64 = 2e-3;
 /// Against bursts, a spare is added while it lowers that share by this much. Very long ones are left to retransmission.
 const BURST_GAIN_MIN: f64 = 2.5e-4;
 const COPIES_MAX: usize = 4;
-/// How long a copy waits for a ride before it gets a packet of its own. On a clean path it waits for the next block's
-/// messages, since packets cost far more than bytes.
 const LOSSY_COPY_WAIT: Duration = Duration::from_millis(10);
-const CLEAN_COPY_WAIT: Duration = Duration::from_millis(60);
 const CLEAN_LOSS_MAX: f64 = 0.002;
 
 /// What was sent and lost during one round.
@@ -49,8 +46,10 @@ impl Redundancy {
         1.0 + (lost - bursts).max(0.0) / (bursts + 1.0) * (1.0 + 2.0 / (bursts + 1.0).sqrt())
     }
 
-    pub fn copy_wait(&self) -> Duration {
-        if self.loss() < CLEAN_LOSS_MAX { CLEAN_COPY_WAIT } else { LOSSY_COPY_WAIT }
+    /// How long a copy waits for a ride before it gets a packet of its own. Packets cost far more than bytes, so on a clean
+    /// path it waits until its acknowledgement is `overdue`. One loss proves little, and a quiet link would remember it long.
+    pub fn copy_wait(&self, overdue: Duration) -> Duration {
+        if self.0.lost <= 1.0 + CLEAN_LOSS_MAX * self.0.packets { overdue } else { LOSSY_COPY_WAIT }
     }
 
     pub fn spares(&self, originals: usize, far: bool) -> usize {
