@@ -173,6 +173,9 @@ impl Sets {
 
     /// Whether `other` is known to have followed another line of a ledger's handovers.
     pub fn disputes(&self, other: &Sets, ledger: LedgerId) -> bool {
+        if !(self.ledgers.contains(&ledger) && other.ledgers.contains(&ledger)) {
+            return false;
+        }
         let shared = self.latest(ledger).id.min(other.latest(ledger).id);
         self.line(shared).zip(other.line(shared)).is_some_and(|(own, other)| own != other)
     }

@@ -118,8 +118,10 @@ impl Inventory {
         used.map(export).collect()
     }
 
+    /// A replica that is behind may still have the channel of a proposal that was given up, with other ledgers.
     fn channel_for(&self, export: &Export) -> Option<&Channel> {
-        self.side(export.ledger)?.decided().summary.channels.get(&export.from)
+        let channel = self.side(export.ledger)?.decided().summary.channels.get(&export.from)?;
+        (channel.peer_sets.ledgers() == export.sets.ledgers() || channel.is_open).then_some(channel)
     }
 
     /// Whether this partition and the export's source have been shown different sets of some ledger.
@@ -150,7 +152,7 @@ impl Inventory {
     fn entries_for(&self, export: &Export) -> Vec<Entry> {
         let Export { ledger, proof, commitment: Commitment { heads, extracts }, outbox, sets, .. } = export;
         let Some(side) = self.side(*ledger).map(|side| &side.decided().summary) else { return Vec::new() };
-        let channel = side.channels.get(&export.from);
+        let channel = self.channel_for(export);
         let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
         // Such an import could never be ordered, and its relayer would wait for that with the later handovers in hand.
         let cannot_open = !channel.is_open && proof.quorums.iter().any(|quorum| predates(quorum, side.set.id));

@@ -152,3 +152,12 @@ fn an_answer_that_can_no_longer_open_a_channel_is_not_waited_for() {
     reweigh(&mut world);
     assert!(world.chains[0].app.imports(&answer).is_empty());
 }
+
+#[test]
+fn an_export_waits_while_the_channel_is_that_of_a_proposal_with_other_ledgers() {
+    let (ahead, mut behind) = (greeted(), World::new(1));
+    let given_up = Addition { ledgers: vec![AIR, HOTEL], ..proposal(&behind, &[AIR, RAIL]) };
+    assert_eq!(approve(&mut behind, &given_up, "a", false), None);
+    let (answer, app) = (exports(&ahead, ADDED, 0).next().unwrap(), &behind.chains[0].app);
+    assert!(app.lags_behind(&answer) && app.imports(&answer).is_empty() && !app.disputes(&answer));
+}
