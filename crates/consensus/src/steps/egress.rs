@@ -20,7 +20,6 @@ impl<D: Disk> Egress<'_, D> {
         for mut output in unfiltered {
             if let Output::Send { to, message, durable } = &mut output {
                 outputs.extend(self.credentials.introduce_to(cx, to));
-                cx.members.enclose_disputed_sets(message);
                 for peer in to.extract_if(.., |peer| disclosure::tells_of_blocks(message) && !self.takes_part(peer)) {
                     let part = disclosure::up_to(message, disclosure::last_height_of(&peer, cx.sets()));
                     outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));
@@ -33,6 +32,12 @@ impl<D: Disk> Egress<'_, D> {
             outputs.push(output);
         }
         outputs.extend(self.executed_for_followers());
+        // Last of all, since a follower's offer of a snapshot is made only here.
+        for output in &mut outputs {
+            if let Output::Send { message, .. } = output {
+                cx.members.enclose_disputed_sets(message);
+            }
+        }
         outputs
     }
 
@@ -86,8 +91,38 @@ impl<D: Disk> Egress<'_, D> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
-    use crate::testing::{Modules, peer};
+    use crate::Manifest;
+    use crate::followers::credential;
+    use crate::testing::{B, Modules, NETWORK, Stub, Withholder, handover_to, peer, quorum, secret, set};
+
+    #[test]
+    fn a_followers_offer_of_a_snapshot_has_the_disputed_sets_that_signed_it() {
+        let ((mut modules, [block]), signing) = (Modules::with_blocks(0), set(B, 1, 4..8));
+        modules.app.withholder = Some(Withholder(Hash::ZERO));
+        let (follower, key) = (peer(9), secret(Stub::OPERATOR_KEYS.start));
+        let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &follower));
+        modules.followers.on_introduction(&modules.cx, &*modules.app, (follower, key.identity(), &signature), |_| None);
+        let members = &mut modules.cx.members;
+        assert!(members.adopt(&handover_to(signing.clone())) && members.add_rival(&handover_to(set(B, 1, 4..7))));
+
+        let mut header = modules.chain.tree().get(&block).unwrap().block.header.clone();
+        let mut quorum = quorum(Manifest { header: header.clone(), pieces: Vec::new() }.statement(), 0..8);
+        header.draft.links[1].set = signing.id;
+        let manifest = Arc::new(Manifest { header, pieces: Vec::new() });
+        quorum.statement = manifest.statement();
+        modules.with_storage(|storage, around| {
+            storage.on_snapshot_written(around, manifest.clone());
+            storage.on_snapshot_quorum(around.cx, &quorum);
+            storage.compare_snapshot(around);
+        });
+        let sent = Output::Send { to: vec![follower], message: Message::Snapshot { manifest, quorum }, durable: false };
+        let outputs = egress!(modules).filter(vec![sent]);
+        let [Output::Send { message: Message::Export { quorum, .. }, .. }] = &outputs[..] else { panic!("no offer") };
+        assert_eq!(quorum.enclosed, [signing]);
+    }
 
     #[test]
     fn blocks_reach_members_and_no_unknown_peer() {

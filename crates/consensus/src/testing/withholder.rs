@@ -20,7 +20,7 @@ impl Views for Withholder {
     fn forget_extracts(&mut self, _: Height) {}
 
     fn guide(&mut self, _: &[Hash], _: &[Identity], _: PieceSource) -> Option<Bytes> {
-        None
+        Some(Bytes::new())
     }
 
     fn exported_piece(&mut self, _: &[Hash], _: &Hash, _: &[Identity], _: PieceSource) -> Option<Bytes> {
