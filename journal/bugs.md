@@ -96,6 +96,8 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | A Byzantine partner voted for every merge and for nothing after it. Each merge counted as a term's success, so a ledger never went solo, and its move waited for ever (P6). | 1 of 100,000 | A merge alone doesn't reset the count of failed terms. |
 | An approval that replaced another began its channel anew with the same count of transfers, so validators saw nothing new to carry. The new partition had only a retired set's greeting, and its channel stayed closed until the base chain next sent something. | 1 of 550 in which a ledger joins | What a side has to export is told apart by its approval too. |
 | A validator carries eight exports of a channel at a time. On a closed channel the oldest held a retired set's answer, which could never be ordered, and the handovers that would have outdated it waited behind. The channel never opened. | 1 of 4,000 in which a ledger joins | Such an answer isn't carried. |
+| A validator's base chain was behind, and still had the channel of a proposal that was given up. An export from the real partition named a ledger that it had never heard of, and it panicked. | 1 of 4,640 in which a ledger joins | An export waits until the channel is of the same ledgers. |
+| A gateway had been shown a Byzantine partner's rival set, and needed a snapshot. The offers lacked the set that had signed it, since a gateway's offer was made after the disputed sets had been enclosed. | the same | Enclosing is the last step before sending. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 
@@ -191,6 +193,7 @@ fixed 192 seeds.
 | Once a ledger's moves home have arrived, it has all its free units. | Its own earlier move, which had been put off for a verdict, ran just then and sent a unit out again (seed 4303603006). | If such a move has run, the moves home are repeated, and the unit must then be home. |
 | A pull that the books have when a ledger starts to bring its units home has been waited for. | The books have a block once its votes are sent, and the wait was for the blocks that some replica had seen decided (seeds 10025436, 10028214 and 10045440). | A pull that no replica had seen decided by then counts as a later one. |
 | A hold that has run out comes home unless it, or its replacement, ends in a block that awaits its verdict. | It was itself a replacement, and had ended with its original in such a block (seed 10049491). The protocol lets no such hold lapse. | Or its original. |
+| A solo block says `unsettled` only if the unsettled blocks below it have freed units. | It repeated the outcome of an old key (seed 12928152). | Only an outcome of that block is judged by it. |
 
 ## The long run
 

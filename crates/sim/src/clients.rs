@@ -196,6 +196,8 @@ impl World {
         for leaf in leaves
             .map(|receipt| receipt.leaf)
             .filter(|leaf| leaf.verdict.reason == Some(Reason::Unsettled) && !is_pull(leaf))
+            // A repeated key gives the outcome of an earlier block.
+            .filter(|leaf| leaf.height.0 == draft.height)
         {
             // Revoking one booking waits for a joint block, whether or not any is unsettled. It must still be answered.
             let sent = self.clients.orders.get(&leaf.key.to_string()).map(|order| &order.operation);
