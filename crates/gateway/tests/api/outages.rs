@@ -1,3 +1,5 @@
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use chimera_gateway::status::{Mode, Status};
 use chimera_ops::{Assurance, BookingState, Outcome, Reason};
 use serde_json::{Value, json};
@@ -154,10 +156,11 @@ fn a_solo_partition_says_at_once_that_a_cancelled_room_awaits_its_verdict() {
 
 /// Books until an answer comes that has only the hotel's quorum, which takes a slow rail.
 fn book_on_overlap(cluster: &Cluster) -> (Value, Outcome) {
-    let (mut attempts, mut found) = (0, None);
+    // A key of an earlier call would only repeat a booking that is committed by now.
+    static ATTEMPTS: AtomicU32 = AtomicU32::new(0);
+    let mut found = None;
     eventually("an outcome has overlap assurance", || {
-        attempts += 1;
-        let op = bundle(&format!("b-{attempts}"));
+        let op = bundle(&format!("b-{}", ATTEMPTS.fetch_add(1, Relaxed)));
         let outcome = cluster.send(&with(op.clone(), json!({"assurance": "overlap"})));
         found = (outcome.assurance == Some(Assurance::Overlap)).then_some((op, outcome));
         found.is_some()
