@@ -166,7 +166,9 @@ impl Facts<'_> {
     /// What the pacemaker judges a ledger's view by.
     pub fn situation(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> Situation {
         let (cx, ballot, is_ready) = (self.cx, self.ballot(ledger), self.rejoin.is_ready(ledger));
-        let is_needed = || self.rejoin.is_needed(cx.sets().latest(ledger), cx.me);
+        // A ledger that moves without this validator takes longer to rejoin, and until then it has no vote in a new term.
+        let is_due =
+            |&ledger: &LedgerId| self.rejoin.is_ready(ledger) || self.rejoin.is_needed(cx.sets().latest(ledger), cx.me);
         Situation {
             rejoining: !is_ready,
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
@@ -174,7 +176,7 @@ impl Facts<'_> {
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
             refusing_since: self.offers.refusing_since(&ballot),
-            restarted: (is_ready || is_needed()) && self.voter.is_spent(ledger, &ballot),
+            restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(ledger, &ballot),
             lag: self.lag(ledger),
             shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),
             lacks_partner: self.overlay.lacks_partner(cx, &ballot, ledger),
