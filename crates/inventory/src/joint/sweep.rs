@@ -1,12 +1,13 @@
 //! Pruning the bookings and keys of retired pools, in daily passes over the old records, a few of them in a block.
 
+use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Key;
 
 use crate::joint::Market;
 use crate::policy::retention::{Old, OwedSnapshots, PREEMPTION_MS, Pace, STEP_GAP_MS, Turn, is_long_retired, is_old};
 use crate::pools::Pools;
-use crate::records::format::{Answer, Head, Name, Ordinal, Role};
+use crate::records::format::{Answer, Head, Name, Ordinal, Role, first_state};
 use crate::records::live::Live;
 use crate::state::book::Book;
 use crate::state::side::Side;
@@ -73,7 +74,7 @@ impl Market<'_> {
         for ordinal in old.ordinals.clone() {
             let Some(head) = self.book.records.head(ordinal) else { continue };
             let answer = self.book.records.answer(ordinal);
-            if self.stays(&old, &head, answer.as_deref(), &gone) {
+            if self.stays(&old, (ordinal, &head), answer.as_deref(), &gone) {
                 answer.iter().for_each(|answer| pass.keep(answer, |ledger| self.pools(ledger), turn.now));
                 continue;
             }
@@ -89,12 +90,18 @@ impl Market<'_> {
     }
 
     /// `gone` has the earlier records of this step that go.
-    fn stays(&mut self, old: &Old, head: &Head, answer: Option<&Answer>, gone: &[Ordinal]) -> bool {
+    fn stays(
+        &mut self,
+        old: &Old,
+        (ordinal, head): (Ordinal, &Head),
+        answer: Option<&Answer>,
+        gone: &[Ordinal],
+    ) -> bool {
         let (records, now) = (&self.book.records, self.book.summary.time_ms);
         let remains = |booking: Var| gone.binary_search(&booking.0).is_err() && records.head(booking.0).is_some();
         let may_arrive = now < old.filled_ms.saturating_add(PREEMPTION_MS);
         match head.role {
-            Role::Booking => !answer.is_some_and(|answer| self.write_off(head, answer)),
+            Role::Booking => !answer.is_some_and(|answer| self.write_off(ordinal, head, answer)),
             Role::Amendment(Some(booking)) | Role::Status(_, booking) | Role::Legs(booking, _) => remains(booking),
             Role::Link(link) => remains(link.original) && remains(link.replacement),
             // It stays for as long as the booking that it came before. One of 0.1.0 doesn't say which that was.
@@ -110,10 +117,17 @@ impl Market<'_> {
     }
 
     /// Says whether a booking can go, and if so stops counting its units against its account.
-    fn write_off(&mut self, head: &Head, answer: &Answer) -> bool {
+    fn write_off(&mut self, ordinal: Ordinal, head: &Head, answer: &Answer) -> bool {
         let (records, now) = (&self.book.records, self.book.summary.time_ms);
         if !is_past(answer, |ledger| self.pools(ledger), now) {
             return false;
+        }
+        // Most bookings have no later record, and looking for one would be most of a step's work.
+        if !records.may_have_several(records.probe(head.name.account, &head.name.key))
+            && first_state(answer) == BookingState::Booked
+        {
+            self.count(head.name.account, &self.counted(ordinal, &answer.holds), u64::saturating_sub);
+            return true;
         }
         // A feed can show a booking's later states only for as long as it has the booking.
         let newest =
