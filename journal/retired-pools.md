@@ -19,8 +19,20 @@ until enough work brought two snapshots. Retiring one date listed every pool, wh
 A shared partition prunes only on the findings of a settled block. A merge brings back the bookings that a voided block pruned, but not the side's pools.
 
 With 500,000 pools, a restarted validator had 196 MB while they were on sale. Nine days after their retirement it had 124 MB, where the old rules only grew.
-Between retirement and pruning a million pools gave 352 to 361 MB after a restart, against 268 to 371 MB on sale. The state is then only two bytes a pool larger,
-so I take the rest for the replay of the retiring blocks, but I didn't confirm that.
+
+Between retirement and pruning, a pool's time of retirement was kept beside it, shared with those of its 64 neighbours that had the same. That is half a byte if stock comes by date, and 16 bytes if it
+comes hotel by hotel. The time now replaces half of the digest, and a lookup that meets a retired pool hashes its name. Ten bytes of digest with no hashing would have let an
+operator make two pools that only some replicas confuse.
+
+I first measured 352 to 361 MB for a million retired pools against 268 to 371 on sale, and blamed the replay. But equal validators differ by 100 MB in what
+mimalloc has yet to give back. With jemalloc set to give everything back at once, and a million pools stocked hotel by hotel and retired date by date, four validators had:
+
+| MiB | On sale | Retired |
+|---|--:|--:|
+| Running | 185 to 186 | 185 to 188 |
+| Restarted | 160 to 161 | 164 |
+
+The 4 MB are as much as the keys of the `retire` operations take, which list their pools like those of any operation. A snapshot has 8 more bytes for a retired pool, since its format is fixed.
 
 ## The pass
 
@@ -31,7 +43,20 @@ One block's time, with one booking in it, over 60,000 records in memory, on a lo
 | A chunk in each block (the old rules, in this build) | 1.7 ms | 9.3 ms, at most 9.7 |
 | 256 records, at most every 50 ms | 0.06 ms | 0.47 ms, at most 1.7 |
 
-So the pass takes about 1% of a busy partition's thread, and 100 million records take five and a half hours. Its effect on p99 was not measured on a network.
+So the pass takes about 1% of a busy partition's thread, and 100 million records take five and a half hours.
+
+On a network, `benchmarks/pruning` gave these medians of six runs, on two otherwise idle machines of 8 cores:
+
+| p99, ms | No pass | Keeps all | Prunes all |
+|---|--:|--:|--:|
+| The steps above | 30.1 | 30.4 | 34.2 (+14%) |
+| With the next two changes | 27.4 | 26.9 | 29.7 (+8%) |
+
+The second machine grew slower through its runs. Round by round, pruning all cost it 4, 10, 12, 15 and 31%, and in the sixth the run without a pass had 281 ms. The changes were not measured apart.
+
+- A leader made an empty block whenever a step was due, even between two bookings, and an empty block takes 2,048 records. It now waits for a quiet second.
+- A step went through all of a chunk's 8,192 slots three times, which was 40% of it in a profile. It now copies untouched groups whole, and notes which slots it emptied.
+- Later, a booking with no other record under its key was spared two lookups, which the same profile puts at a third of a step.
 
 ## One date
 
