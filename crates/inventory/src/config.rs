@@ -13,7 +13,7 @@ pub const HOT_CHUNKS_DEFAULT: usize = 160;
 pub struct Config {
     /// Keys this process's hash tables. It should be random and secret, and has no effect on the state.
     pub seed: [u8; 16],
-    /// Whether to keep each block's outcomes for [`Inventory::receipts`].
+    /// Whether to keep each block's outcomes for [`crate::Inventory::receipts`].
     pub keep_receipts: bool,
     /// The least work between two snapshots. It must be the same on all of a partition's replicas.
     pub snapshot_work: u64,

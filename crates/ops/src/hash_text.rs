@@ -1,4 +1,4 @@
-//! The JSON form of a certificate's hashes. It is that of any [`Hash`], made without allocating: an answer has a dozen.
+//! The JSON form of a certificate's hashes. It is that of any [`struct@Hash`], made without allocating: an answer has a dozen.
 
 use std::borrow::Cow;
 

@@ -44,9 +44,9 @@ pub fn later(value: impl BorshSerialize + Send + 'static) -> Part {
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Section {
     Validators,
-    /// The [`PublicState`], and then each side's pools.
+    /// The [`super::export::PublicState`], and then each side's pools.
     Public,
     Operator(LedgerId),
-    /// Every party's [`Index`], for validators only.
+    /// Every party's [`super::export::Index`], for validators only.
     Indexes,
 }

@@ -14,7 +14,7 @@ use crate::state::side::Side;
 
 pub const RECOVERY_TAG: u8 = 4;
 
-/// What one side must change. [`reconcile`] works it out from all of the ledger's sides.
+/// What one side must change. [`crate::reconcile`] works it out from all of the ledger's sides.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Repair {
     /// The channels whose outbox is dropped, with the number of the next transfer to send.

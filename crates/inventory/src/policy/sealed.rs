@@ -8,7 +8,7 @@ use crate::storage::Tree;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sealed {
-    /// See [`id_of`].
+    /// See `id_of` in [`crate::state::seals`].
     pub id: Hash,
     pub tags: Vec<Hash>,
     pub nonce: Hash,
