@@ -1,0 +1,43 @@
+# How long the checks take
+
+## Problem
+
+`.ci/run` took 1,696 s from a cold start on a quiet 32-core machine, and had to take well under 20 minutes with no test weakened. Its steps ran one after
+another, and `cargo test` runs its 70 binaries one after another too. Several of those were sized for two cores, and left the other thirty idle.
+
+## What each change gained
+
+Other work kept the machine at a load average of 40 to 270 throughout, so these times are high and rough.
+
+| Change | Before, s | After, s |
+|---|--:|--:|
+| The gateway's tests run a network for every four cores, and not one in all | 218 | 23 |
+| So do the fault runs | 212 | 99 and 139 |
+| The service tests take the first free turn, and not one fixed by their number | 168 | 84 and 90 |
+| The simulator's seeds run on every core, and not on two | 250 to 360 | 210 with no core idle; a quiet machine was not timed |
+| The other five jobs run beside the Rust tests | added to them | hidden behind them |
+
+The service tests' first figure had eight test threads, so part of that gain is from having 32. Two cores still run one network, two seeds and one job at a time.
+
+One cold run under that load built the tests in 356 s. The console, lints and deployment jobs had ended by 505 s, and the gateway's tests, which are about two thirds of
+the way through, began at 828 s. It failed for the two reasons below, so it gives no total.
+
+## What was not done
+
+- **Running the test binaries side by side**, as nextest does, would be faster still. But the checks must run the command that the README gives, and the limit on
+  networks is kept within one process.
+- **A target directory for each job** would let builds overlap, and would build the dependencies three times. The jobs take turns at Cargo's lock instead, and their compilers
+  run under `nice`, so that they don't starve the tests of real processes. The console, the examples and the deployment tests reuse the tests' build, and compile nothing.
+
+## The API's fuzzer
+
+Schemathesis had been cut from 1,000 examples a route to 100, because 1,000 didn't end in five minutes. A hanging request was the first guess, and was wrong: the gateway
+answered all 9,429 in 21 s, the slowest in 0.12 s. The second guess was that making up bodies is just slow, since one run ended after 371 s. The next was stopped after 20 minutes.
+
+A stack dump showed the cause. Schemathesis scores each example, and when Hypothesis has a database it shrinks the best passing ones in order to save them, with no limit on time.
+That database was in a scratch folder, and never read again. Without it, three seeds took 123 to 128 s for the same 9,429 cases.
+
+## A test that couldn't try again
+
+Two tests of `overlap` assurance must win a race against a slow validator, and try again if they lose. Each try began its keys anew, so it repeated a booking that was committed by then, and
+lost again. That failed 2 runs of 18 under load. With a new key for each attempt, 48 of 48 passed.
