@@ -44,12 +44,13 @@ two seconds later, where 0.1.0 kept about 250. On `tessera` the differences come
 | The allocator returns free memory after 60 s, not 4 | With 5 validators at 20,000/s, the gateways' faults fell from 9,900 a second to 4,200 and the validators' from 10,800 to 9,100, with no more memory. The CPU didn't differ measurably. |
 | An extract reads the accounts' records from the book, a validator that feeds no gateway drops the tree over its outcomes, and pages of outcomes are filled by bytes | 700 bytes became 410. The example's memory fell from 118 MB to 104, and its time by 0 to 2%. |
 | A standby on one host sleeps until its next heartbeat, and not for 75 ms | On a base chain it wakes 23 to 32 times a second, where it woke 31 to 37 times. With the row above, 49 validators took 3.20 and 3.54 cores against 3.24 and 3.63. |
+| The records that a batch cancels or confirms, and those of the holds that are due, are found in a tight loop and prefetched | With 5 validators under `rush`, finding and decoding records took 5.3% of the shared partitions' threads where it took 7.1%, in one pair of runs. |
 | A side's journal shrinks after a burst | Not measured apart. |
 
 ## What didn't help, or wasn't kept
 
 - **Looking pools and keys up while a batch is decoded**, and prefetching the records that it cancels or confirms. It saved a pass and was meant to hide the misses.
-  3.04, 3.37 and 3.18 µs became 3.11, 3.47 and 3.21. With holds it gained 0 to 3%, and on flushed caches nothing.
+  3.04, 3.37 and 3.18 µs became 3.11, 3.47 and 3.21. With holds it gained 0 to 3%, and on flushed caches nothing. The prefetch alone was then kept, as above.
 - **Huge pages for the heap.** They removed 94% of the faults, and validators took 1.10 and 1.31 cores against 1.08 and 1.24, with half as much memory again.
 - **Profile-guided optimization** gained the most: 20 validators took 3.70 and 3.93 cores against 3.98 and 4.27, five at 25,000/s took 1.63 against 1.71, and gateways 5 to 9% less.
   It takes two builds, a run between them and a matching `llvm-profdata`, so `cargo install` can't do it, and no published figure uses it. The first build had `-Cprofile-generate`,

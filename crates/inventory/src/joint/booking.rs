@@ -303,6 +303,7 @@ impl Market<'_> {
                 }
             }
         });
+        self.book.records.prefetch_named(&probes[commands.len()..]);
         Body::digest_each(commands.iter().map(|command| &command.body), bytes, operations);
     }
 }

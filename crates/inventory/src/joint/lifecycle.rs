@@ -14,6 +14,9 @@ use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::records::format::{Head, Link, Name, Ordinal, Revocation, Role};
 use crate::records::live::{Live, NotLive, only_in, why_not_live};
 
+/// About as many records as the nearest cache holds.
+const EXPIRIES_PREFETCHED: usize = 128;
+
 impl Market<'_> {
     /// The booking under `key` if it is live.
     ///
@@ -185,6 +188,8 @@ impl Market<'_> {
 
     /// Ends the holds whose time has come, earliest first.
     pub fn expire(&mut self) {
+        let due = self.book.open_holds(..=(self.book.summary.time_ms, Ordinal::MAX)).take(EXPIRIES_PREFETCHED);
+        self.book.records.prefetch_at(&Vec::from_iter(due.map(|(_, ordinal)| ordinal)));
         let mut pools = 0;
         while pools < EXPIRY_POOLS_MAX
             && let Some(ordinal) = self.book.first_overdue()

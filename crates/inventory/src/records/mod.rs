@@ -19,6 +19,7 @@ use chimera_ops::BookingState;
 use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::Key;
 use chimera_types::{Hash, Piece};
+use smallvec::SmallVec;
 
 use crate::config::{Config, HOT_CHUNKS_DEFAULT};
 use crate::records::format::{Answer, Head, Link, Name, Ordinal, Revocation, Role, UNDECODABLE, first_state, head_of};
@@ -136,6 +137,19 @@ impl Records {
 
     pub fn prefetch(&self, probes: &[Probe]) {
         probes.iter().for_each(|&probe| self.index.prefetch(probe));
+    }
+
+    /// Starts loading the records of some names whose probes have been prefetched.
+    pub fn prefetch_named(&self, probes: &[Probe]) {
+        for probes in probes.chunks(KEYS_PREFETCHED) {
+            let ordinals = probes.iter().flat_map(|&probe| self.candidates(probe, Ordinal::MAX).take(2));
+            self.prefetch_at(&SmallVec::<[_; KEYS_PREFETCHED]>::from_iter(ordinals));
+        }
+    }
+
+    /// Starts loading those of these records that are in memory. Finding one takes two cache misses, which overlap here.
+    pub fn prefetch_at(&self, ordinals: &[Ordinal]) {
+        ordinals.iter().for_each(|&ordinal| self.chunks.prefetch(ordinal));
     }
 
     /// The bytes of a record. One that was pruned has none.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use chimera_types::{Hash, Piece, Rules};
+use prefetch_index::prefetch_index;
 
 use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk};
 
@@ -145,6 +146,15 @@ impl Chunks {
             None if ordinal >= self.len() => &[],
             None => self.open.get(slot),
         })
+    }
+
+    /// Starts loading an item, if it is in a full chunk in memory.
+    #[inline]
+    pub fn prefetch(&self, ordinal: u64) {
+        if let Some(Place::Hot(chunk, _)) = self.full.get((ordinal / CHUNK_ITEMS) as usize).map(|full| &full.place) {
+            let item = chunk.get((ordinal % CHUNK_ITEMS) as usize);
+            [0, item.len() / 2, item.len()].into_iter().for_each(|at| prefetch_index(item, at));
+        }
     }
 
     /// Shows `visit` some items, which must exist.
