@@ -43,6 +43,17 @@ The first measurements, on a shared machine, showed 66 to 143 ms added, and the 
 benchmark also ran the generator before the client, so that it compared two different moments; it now runs beside it. It no longer
 compares medians, which with two partitions of unlike latency jump by 35 ms either way.
 
+## On a busy machine
+
+The aim is under 20 ms at p99. These are release builds, on 32 cores that other builds and simulations shared. The load average says little about whether a client gets its core.
+
+| Build, and load average | Added at p99 in Python, ms | In TypeScript |
+|---|--:|--:|
+| 7fc4a5a, about 40 | 8.3, **24.7**, 12.1 | 17.8, 12.8, 3.1 |
+| 6a19dd6, 75 to 96 | 10.4, 5.9, 6.4 | 2.8, 3.5, 4.0 |
+
+An earlier series, while other work kept every core busy, added 26 to 92 ms.
+
 ## A stream behind a proxy
 
 The load generator's stream stalled behind nginx for the same reason. Finite requests for everyone would have changed what the
